@@ -46,7 +46,8 @@ class ClusterFileTest {
         // The paths of a zip file have such characters in every locale.
         try (var files = FileSystems.newFileSystem(file.resolveSibling("paths.zip"), Map.of("create", true))) {
             Path path = files.getPath("/data-" + Character.toString(0x20BB7));
-            var node = new ServiceNodeConfig("ledger-0", "ledger", 0, 17, 0, "127.0.0.1", 7100, createUrl(7101), path, path);
+            var node = new ServiceNodeConfig(
+                    "ledger-0", "ledger", 0, 17, 0, "127.0.0.1", 7100, createUrl(7101), path, path);
 
             assertThatExceptionOfType(InvalidConfigException.class)
                     .isThrownBy(node::createDataDirectory)

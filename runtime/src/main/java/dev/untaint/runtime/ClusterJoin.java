@@ -102,7 +102,8 @@ public final class ClusterJoin {
                         : null;
                 if (fetched != null) {
                     fetchedVersion = version;
-                    if (!fetched.withAddedNodes(List.of(join.createNode(node.nodeId()))).equals(cluster.get())) {
+                    if (!fetched.withAddedNodes(List.of(join.createNode(node.nodeId())))
+                            .equals(cluster.get())) {
                         join.writeFile(fetched, node.nodeId());
                     }
                 }
@@ -136,7 +137,8 @@ public final class ClusterJoin {
     private @Nullable ClusterFile fetchFile(List<InetSocketAddress> addresses) {
         Path tlsDirectory = options.tlsDirectory();
         for (int count = 0; count < addresses.size(); count++, addressIndex++) {
-            JoinExchange.Response response = sendRequest(addresses.get(Math.floorMod(addressIndex, addresses.size())), false);
+            JoinExchange.Response response =
+                    sendRequest(addresses.get(Math.floorMod(addressIndex, addresses.size())), false);
             if (response != null) {
                 return ClusterFile.fromJson(
                         response.clusterFile(),

@@ -189,9 +189,11 @@ class FailoverTest {
         scenario.runFor(3_000);
         home.restart(SimulatedStore.Recovery.INTACT);
         scenario.waitUntil(
-                "the process is ready", () -> home.getNewestInstance().host().findReadinessError().isEmpty());
+                "the process is ready",
+                () -> home.getNewestInstance().host().findReadinessError().isEmpty());
 
-        assertThat(Scenario.getLastResult(scenario.runCommand(USER, B, add(1), GET))).isEqualTo(new Value.Int(6));
+        assertThat(Scenario.getLastResult(scenario.runCommand(USER, B, add(1), GET)))
+                .isEqualTo(new Value.Int(6));
     }
 
     @Test

@@ -223,7 +223,8 @@ class TransportTest extends TransportTestBase {
         String clusterId = "cluster-" + ports[0];
         cluster = createCluster(clusterId, ports, Settings.DEFAULTS);
         TestNode receiver = startNode(1, TransportOptions.DEFAULT);
-        cluster = createCluster(clusterId, ports, Settings.DEFAULTS.withOverrides(Map.of("unix_sockets_enabled", true)));
+        cluster =
+                createCluster(clusterId, ports, Settings.DEFAULTS.withOverrides(Map.of("unix_sockets_enabled", true)));
 
         startNode(0, TransportOptions.DEFAULT).send(1, 7, 0);
 

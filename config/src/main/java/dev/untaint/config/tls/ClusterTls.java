@@ -102,8 +102,7 @@ public final class ClusterTls {
 
     /** Returns a context that presents the certificate of {@code nodeName}, and accepts those of {@code trusted}. */
     public SSLContext createNodeContext(String nodeName, Authority... trusted) {
-        return watchContext(
-                List.of(getNodeFile(nodeName)), () -> readNodeCredential(nodeName), trusted);
+        return watchContext(List.of(getNodeFile(nodeName)), () -> readNodeCredential(nodeName), trusted);
     }
 
     private Credential readNodeCredential(String nodeName) {

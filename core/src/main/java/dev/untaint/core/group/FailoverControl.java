@@ -91,7 +91,8 @@ final class FailoverControl {
             term.node.sendToShard(
                     term.node.shardAddresses().getOwnerNodeId(shardId),
                     shardId,
-                    new StreamMessage.CallersCutOff(session.getStream().getState().writerEpoch(), callerCount));
+                    new StreamMessage.CallersCutOff(
+                            session.getStream().getState().writerEpoch(), callerCount));
         }
     }
 

@@ -243,7 +243,8 @@ public final class ShardHost {
         if (shards.values().stream().anyMatch(hosted -> hosted.shard.isStoreFailing())) {
             return Optional.of("a store keeps failing, so the disk may be full or broken");
         }
-        if (countShards(ShardReport.Role.SERVING) == 0 && shards.keySet().intStream().anyMatch(host.router::isUnreachable)) {
+        if (countShards(ShardReport.Role.SERVING) == 0
+                && shards.keySet().intStream().anyMatch(host.router::isUnreachable)) {
             return Optional.of("the process serves no shard, and cannot reach the owner of one");
         }
         boolean ready = home == null

@@ -95,7 +95,9 @@ final class ShardRouter {
                 route.firstProbeTick = tick;
             }
             route.lastProbeTick = tick;
-            IntStream.concat(table.getAssignment(receiverId).streamNodeIds(), IntStream.of(receiverId, selectSiblingId(route)))
+            IntStream.concat(
+                            table.getAssignment(receiverId).streamNodeIds(),
+                            IntStream.of(receiverId, selectSiblingId(route)))
                     .distinct()
                     .filter(otherId -> otherId != route.nodeId)
                     .forEach(otherId -> network.send(otherId, routed));
@@ -148,7 +150,9 @@ final class ShardRouter {
     /** Returns whether the owner of {@code shardId} has sent nothing during seconds of probes, nor since. */
     boolean isUnreachable(int shardId) {
         Route route = routes.get(shardId);
-        return route != null && route.firstProbeTick != 0 && route.lastProbeTick - route.firstProbeTick >= UNREACHABLE_TICKS;
+        return route != null
+                && route.firstProbeTick != 0
+                && route.lastProbeTick - route.firstProbeTick >= UNREACHABLE_TICKS;
     }
 
     /** Probes no other process, so this does not count as a caller that is cut off. */

@@ -120,7 +120,13 @@ public sealed interface StreamMessage extends ShardMessage {
      * @param claiming it is the process that should get the stream next
      */
     @Tag(14)
-    record Follow(long followId, long layoutDigest, StreamReceipt receipt, boolean current, boolean claiming, int cutOffCallerCount)
+    record Follow(
+            long followId,
+            long layoutDigest,
+            StreamReceipt receipt,
+            boolean current,
+            boolean claiming,
+            int cutOffCallerCount)
             implements FromShard {}
 
     /** A current standby counts {@code callerCount} processes that reach it, but not the owner. */

@@ -7,7 +7,8 @@ package dev.untaint.core.placement;
  * @param handedOver the previous owner asked this process to take over
  * @param storeFailing the store keeps failing, so the process should get no shard
  */
-public record ShardReport(int shardId, Role role, long writerEpoch, boolean handedOver, long callsPerSecond, boolean storeFailing) {
+public record ShardReport(
+        int shardId, Role role, long writerEpoch, boolean handedOver, long callsPerSecond, boolean storeFailing) {
     /** What the process does for the shard. */
     public enum Role {
         /** It follows the stream, and its store is far behind. */

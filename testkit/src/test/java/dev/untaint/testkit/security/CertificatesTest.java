@@ -104,11 +104,14 @@ class CertificatesTest {
 
     @Test
     void refusesAndRenewsACertificateWithAnotherKeyOrAuthority(@TempDir Path otherDirectory) throws IOException {
-        ClusterFile other = ClusterDirectory.create(otherDirectory, Scripts.createSpec(1).build()).readClusterFile();
+        ClusterFile other = ClusterDirectory.create(
+                        otherDirectory, Scripts.createSpec(1).build())
+                .readClusterFile();
         String foreign = Files.readString(ClusterTls.find(other).orElseThrow().getNodeFile("s0-0"));
         Path file = tls.getNodeFile("s0-0");
         Pattern keyBlock = Pattern.compile("(?s)-----BEGIN PRIVATE KEY-----.*-----END PRIVATE KEY-----");
-        String foreignKey = keyBlock.matcher(foreign).results().findFirst().orElseThrow().group();
+        String foreignKey =
+                keyBlock.matcher(foreign).results().findFirst().orElseThrow().group();
         ThrowingCallable load = () -> tls.createNodeContext("s0-0", Authority.LOG);
 
         Files.writeString(file, keyBlock.matcher(Files.readString(file)).replaceFirst(foreignKey));

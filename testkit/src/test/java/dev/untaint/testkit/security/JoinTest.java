@@ -134,7 +134,9 @@ class JoinTest {
                 ConfigJson.write(clusterFile, root);
 
                 await().atMost(Duration.ofSeconds(20))
-                        .until(() -> ClusterFile.read(joinedFile).settings().trustedGateways(), List.of("other")::equals);
+                        .until(
+                                () -> ClusterFile.read(joinedFile).settings().trustedGateways(),
+                                List.of("other")::equals);
             }
         }
     }

@@ -96,7 +96,7 @@ public final class Standby {
                 receipt,
                 isCurrent(),
                 preferred || takingOver,
-takingOver ? cutOffCallerCount : 0);
+                takingOver ? cutOffCallerCount : 0);
         if (awaitingResponse) {
             context.group.sendToAll(follow);
         } else {
