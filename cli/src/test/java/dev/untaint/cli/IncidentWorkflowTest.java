@@ -59,10 +59,12 @@ class IncidentWorkflowTest extends MarketplaceTestBase {
 
         assertThat(cluster.runForJson("audit", "--repair", id))
                 .map(row ->
-                        row.path("actor").asString() + " " + row.path("action").asString())
+                        row.path("actor").asString() + " " + row.path("action").asString()
+                                + (row.path("outcome").asString().equals("accepted") ? "" : " refused"))
                 .containsExactly(
                         "alice worklist.sign_off",
                         "alice worklist.sign_off",
+                        "root worklist.sign_off refused",
                         "root export",
                         "root export",
                         "root export",
