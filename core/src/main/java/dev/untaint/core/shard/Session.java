@@ -161,6 +161,10 @@ final class Session extends SessionScope {
         if (serving || servedAtLastTick) {
             lastServingMillis = nowMillis;
         }
+        if (!serving && repair.isCaughtUp()) {
+            // A group whose commits outlast the lease, as that of a large step can, is slow and not down.
+            lastServingMillis = Math.max(lastServingMillis, stream.getAckMillis());
+        }
         servedAtLastTick = serving;
         if (nowMillis >= deadlineCheckMillis) {
             deadlineCheckMillis = nowMillis + DEADLINE_CHECK_MILLIS;

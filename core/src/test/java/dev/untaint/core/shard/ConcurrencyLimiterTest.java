@@ -116,6 +116,7 @@ class ConcurrencyLimiterTest {
             assertThat(limiter.tryAcquire()).isTrue();
         }
         limiter.release(1, true);
+        ConcurrencyLimiter.endWindows(List.of(limiter), nowMillis);
         assertThat(runLoad(1_000, 1, CAPACITY).refusedCount()).isPositive();
         runLoad(1_500, 1, CAPACITY);
         assertThat(runLoad(1_000, 1, CAPACITY).refusedCount()).isZero();

@@ -48,6 +48,7 @@ public final class StreamWriter {
 
     private long heartbeatMillis = Long.MIN_VALUE;
     private long resendMillis;
+    private long ackMillis = Long.MIN_VALUE;
     private boolean leaderChanged;
     private boolean flushScheduled;
     private boolean releasing;
@@ -84,6 +85,11 @@ public final class StreamWriter {
 
     public boolean isDurable(long position) {
         return position <= durablePosition;
+    }
+
+    /** Returns when the group last acknowledged a further append. */
+    public long getAckMillis() {
+        return ackMillis;
     }
 
     public boolean hasLease(long nowMillis) {
@@ -215,6 +221,7 @@ public final class StreamWriter {
                     + Leases.DURATION_MILLIS
                     + sent.message().leaseExtensionMillis();
             sampleLatency(sent);
+            ackMillis = context.getMonotonicMillis();
             resendMillis = context.getMonotonicMillis() + RESEND_MILLIS;
             context.ids.setLimitMillis(sent.message().idLimitMillis());
             session.storeWriter.addRecords(batch);
