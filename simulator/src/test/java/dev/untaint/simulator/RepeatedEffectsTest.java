@@ -10,6 +10,7 @@ import static dev.untaint.simulator.Scenario.B;
 import static dev.untaint.simulator.Scenario.USER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.WithheldKind;
@@ -19,6 +20,7 @@ import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.ServiceKey;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -144,6 +146,88 @@ class RepeatedEffectsTest {
         completeRun(program);
 
         assertEffects(List.of("pay", "pay", "pay"), List.of());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void equalEffectsThatWerePartlyCancelledAreNotExecutedAgain(boolean runsAnew) {
+        Program program = Program.createCommand(
+                A, READ_FIRST, emitPayout("charge", 3 * DELAY_MILLIS), emitPayout("charge", 0), SLEEP);
+        if (runsAnew) {
+            abortRun(program, FIRST);
+            completeRun(program);
+        } else {
+            completeRun(program);
+            incidents.runResubmission(incidents.runRepair(FIRST));
+        }
+
+        assertEffects(List.of("charge"), List.of("charge"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newRunListsAChangedPayoutThatFollowsAnAdditionalEffect(boolean changesKey) {
+        ServiceKey other = changesKey ? incidents.findKeyOnOtherShard(B) : B;
+        for (ServiceKey key : List.of(B, other)) {
+            scenario.runCommand(USER, key, setFlag("honest", true));
+        }
+        for (ServiceKey key : List.of(B, other)) {
+            scenario.runCommand(FIRST, key, setFlag("honest", false));
+        }
+        Program program = Program.createCommand(
+                A,
+                callKey(B, requireFlag("honest"), emitPayout("voucher", 0)),
+                callKey(B, requireFlag(FIRST), emitPayout("88", 0)),
+                callKey(other, requireFlag("honest"), emitPayout("80", 0)),
+                SLEEP);
+        abortRun(program, FIRST);
+        completeRun(program);
+
+        scenario.assertPromisesHold();
+        assertThat(incidents.listExecutedPayloads()).containsExactly("88");
+        assertThat(incidents.listWorklistPayloads()).containsExactlyInAnyOrder("voucher", "80");
+    }
+
+    @Test
+    void newRunWaitsOnlyOnceForAShardThatDoesNotAnswer() {
+        Program program = Program.createCommand(
+                A,
+                READ_FIRST,
+                callKey(A, emitPayout("deposit", 0)),
+                new Instruction.Sleep(2_000),
+                callKey(A, emitPayout("rest", 0)));
+        abortRun(program, FIRST);
+        int nodeId = scenario.getShard(incidents.findKeyOnOtherShard(A)).getNodeId();
+        scenario.holdMessages(
+                envelope -> envelope.sender() == nodeId && envelope.message() instanceof CallMessage.UnpairedEffects);
+
+        ClientRequest request = incidents.submitWithKey(program, "key");
+        scenario.runFor(5_000);
+
+        assertThat(request.isAcknowledged()).isTrue();
+        assertEffects(List.of("deposit"), List.of("rest"));
+    }
+
+    @Test
+    void resubmittedStepsDoNotWaitForThePeriodicFlushOfTheStore() {
+        int callCount = 40;
+        scenario.runCommand(
+                USER,
+                A,
+                Stream.concat(
+                                Stream.of(READ_FIRST),
+                                IntStream.range(0, callCount)
+                                        .mapToObj(index -> callKey(B, emitPayout("pay " + index, DELAY_MILLIS))))
+                        .toArray(Instruction[]::new));
+        incidents.runResubmission(incidents.runRepair(FIRST));
+
+        List<Long> timesMillis = incidents
+                .streamRecords(StreamRecord.Step.class)
+                .filter(step -> !step.details().pairedEmits().isEmpty())
+                .map(StreamRecord.Step::timeMillis)
+                .toList();
+        assertThat(timesMillis).hasSize(callCount);
+        assertThat(timesMillis.getLast() - timesMillis.getFirst()).isLessThan(callCount * 100L);
     }
 
     @Test

@@ -1,9 +1,11 @@
 package dev.untaint.core.resubmission;
 
 import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Rerun.PriorEffect;
 import dev.untaint.core.record.WithheldKind;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides which emits of one step are executed, if earlier runs of its request have emitted effects. An earlier effect
  * is <b>consumed</b> by at most one emit of a run: one with its payload, or one that is executed in its place. Any
- * other emit that might repeat an effect goes on the worklist. Not thread-safe.
+ * other emit that might repeat an effect goes on the worklist. Of equal effects that were partly cancelled, none is
+ * executed again, since sites can shift, and an emit may then stand for either. Not thread-safe.
  */
 public final class EffectRule {
     /** The type digest of an earlier effect whose type is not recorded. */
@@ -30,7 +33,14 @@ public final class EffectRule {
     public record Verdict(
             @Nullable WithheldKind kind, @Nullable PriorEffect partner) {}
 
-    private record Content(long typeDigest, long payloadDigest) {}
+    private record Content(long typeDigest, long payloadDigest) {
+        Content(PriorEffect effect) {
+            this(effect.typeDigest(), effect.payloadDigest());
+        }
+    }
+
+    /** Of all effects that are not cancelled, including the consumed ones. */
+    private final Set<Content> attemptedContents = new HashSet<>();
 
     /** Unconsumed; those that may have reached the outside world come first. */
     private final Map<Content, SequencedSet<PriorEffect>> effectsByContent = new HashMap<>();
@@ -42,6 +52,9 @@ public final class EffectRule {
     /** {@code consumedById} has the effects that earlier steps of the run have paired: true if consumed. */
     public EffectRule(List<PriorEffect> effects, Map<Long, Boolean> consumedById) {
         for (PriorEffect effect : effects) {
+            if (effect.status() != EffectStatus.CANCELLED) {
+                attemptedContents.add(new Content(effect));
+            }
             if (!consumedById.containsKey(effect.effectId())) {
                 getSet(unpairedByType, effect.typeDigest()).add(effect);
             }
@@ -67,39 +80,62 @@ public final class EffectRule {
                 getEqualEffects(emit),
                 effect -> effect.site() == emit.site() || (emit.scope() != 0 && effect.scope() == emit.scope()));
         if (equal != null) {
-            return pairByPayload(equal);
+            return equal.status() == EffectStatus.CANCELLED
+                    ? replaceCancelledEffect(emit, equal)
+                    : pairByPayload(equal);
+        }
+        Set<PriorEffect> equalEffects = getEqualEffects(emit);
+        if (!equalEffects.isEmpty() && equalEffects.stream().allMatch(EffectRule::isAttemptWithoutId)) {
+            // One entry without an id may stand for several equal effects, so its type stays attempted.
+            PriorEffect attempt = getEqualEffects(emit).getFirst();
+            WithheldKind kind = pairByPayload(attempt).kind();
+            getSet(attemptedByType, attempt.typeDigest()).add(attempt);
+            return new Verdict(kind, null);
         }
         PriorEffect partner =
                 findFirst(getSet(unpairedByType, emit.typeDigest()), effect -> effect.site() == emit.site());
         if (hasAttemptedEffects(emit.typeDigest()) || hasAttemptedEffects(ANY_TYPE)) {
             return listEmit(WithheldKind.CHANGED_EFFECT, partner);
         }
-        return partner == null ? listEmit(WithheldKind.NEW_EFFECT, null) : consumeEffect(null, partner);
+        return partner == null ? listEmit(WithheldKind.NEW_EFFECT, null) : replaceCancelledEffect(emit, partner);
     }
 
     /**
      * Decides about an emit of a command that runs anew, which also executes what the aborted runs did not reach. The
-     * rule has only the effects of the emit's key.
+     * rule has only the effects of the emit's key. The partner of a listed emit is never a cancelled effect.
      *
-     * @param attemptedElsewhere another key has an attempted effect of the type that this run has not paired
+     * @param attemptedElsewhere another key may have an attempted effect of the type that this run has not consumed
      */
     public Verdict classifyNewRunEmit(PriorEffect emit, boolean attemptedElsewhere) {
         PriorEffect equal = findFirst(getEqualEffects(emit), _ -> true);
         if (equal != null) {
-            return pairByPayload(equal);
+            return equal.status() == EffectStatus.CANCELLED && attemptedContents.contains(new Content(emit))
+                    ? listEmit(WithheldKind.CHANGED_EFFECT, null)
+                    : pairByPayload(equal);
         }
-        PriorEffect partner = findFirst(getSet(unpairedByType, emit.typeDigest()), _ -> true);
-        if (partner == null) {
-            return new Verdict(attemptedElsewhere ? WithheldKind.CHANGED_EFFECT : null, null);
+        Set<PriorEffect> unpaired = getSet(unpairedByType, emit.typeDigest());
+        if (attemptedElsewhere || hasAttemptedEffects(emit.typeDigest())) {
+            return listEmit(
+                    WithheldKind.CHANGED_EFFECT,
+                    findFirst(unpaired, effect -> effect.status() != EffectStatus.CANCELLED));
         }
-        return partner.status() == EffectStatus.CANCELLED
-                ? consumeEffect(null, partner)
-                : listEmit(WithheldKind.CHANGED_EFFECT, partner);
+        PriorEffect partner = findFirst(unpaired, _ -> true);
+        return partner == null ? new Verdict(null, null) : consumeEffect(null, partner);
     }
 
     /** Returns whether an effect of the type is neither cancelled nor consumed. */
     public boolean hasAttemptedEffects(long typeDigest) {
         return !getSet(attemptedByType, typeDigest).isEmpty();
+    }
+
+    /** A resubmission of schema version 4 has recorded no id or site of the earlier effects. */
+    private static boolean isAttemptWithoutId(PriorEffect effect) {
+        return effect.effectId() == Ids.NONE && effect.status() != EffectStatus.CANCELLED;
+    }
+
+    private Verdict replaceCancelledEffect(PriorEffect emit, PriorEffect partner) {
+        return consumeEffect(
+                attemptedContents.contains(new Content(emit)) ? WithheldKind.CHANGED_EFFECT : null, partner);
     }
 
     private Verdict pairByPayload(PriorEffect partner) {
@@ -127,7 +163,7 @@ public final class EffectRule {
     }
 
     private SequencedSet<PriorEffect> getEqualEffects(PriorEffect effect) {
-        return getSet(effectsByContent, new Content(effect.typeDigest(), effect.payloadDigest()));
+        return getSet(effectsByContent, new Content(effect));
     }
 
     private static <K> SequencedSet<PriorEffect> getSet(Map<K, SequencedSet<PriorEffect>> sets, K key) {

@@ -43,12 +43,12 @@ public final class RunEffects {
         return new RunEffects(store, run, JournalLayout.createEffectPrefix(run, key), key::equals);
     }
 
-    /** Returns, for each type with an attempted effect that {@code run} has not paired, the last run that has one. */
+    /** Returns, for each type with an attempted effect that {@code run} has not consumed, the last run that has one. */
     public static Map<String, Long> findUnpairedRunIds(Store store, KeyedRun run, Predicate<String> keyFilter) {
         var effects = new RunEffects(store, run, Table.KEYED_EFFECT.createKey(run.firstRequestId()), keyFilter);
         Map<String, Long> runIdsByType = new TreeMap<>();
         for (Entry entry : effects.entries) {
-            if (entry.attempted && !effects.consumedById.containsKey(entry.id)) {
+            if (entry.attempted && !effects.consumedById.getOrDefault(entry.id, false)) {
                 runIdsByType.merge(entry.effect.type(), entry.runId, Math::max);
             }
         }

@@ -19,7 +19,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** The emits of a resubmitted request. The id of an earlier payout is its site. */
+/** The emits of a resubmitted request and of a new run. The id of an earlier payout is its site. */
 class EffectRuleTest {
     private static final long PAYOUT = 1;
     private static final long EMAIL = 2;
@@ -58,10 +58,51 @@ class EffectRuleTest {
     }
 
     @Test
-    void executesACancelledEffectOnlyAfterItsAttemptedEqual() {
+    void executesNoEmitThatEqualsBothACancelledAndAnAttemptedEffect() {
         EffectRule rule = createRule(createPayout(1, 5, CANCELLED), createPayout(2, 5, IRREVERSIBLE));
         assertThat(classifyPayout(rule, 1, 5)).isEqualTo(UNCHANGED_EFFECT);
-        assertThat(classifyPayout(rule, 2, 5)).isNull();
+        assertThat(classifyPayout(rule, 2, 5)).isEqualTo(CHANGED_EFFECT);
+
+        PriorEffect ofSibling = createPayout(2, 5, IRREVERSIBLE).withSite(2, SCOPE + 1);
+        assertThat(classifyPayout(createRule(createPayout(1, 5, CANCELLED), ofSibling), 1, 5))
+                .isEqualTo(CHANGED_EFFECT);
+
+        var laterStep = new EffectRule(
+                List.of(createPayout(1, 5, IRREVERSIBLE), createPayout(2, 9, CANCELLED)), Map.of(1L, true));
+        assertThat(classifyPayout(laterStep, 2, 5)).isEqualTo(CHANGED_EFFECT);
+
+        EffectRule newRun = createRule(createPayout(1, 5, CANCELLED), createPayout(2, 5, UNKNOWN));
+        assertThat(classifyNewRunPayout(newRun, 5, false)).isEqualTo(UNCHANGED_EFFECT);
+        assertThat(classifyNewRunPayout(newRun, 5, false)).isEqualTo(CHANGED_EFFECT);
+    }
+
+    @Test
+    void newRunExecutesAnotherPayloadOnlyAfterAllAttemptedEffectsAreRepeated() {
+        EffectRule rule = createRule(createPayout(1, 7, CANCELLED), createPayout(2, 88, UNKNOWN));
+        assertThat(classifyNewRunPayout(rule, 80, false)).isEqualTo(CHANGED_EFFECT);
+        assertThat(classifyNewRunPayout(rule, 81, false)).isEqualTo(CHANGED_EFFECT);
+        assertThat(classifyNewRunPayout(rule, 88, false)).isEqualTo(UNCHANGED_EFFECT);
+        assertThat(classifyNewRunPayout(rule, 82, true)).isEqualTo(CHANGED_EFFECT);
+        assertThat(classifyNewRunPayout(rule, 83, false)).isNull();
+        assertThat(classifyNewRunPayout(rule, 84, false)).isNull();
+    }
+
+    @Test
+    void newRunExecutesACancelledEffectWithItsPayload() {
+        EffectRule rule = createRule(createPayout(1, 7, CANCELLED), createPayout(2, 88, UNKNOWN));
+        assertThat(classifyNewRunPayout(rule, 7, true)).isNull();
+        assertThat(classifyNewRunPayout(rule, 7, false)).isEqualTo(CHANGED_EFFECT);
+    }
+
+    @Test
+    void recognizesAnExecutedEffectOfSchemaVersion4ByItsDigest() {
+        var executed = new PriorEffect(PAYOUT, 5, IRREVERSIBLE, Ids.NONE, 0, 0);
+        EffectRule rule = createRule(executed);
+        assertThat(classifyPayout(rule, 1, 5)).isEqualTo(UNCHANGED_EFFECT);
+        assertThat(classifyPayout(rule, 2, 5)).isEqualTo(CHANGED_EFFECT);
+        assertThat(classifyPayout(createRule(executed), 1, 6)).isEqualTo(CHANGED_EFFECT);
+        assertThat(classifyPayout(createRule(executed, new PriorEffect(PAYOUT, 5, CANCELLED, Ids.NONE, 0, 0)), 1, 5))
+                .isEqualTo(CHANGED_EFFECT);
     }
 
     @Test
@@ -98,6 +139,11 @@ class EffectRuleTest {
 
     private static EffectRule createRule(PriorEffect... effects) {
         return new EffectRule(List.of(effects), Map.of());
+    }
+
+    private static @Nullable WithheldKind classifyNewRunPayout(EffectRule rule, int cents, boolean attemptedElsewhere) {
+        return rule.classifyNewRunEmit(createPayout(0, cents, UNKNOWN), attemptedElsewhere)
+                .kind();
     }
 
     private static @Nullable WithheldKind classifyPayout(EffectRule rule, long site, int cents) {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
@@ -167,8 +168,19 @@ class IdempotencyKeyTest extends ShardFixture {
 
     /** Each letter is the payload of an emit in a step of its own. That of "c" is delayed, and so cancelled. */
     @ParameterizedTest
-    @CsvSource({"a, ab, b", "aa, aaa, a", "ac, ac, c", "ca, xa, x", "a, xb, b", "a, xa, ''", "ab, ba, ''"})
-    void commandThatCutoverHasAbortedRunsAnewWithoutItsAttemptedEffects(String first, String second, String expected) {
+    @CsvSource({
+        "a, ab, b, ''",
+        "aa, aaa, a, ''",
+        "ac, ac, c, ''",
+        "ca, ca, c, ''",
+        "ca, ax, x, ''",
+        "ca, xa, '', x",
+        "a, xb, '', xb",
+        "a, xa, '', x",
+        "ab, ba, '', ''"
+    })
+    void commandThatCutoverHasAbortedRunsAnewWithoutItsAttemptedEffects(
+            String first, String second, String expected, String expectedListed) {
         defineEmits(first);
         PendingResponse aborted = pay();
         advance(50);
@@ -186,6 +198,11 @@ class IdempotencyKeyTest extends ShardFixture {
                         .map(emit -> new String(emit.payload(), StandardCharsets.UTF_8))
                         .collect(Collectors.joining()))
                 .isEqualTo(expected);
+        assertThat(group.getRecords(StreamRecord.Withheld.class).stream()
+                        .filter(withheld -> withheld.kind().needsSignOff())
+                        .map(withheld -> new String(withheld.payload(), StandardCharsets.UTF_8))
+                        .collect(Collectors.joining()))
+                .isEqualTo(expectedListed);
         assertThat(getResponse(pay()).requestId())
                 .isEqualTo(getResponse(repeated).requestId());
     }

@@ -2,7 +2,6 @@ package dev.untaint.simulator.invariant;
 
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
-import dev.untaint.core.record.StepDetails;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.simulator.cluster.DurableRecord;
@@ -22,10 +21,13 @@ import java.util.function.Consumer;
 
 /**
  * All attempts with one idempotency key get one response, and start another run only after one that changed nothing, or
- * that a repair undid before its end. A later run withholds an emit for each effect that was attempted.
+ * that a repair undid before its end. A later run repeats each attempted effect of a key and type before it
+ * executes one, unless only cancelled effects have that payload.
  */
 final class IdempotencyInvariant implements Invariant {
-    private record EmitTarget(ServiceKey key, String type, String payload) {}
+    private record EmitTarget(ServiceKey key, String type) {}
+
+    private record Content(EmitTarget target, String payload) {}
 
     @Override
     public String getPromise() {
@@ -90,7 +92,9 @@ final class IdempotencyInvariant implements Invariant {
     private static void checkEffects(
             String key, Collection<List<DurableRecord>> runs, Set<Long> attemptedIds, Consumer<String> report) {
         Map<EmitTarget, Integer> attemptedCounts = new LinkedHashMap<>();
+        Map<Content, Boolean> attemptedByContent = new HashMap<>();
         for (List<DurableRecord> records : runs) {
+            Map<Content, Boolean> earlierAttemptedByContent = new HashMap<>(attemptedByContent);
             Map<EmitTarget, Integer> earlierCounts = new HashMap<>(attemptedCounts);
             Map<ServiceKey, Long> withheldCounts = new HashMap<>();
             for (DurableRecord durable : records) {
@@ -99,14 +103,18 @@ final class IdempotencyInvariant implements Invariant {
                 long withheldCount = withheldCounts.merge(
                         serviceKey,
                         step.details().pairedEmits().stream()
-                                .filter(StepDetails.PairedEmit::withheld)
+                                .filter(paired -> paired.withheld() && !paired.isListed())
                                 .count(),
                         Long::sum);
                 for (Op op : step.ops()) {
-                    if (op instanceof Op.Emit emit && attemptedIds.contains(emit.effectId())) {
-                        var target = new EmitTarget(serviceKey, emit.type(), Arrays.toString(emit.payload()));
-                        attemptedCounts.merge(target, 1, Integer::sum);
-                        if (withheldCount < earlierCounts.getOrDefault(target, 0)) {
+                    if (op instanceof Op.Emit emit) {
+                        var target = new EmitTarget(serviceKey, emit.type());
+                        var content = new Content(target, Arrays.toString(emit.payload()));
+                        boolean isAttempted = attemptedIds.contains(emit.effectId());
+                        attemptedCounts.merge(target, isAttempted ? 1 : 0, Integer::sum);
+                        attemptedByContent.merge(content, isAttempted, Boolean::logicalOr);
+                        boolean wasOnlyCancelled = !earlierAttemptedByContent.getOrDefault(content, true);
+                        if (!wasOnlyCancelled && withheldCount < earlierCounts.getOrDefault(target, 0)) {
                             report.accept(key + " repeats an attempted effect in " + durable);
                         }
                     }

@@ -10,6 +10,7 @@ import dev.untaint.core.record.WithheldKind;
 import dev.untaint.simulator.cluster.DurableRecord;
 import dev.untaint.simulator.workload.EffectSink;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -92,7 +93,11 @@ final class ResubmissionInvariant implements Invariant {
                 .forEach(id -> report.accept("undone request " + id + " was neither skipped nor run"));
     }
 
-    /** The effects that a rerun executes, and those attempted before it, are at most as many as the first run had. */
+    /**
+     * The effects that a rerun executes, and those attempted before it, are at most as many as the first run had.
+     * It executes no payload that was attempted, and a changed payload only if it has withheld an equal emit for each
+     * attempted effect of the key and type.
+     */
     private static void checkEffects(RunRecord run, RequestLineage lineage, Rerun rerun, Consumer<String> report) {
         Set<Long> deliveredIds =
                 run.deliveries().stream().map(EffectSink.Delivery::effectId).collect(Collectors.toSet());
@@ -100,8 +105,8 @@ final class ResubmissionInvariant implements Invariant {
                 .flatMap(id -> lineage.listTree(id).stream())
                 .distinct()
                 .toList();
-        Map<EmitTarget, List<Long>> earlierEffects = collectEffectIds(lineage, earlierIds);
-        Map<EmitTarget, List<Long>> firstEffects = collectEffectIds(
+        Map<EmitTarget, List<Op.Emit>> earlierEffects = collectEmits(lineage, earlierIds);
+        Map<EmitTarget, List<Op.Emit>> firstEffects = collectEmits(
                 lineage,
                 earlierIds.stream()
                         .filter(id -> lineage.getRequest(id).rerun() == null)
@@ -110,28 +115,50 @@ final class ResubmissionInvariant implements Invariant {
                 .filter(id ->
                         Objects.requireNonNull(lineage.getRequest(id).rerun()).requestId() == rerun.requestId())
                 .toList();
-        collectEffectIds(lineage, ownIds).forEach((target, effectIds) -> {
-            long attemptedCount = earlierEffects.getOrDefault(target, List.of()).stream()
-                    .filter(deliveredIds::contains)
-                    .count();
-            if (effectIds.size() + attemptedCount
-                    > firstEffects.getOrDefault(target, List.of()).size()) {
+        collectEmits(lineage, ownIds).forEach((target, emits) -> {
+            List<Op.Emit> earlier = earlierEffects.getOrDefault(target, List.of());
+            List<Op.Emit> attempted = earlier.stream()
+                    .filter(emit -> deliveredIds.contains(emit.effectId()))
+                    .toList();
+            boolean hasUnrepeatedAttempts = countEqualWithheldEmits(lineage, ownIds, target) < attempted.size();
+            if (emits.size() + attempted.size()
+                            > firstEffects.getOrDefault(target, List.of()).size()
+                    || emits.stream()
+                            .anyMatch(emit -> hasPayload(attempted, emit)
+                                    || (hasUnrepeatedAttempts && !hasPayload(earlier, emit)))) {
                 report.accept("request " + rerun.requestId() + " adds or repeats an effect: " + target);
             }
         });
     }
 
-    private static Map<EmitTarget, List<Long>> collectEffectIds(RequestLineage lineage, List<Long> requestIds) {
-        Map<EmitTarget, List<Long>> effectIds = new LinkedHashMap<>();
+    private static boolean hasPayload(List<Op.Emit> emits, Op.Emit emit) {
+        return emits.stream().anyMatch(other -> Arrays.equals(other.payload(), emit.payload()));
+    }
+
+    private static long countEqualWithheldEmits(RequestLineage lineage, List<Long> requestIds, EmitTarget target) {
+        long count = 0;
+        for (DurableRecord durable : lineage.listSteps(requestIds)) {
+            var step = (StreamRecord.Step) durable.record();
+            count += step.details().pairedEmits().stream()
+                    .filter(paired -> paired.withheld() && paired.samePayload())
+                    .map(paired -> Objects.requireNonNull(paired.pairing()).type())
+                    .filter(type -> target.equals(new EmitTarget(durable.shard().service(), step.key(), type)))
+                    .count();
+        }
+        return count;
+    }
+
+    private static Map<EmitTarget, List<Op.Emit>> collectEmits(RequestLineage lineage, List<Long> requestIds) {
+        Map<EmitTarget, List<Op.Emit>> emits = new LinkedHashMap<>();
         for (DurableRecord durable : lineage.listSteps(requestIds)) {
             var step = (StreamRecord.Step) durable.record();
             for (Op op : step.ops()) {
                 if (op instanceof Op.Emit emit) {
                     var target = new EmitTarget(durable.shard().service(), step.key(), emit.type());
-                    effectIds.computeIfAbsent(target, _ -> new ArrayList<>()).add(emit.effectId());
+                    emits.computeIfAbsent(target, _ -> new ArrayList<>()).add(emit);
                 }
             }
         }
-        return effectIds;
+        return emits;
     }
 }

@@ -17,18 +17,34 @@ import java.util.TreeSet;
 /**
  * Holds a step back until {@link EmitPairing} can know all earlier effects of its request. A command that runs anew may
  * emit on other keys than its aborted runs did, so each of its steps first asks all shards of the service for the
- * effects on those. Owner thread only.
+ * effects on those. If a shard does not answer in time, the step runs, and assumes that the shard has such effects of
+ * every type. Owner thread only.
  */
 public final class EffectLookups {
     private static final long RESEND_MILLIS = 100;
+    private static final long TIMEOUT_MILLIS = 2_000;
+    /** After a timeout, no step waits for the shard for this long, unless it answers meanwhile. */
+    private static final long BACKOFF_MILLIS = 10_000;
+
+    /** The {@link RunEffects#findUnpairedRunIds} of all keys but the call's. */
+    record Result(Map<String, Long> runIdsByType, boolean isComplete) {
+        static final Result EMPTY = new Result(Map.of(), true);
+
+        /** Returns the last run that may have an attempted, unconsumed effect of {@code type}, or {@link Ids#NONE}. */
+        long findLastRunId(String type) {
+            return isComplete ? runIdsByType.getOrDefault(type, Ids.NONE) : Long.MAX_VALUE;
+        }
+    }
 
     private static final class Lookup {
         final CallMessage.FindUnpairedEffects message;
         final Set<Integer> pendingShardIds = new TreeSet<>();
         final Map<String, Long> runIdsByType = new HashMap<>();
+        final long deadlineMillis;
         long resendMillis = Long.MIN_VALUE;
 
-        Lookup(CallMessage.FindUnpairedEffects message) {
+        Lookup(CallMessage.FindUnpairedEffects message, long deadlineMillis) {
+            this.deadlineMillis = deadlineMillis;
             this.message = message;
         }
     }
@@ -38,9 +54,13 @@ public final class EffectLookups {
     private final ShardContext context;
     private final Map<Call, Lookup> lookupsByCall = new HashMap<>();
     private final Map<Long, Lookup> lookupsById = new HashMap<>();
+    private final Map<Integer, Long> backoffEndMillisByShard = new HashMap<>();
 
     /** The last step with paired emits of each run or resubmitted request, in position order, until it is stored. */
     private final SequencedMap<Long, Long> positionsByRun = new LinkedHashMap<>();
+
+    /** The store gets the records up to this position as soon as they are durable. */
+    private long flushPosition;
 
     private int statusEpoch;
     /** With this position, the store has the statuses of the repair of {@link #statusEpoch}. */
@@ -64,14 +84,14 @@ public final class EffectLookups {
         return !run.followsAbortedRun() || (hasStoredEffects(run) && isLookupDone(call, run));
     }
 
-    /** Ends the lookup of {@code call}, and returns {@link RunEffects#findUnpairedRunIds} for all other keys. */
-    Map<String, Long> takeResult(Call call) {
+    /** Ends the lookup of {@code call}, and returns what it has found. */
+    Result takeResult(Call call) {
         Lookup lookup = lookupsByCall.isEmpty() ? null : lookupsByCall.remove(call);
         if (lookup == null) {
-            return Map.of();
+            return Result.EMPTY;
         }
         lookupsById.remove(lookup.message.lookupId());
-        return lookup.runIdsByType;
+        return new Result(lookup.runIdsByType, lookup.pendingShardIds.isEmpty());
     }
 
     void onEmitsPaired(long runId, long position) {
@@ -84,7 +104,22 @@ public final class EffectLookups {
 
     private boolean hasStoredPairings(long runId) {
         Long position = positionsByRun.get(runId);
-        return position == null || session.isStored(position);
+        return position == null || requestStored(position);
+    }
+
+    /** Returns whether the store has the record at {@code position}. If not, it is flushed without the usual delay. */
+    private boolean requestStored(long position) {
+        if (session.isStored(position)) {
+            return true;
+        }
+        if (position > flushPosition) {
+            flushPosition = position;
+            session.stream.awaitDurable(
+                    position,
+                    () -> session.storeWriter.submit(
+                            () -> position, session.guard(_ -> parts.admission.retryParkedCalls())));
+        }
+        return false;
     }
 
     private boolean hasStoredEffects(KeyedRun run) {
@@ -94,7 +129,7 @@ public final class EffectLookups {
             statusEpoch = parts.repair.getEpoch();
             statusPosition = session.stream.getLastPosition();
         }
-        return session.isStored(statusPosition) && hasStoredPairings(run.requestId());
+        return requestStored(statusPosition) && hasStoredPairings(run.requestId());
     }
 
     private boolean isLookupDone(Call call, KeyedRun run) {
@@ -110,12 +145,24 @@ public final class EffectLookups {
                 session.send(shardId, lookup.message);
             }
         }
-        return lookup.pendingShardIds.isEmpty();
+        if (nowMillis >= lookup.deadlineMillis) {
+            for (int shardId : lookup.pendingShardIds) {
+                backoffEndMillisByShard.put(shardId, nowMillis + BACKOFF_MILLIS);
+            }
+        }
+        return !needsAnswers(lookup, nowMillis);
+    }
+
+    private boolean needsAnswers(Lookup lookup, long nowMillis) {
+        return lookup.pendingShardIds.stream()
+                .anyMatch(shardId -> nowMillis >= backoffEndMillisByShard.getOrDefault(shardId, Long.MIN_VALUE));
     }
 
     private Lookup startLookup(Call call, KeyedRun run) {
-        var lookup = new Lookup(new CallMessage.FindUnpairedEffects(
-                context.createMessageId(), context.topology.getVersion(), statusEpoch, run, call.key));
+        var lookup = new Lookup(
+                new CallMessage.FindUnpairedEffects(
+                        context.createMessageId(), context.topology.getVersion(), statusEpoch, run, call.key),
+                context.getMonotonicMillis() + TIMEOUT_MILLIS);
         for (ShardInfo shard : context.topology.getShards()) {
             if (shard.service().equals(context.info.service())) {
                 lookup.pendingShardIds.add(shard.id());
@@ -152,10 +199,11 @@ public final class EffectLookups {
     }
 
     public void onAnswer(int senderId, CallMessage.UnpairedEffects answer) {
+        backoffEndMillisByShard.remove(senderId);
         Lookup lookup = lookupsById.get(answer.lookupId());
         if (lookup != null && lookup.pendingShardIds.remove(senderId)) {
             answer.types().forEach(unpaired -> lookup.runIdsByType.merge(unpaired.type(), unpaired.runId(), Math::max));
-            if (lookup.pendingShardIds.isEmpty()) {
+            if (!needsAnswers(lookup, context.getMonotonicMillis())) {
                 parts.admission.retryParkedCalls();
             }
         }

@@ -15,7 +15,7 @@ import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.store.KeyedEffect;
 import dev.untaint.core.store.RunEffects;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,18 +31,17 @@ final class EmitPairing {
     private final ShardContext context;
     private final Call call;
     private final long timeMillis;
-    private final Map<String, Long> otherRunIdsByType;
+    private final EffectLookups.Result otherKeys;
     private final List<PairedEmit> pairedEmits = new ArrayList<>();
     private final List<StreamRecord.Withheld> records = new ArrayList<>();
     private final Set<Long> storedDigests = new HashSet<>();
     private @Nullable EffectRule rule;
 
-    /** {@code otherRunIdsByType} is the result of {@link EffectLookups}. */
-    EmitPairing(ShardContext context, Call call, long timeMillis, Map<String, Long> otherRunIdsByType) {
+    EmitPairing(ShardContext context, Call call, long timeMillis, EffectLookups.Result otherKeys) {
         this.context = context;
         this.call = call;
         this.timeMillis = timeMillis;
-        this.otherRunIdsByType = otherRunIdsByType;
+        this.otherKeys = otherKeys;
     }
 
     List<PairedEmit> getPairedEmits() {
@@ -68,7 +67,7 @@ final class EmitPairing {
                 emit.effectId(),
                 0,
                 0);
-        boolean attemptedElsewhere = otherRunIdsByType.containsKey(emit.type());
+        boolean attemptedElsewhere = otherKeys.findLastRunId(emit.type()) != Ids.NONE;
         RerunGuard guard = call.guard;
         EffectRule.Verdict verdict = guard == null
                 ? rule.classifyNewRunEmit(effect, attemptedElsewhere)
@@ -76,7 +75,10 @@ final class EmitPairing {
                         effect.withSite(guard.createNextSite(emit.type()), mayLackPairings() ? 0 : guard.getScope()));
         WithheldKind kind = verdict.kind();
         PriorEffect partner = verdict.partner();
-        long partnerId = partner == null ? Ids.NONE : partner.effectId();
+        // An emit that repeats an effect without an id stands for that effect from now on.
+        long partnerId = partner != null
+                ? partner.effectId()
+                : kind == WithheldKind.UNCHANGED_EFFECT ? emit.effectId() : Ids.NONE;
         long effectId = kind == WithheldKind.UNCHANGED_EFFECT ? partnerId : emit.effectId();
         boolean hasOtherAttempts = guard == null
                 && kind != WithheldKind.UNCHANGED_EFFECT
@@ -125,19 +127,18 @@ final class EmitPairing {
         return new EffectRule(rerun == null ? listAbortedEffects(stored) : rerun.effects(), stored.getConsumedById());
     }
 
-    /** Returns the effects in the order in which emits with other payloads are paired with them. */
+    /** Omits each cancelled effect in whose place a later run may have attempted another, on any key. */
     private List<PriorEffect> listAbortedEffects(RunEffects stored) {
         List<RunEffects.Entry> entries = new ArrayList<>(stored.getEntries());
-        // A later run may have executed on another key what was cancelled on this one.
-        boolean anyReplaced = entries.removeIf(entry -> !entry.attempted()
+        Map<String, Long> lastRunIdsByType = new HashMap<>();
+        entries.stream()
+                .filter(RunEffects.Entry::attempted)
+                .forEach(entry -> lastRunIdsByType.merge(entry.effect().type(), entry.runId(), Math::max));
+        entries.removeIf(entry -> !entry.attempted()
                 && (stored.isReplaced(entry.id())
-                        || otherRunIdsByType.getOrDefault(entry.effect().type(), Ids.NONE) > entry.runId()));
+                        || lastRunIdsByType.getOrDefault(entry.effect().type(), Ids.NONE) > entry.runId()
+                        || otherKeys.findLastRunId(entry.effect().type()) > entry.runId()));
         entries.forEach(entry -> storedDigests.add(entry.effect().payloadDigest()));
-        // The order of ids is the order of emits only within one execution of the handler.
-        if (anyReplaced
-                || entries.stream().map(RunEffects.Entry::runId).distinct().count() > 1) {
-            entries.sort(Comparator.comparing(entry -> !entry.attempted()));
-        }
         return entries.stream()
                 .map(entry -> new PriorEffect(
                         getTypeDigest(entry.effect().type()),
