@@ -8,13 +8,16 @@ and wrote it back without it.
 **Fix.** `UnknownMembers` copies them from the value that the call has read, or that an operation got. A blind `set` stays blind, since it must not depend on the old value.
 A member is unknown if the stored JSON has it, its re-encoding does not, and adding it does not change what this version reads.
 
-**Rejected.** Refusing the write: no value says whether its writer was newer or older, so a service that removes a member could never write again. Jackson's handler for unknown
+**Rejected.** Refusing every such write: no value says whether its writer was newer or older, so a service that removes a member could never write again. Jackson's handler for unknown
 properties: `ignoreUnknown` bypasses it, and it has no path for buffered members.
 
 **Failed attempt.** The first version also kept members in a call that `346f68fe` had started, whose record lacked them. A model-written test of the fix found those children interrupted after the upgrade.
 
-**What remains.** The runtime cannot tell a changed object from another one at the same path, so the other one gets the member too. A list element that both changes and moves
-loses it, and so does a value that travels through another call or field.
+The first version also gave a changed list element the members of the element at its index. The same test then saw one payee get another's IBAN. A list element has no identity, so that write is
+now refused, or deferred, unless the type declares that it ignores the member.
+
+**What remains.** An object that replaces another at the same path gets the member too, as a row keeps a column. A value that travels through another call or field loses it, and so does a changed list element
+in an operation that a repair runs again.
 
 **Cost.** One more decoding and encoding per operation on a JSON value, and per `set` after a read. It was not measured by itself.
 

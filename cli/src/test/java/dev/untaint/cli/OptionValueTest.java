@@ -10,7 +10,7 @@ import picocli.CommandLine.ParseResult;
 
 class OptionValueTest {
     @ParameterizedTest
-    @ValueSource(strings = {"-h7Kq2", "-V", "--json", "plan"})
+    @ValueSource(strings = {"-h7Kq2", "-V", "--json", "plan", "--"})
     void takesAnyTextAsAPrincipal(String principal) {
         for (List<String> command :
                 List.of(List.of("contain"), List.of("find", "requests"), List.of("repair", "plan"))) {
@@ -20,8 +20,8 @@ class OptionValueTest {
                     .map(CommandLine::getParseResult)
                     .toList();
 
-            assertThat(results.getLast().matchedOption("--principal").stringValues())
-                    .containsExactly(principal);
+            assertThat(results.getLast().commandSpec().findOption("--principal").<String>getValue())
+                    .isEqualTo(principal);
         }
     }
 }

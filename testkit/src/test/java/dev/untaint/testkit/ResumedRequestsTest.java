@@ -36,6 +36,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
@@ -78,7 +79,7 @@ class ResumedRequestsTest {
 
     public record Payment(long cents) {}
 
-    public record LaterPayment(long cents, long tip, Long coupon) {}
+    public record LaterPayment(long cents, long tip, Long coupon, Optional<String> memo) {}
 
     public record Receipt(long balance) {}
 
@@ -340,9 +341,9 @@ class ResumedRequestsTest {
 
         EmbeddedShard.Result<Long> first = ledger.call(caller, draw, "k", new Payment(5));
 
-        assertThat(ledger.call(caller, laterDraw, "k", new LaterPayment(5, 0, null)))
+        assertThat(ledger.call(caller, laterDraw, "k", new LaterPayment(5, 0, null, Optional.empty())))
                 .isEqualTo(first);
-        assertThatThrownBy(() -> ledger.call(caller, laterDraw, "k", new LaterPayment(5, 0, 0L)))
+        assertThatThrownBy(() -> ledger.call(caller, laterDraw, "k", new LaterPayment(5, 0, 0L, Optional.empty())))
                 .hasMessageContaining("another body");
     }
 

@@ -1,5 +1,6 @@
 package dev.untaint.cli.incident;
 
+import dev.untaint.cli.selector.VerbatimValue;
 import dev.untaint.cli.terminal.Table;
 import dev.untaint.cli.terminal.TerminalText;
 import dev.untaint.client.AdminClient;
@@ -36,7 +37,11 @@ public final class ContainCommand implements Callable<Integer> {
     @Mixin
     ConnectionOptions options;
 
-    @Option(names = "--principal", paramLabel = "NAME", description = "The caller to contain.")
+    @Option(
+            names = "--principal",
+            preprocessor = VerbatimValue.class,
+            paramLabel = "NAME",
+            description = "The caller to contain.")
     @Nullable String principal;
 
     @Option(

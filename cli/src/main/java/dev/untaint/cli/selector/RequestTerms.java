@@ -6,7 +6,7 @@ import picocli.CommandLine.Option;
 
 /** The options that both a search and a selector have. */
 public final class RequestTerms {
-    @Option(names = "--principal", paramLabel = "NAME", description = "The caller.")
+    @Option(names = "--principal", preprocessor = VerbatimValue.class, paramLabel = "NAME", description = "The caller.")
     public @Nullable String principal;
 
     @Mixin

@@ -119,7 +119,8 @@ final class HandlerContext implements CommandContext {
         runOp(step -> {
             Value encoded = ValueCodec.encodeVerified(field.type(), value);
             Value merged = observedValues.computeIfPresent(
-                    field.name(), (_, observed) -> ValueCodec.copyUnknownMembers(field.type(), observed, encoded));
+                    field.name(),
+                    (_, observed) -> ValueCodec.copyUnknownMembers(field.type(), observed, encoded, true));
             step.put(field.name(), merged == null ? encoded : merged);
         });
     }

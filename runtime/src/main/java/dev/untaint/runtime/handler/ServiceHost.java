@@ -154,7 +154,7 @@ public final class ServiceHost implements ServiceCode {
         if (!invocation.resumable()) {
             return handler.get();
         }
-        return ScopedValue.where(ValueCodec.ON_UNKNOWN_CONSTANT, thread::deferAtEndOfStep)
+        return ScopedValue.where(ValueCodec.ON_LATER_VERSION, thread::deferAtEndOfStep)
                 .call(() -> invocation.hasDerivedSeed() ? EarlierMapping.runWith(handler) : handler.get());
     }
 
@@ -223,6 +223,7 @@ public final class ServiceHost implements ServiceCode {
         return ValueCodec.copyUnknownMembers(
                 type,
                 current,
-                verifiesResult ? ValueCodec.encodeVerified(type, after) : ValueCodec.encode(type, after));
+                verifiesResult ? ValueCodec.encodeVerified(type, after) : ValueCodec.encode(type, after),
+                verifiesResult);
     }
 }

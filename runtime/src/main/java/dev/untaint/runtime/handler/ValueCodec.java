@@ -10,6 +10,7 @@ import dev.untaint.runtime.json.StoredJson;
 import dev.untaint.runtime.json.UnknownMembers;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -18,8 +19,8 @@ import tools.jackson.databind.exc.InvalidTypeIdException;
 
 /** Converts between a service's objects and stored values. Arrays are copied, since the shard caches its own. */
 final class ValueCodec {
-    /** Gets the reason if a value has an enum constant or a subtype that a later version may know. */
-    static final ScopedValue<Consumer<String>> ON_UNKNOWN_CONSTANT = ScopedValue.newInstance();
+    /** Gets the reason if a value has an enum constant, a subtype or a member that needs a later version. */
+    static final ScopedValue<Consumer<String>> ON_LATER_VERSION = ScopedValue.newInstance();
 
     private ValueCodec() {}
 
@@ -44,13 +45,30 @@ final class ValueCodec {
         };
     }
 
-    /** Returns {@code value} with the members of {@code replacedValue} that this version of {@code type} lacks. */
-    static Value copyUnknownMembers(ValueType<?> type, Value replacedValue, Value value) {
+    /**
+     * Returns {@code value} with the members of {@code replacedValue} that this version of {@code type} lacks. With
+     * {@code refusesLoss}, it throws {@link HandlerFailedException} for one that it cannot keep.
+     */
+    static Value copyUnknownMembers(ValueType<?> type, Value replacedValue, Value value, boolean refusesLoss) {
         return type.encoding() == ValueType.Encoding.JSON
                         && replacedValue instanceof Value.Bytes(byte[] storedJson)
                         && value instanceof Value.Bytes(byte[] json)
-                ? new Value.Bytes(UnknownMembers.copy(storedJson, json, type.javaType()))
+                ? new Value.Bytes(UnknownMembers.copy(
+                        storedJson, json, type.javaType(), refusesLoss ? ValueCodec::refuseLoss : _ -> {}))
                 : value;
+    }
+
+    private static void refuseLoss(Set<String> names) {
+        String reason = "the write would drop the members " + names + " of a list element, which this version lacks;"
+                + " deploy a version that has them, or declare them with @JsonIgnoreProperties";
+        reportLaterVersion(reason);
+        throw new HandlerFailedException(reason);
+    }
+
+    private static void reportLaterVersion(String reason) {
+        if (ON_LATER_VERSION.isBound()) {
+            ON_LATER_VERSION.get().accept(reason);
+        }
     }
 
     /** Returns null for an absent value, and throws {@link HandlerFailedException} for one of another type. */
@@ -87,10 +105,8 @@ final class ValueCodec {
                 case UNTYPED -> new Bytes(bytes.clone());
             };
         } catch (JacksonException e) {
-            if (isUnknownConstant(e) && ON_UNKNOWN_CONSTANT.isBound()) {
-                ON_UNKNOWN_CONSTANT
-                        .get()
-                        .accept("'" + name + "' has an enum constant or a subtype that this version lacks");
+            if (isUnknownConstant(e)) {
+                reportLaterVersion("'" + name + "' has an enum constant or a subtype that this version lacks");
             }
             throw createMismatch(name, type, e.getOriginalMessage());
         }

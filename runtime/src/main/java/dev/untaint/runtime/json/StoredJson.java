@@ -46,7 +46,10 @@ public final class StoredJson {
         return JsonCodec.encode(fixInsertionOrder(value, type), WRITER);
     }
 
-    /** Like {@link #encode}, but without the members that are null, or a primitive's 0 or false. */
+    /**
+     * Like {@link #encode}, but without the members that are null, an empty {@code Optional}, or a primitive's 0 or
+     * false.
+     */
     public static byte[] encodeWithoutDefaults(@Nullable Object value, Class<?> type) {
         return SPARSE_WRITER.writeValueAsBytes(fixInsertionOrder(value, type));
     }
@@ -58,7 +61,7 @@ public final class StoredJson {
     private static ObjectWriter createSparseWriter() {
         JsonMapper.Builder builder = MAPPER.rebuild()
                 .changeDefaultPropertyInclusion(
-                        inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL));
+                        inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_ABSENT));
         JsonInclude.Value nonDefault = JsonInclude.Value.empty().withValueInclusion(JsonInclude.Include.NON_DEFAULT);
         Stream.of(boolean.class, byte.class, short.class, char.class, int.class, long.class, float.class, double.class)
                 .forEach(type ->

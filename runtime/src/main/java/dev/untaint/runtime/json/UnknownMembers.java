@@ -8,10 +8,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.cfg.JsonNodeFeature;
+import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -29,10 +34,17 @@ public final class UnknownMembers {
 
     private final Map<String, List<Member>> membersByName = new LinkedHashMap<>();
 
+    /** The members of changed array elements. Such an element has no identity, so it cannot get them back. */
+    private final Set<String> lostNames = new TreeSet<>();
+
     private UnknownMembers() {}
 
-    /** Returns {@code json}, which encodes a {@code type}, with the unknown members of {@code storedJson}. */
-    public static byte[] copy(byte[] storedJson, byte[] json, Class<?> type) {
+    /**
+     * Returns {@code json}, which encodes a {@code type}, with the unknown members of {@code storedJson}.
+     *
+     * @param onLoss gets the names that cannot be kept, unless the type declares that it ignores all unknown ones
+     */
+    public static byte[] copy(byte[] storedJson, byte[] json, Class<?> type, Consumer<Set<String>> onLoss) {
         if (EarlierMapping.isEnabled()) {
             return json;
         }
@@ -44,9 +56,24 @@ public final class UnknownMembers {
             JsonNode target = readTree(json);
             UnknownMembers members = new UnknownMembers();
             members.collect(readTree(storedJson), readTree(knownJson), target);
+            if (!members.lostNames.isEmpty() && hasUndeclaredMember(storedJson, type)) {
+                onLoss.accept(members.lostNames);
+            }
             return members.insert(target, json, type);
         } catch (JacksonException _) {
             return json; // The stored value has another type.
+        }
+    }
+
+    private static boolean hasUndeclaredMember(byte[] json, Class<?> type) {
+        try {
+            JsonCodec.MAPPER
+                    .readerFor(type)
+                    .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+                    .readValue(JsonCodec.decodeText(json));
+            return false;
+        } catch (UnrecognizedPropertyException _) {
+            return true;
         }
     }
 
@@ -68,7 +95,6 @@ public final class UnknownMembers {
         int[] knownIndexes = findKnownIndexes(stored, known);
         Map<JsonNode, Queue<Integer>> targetIndexes = indexElements(target);
         List<Integer> changedIndexes = new ArrayList<>();
-        boolean[] isUnchanged = new boolean[target.size()];
         for (int index = 0; index < stored.size(); index++) {
             JsonNode element = known.get(knownIndexes[index]);
             Integer targetIndex =
@@ -76,14 +102,20 @@ public final class UnknownMembers {
             if (targetIndex == null) {
                 changedIndexes.add(index);
             } else {
-                isUnchanged[targetIndex] = true;
                 collect(stored.get(index), element, target.get(targetIndex));
             }
         }
-        for (int index : changedIndexes) {
-            int knownIndex = knownIndexes[index];
-            if (knownIndex < target.size() && !isUnchanged[knownIndex]) {
-                collect(stored.get(index), known.get(knownIndex), target.get(knownIndex));
+        // Without a new element, the others were removed.
+        if (target.size() > stored.size() - changedIndexes.size()) {
+            for (int index : changedIndexes) {
+                JsonNode element = known.get(knownIndexes[index]);
+                UnknownMembers members = new UnknownMembers();
+                members.collect(stored.get(index), element, element.deepCopy());
+                members.membersByName.forEach((name, values) -> {
+                    if (values.stream().anyMatch(member -> !member.value.isNull())) {
+                        lostNames.add(name);
+                    }
+                });
             }
         }
     }

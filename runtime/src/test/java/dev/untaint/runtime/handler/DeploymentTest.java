@@ -185,6 +185,22 @@ class DeploymentTest {
         assertThat(ExchangeEvent.Returned.create(new Bids(descending))).isInstanceOf(ExchangeEvent.Unrecorded.class);
     }
 
+    @Test
+    void neverDropsAnUnknownMemberOfAChangedListElement() {
+        Field<Seller[]> sellers = Field.json("sellers", Seller[].class);
+        Value stored = createJson("[{'tier':'BASIC','rate':1,'iban':'NO93'}]");
+        fields.put("sellers", stored);
+
+        for (boolean isChild : List.of(true, false)) {
+            assertThat(runStep(createExecution(isChild, (context, _) -> {
+                        context.set(sellers, new Seller[] {raiseRate(context.get(sellers)[0])});
+                        return null;
+                    })))
+                    .isInstanceOf(isChild ? StepResult.Defer.class : StepResult.Fail.class);
+        }
+        assertThat(fields).containsEntry("sellers", stored);
+    }
+
     private static Seller raiseRate(Seller seller) {
         return new Seller(seller.tier, seller.rate + 1);
     }

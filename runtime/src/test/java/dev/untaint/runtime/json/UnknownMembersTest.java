@@ -2,13 +2,16 @@ package dev.untaint.runtime.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -19,6 +22,10 @@ class UnknownMembersTest {
     @JsonInclude(JsonInclude.Include.NON_NULL)
     record Cart(
             @JsonAlias("user") String owner, Line first, List<Line> lines, Set<Line> saved, Map<String, Line> byName) {}
+
+    record Payout(String payee) {}
+
+    record Batch(List<Payout> payouts) {}
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
@@ -32,14 +39,29 @@ class UnknownMembersTest {
             {'lines':[{'count':1,'x':1},{'count':2,'x':2}]} | {'lines':[{'count':2},{'count':3}]} \
                 | {'lines':[{'count':2,'x':2},{'count':3}]}
             {'lines':[{'count':1,'x':1},{'count':2,'x':2}]} | {'lines':[{'count':1},{'count':5}]} \
-                | {'lines':[{'count':1,'x':1},{'count':5,'x':2}]}
+                | {'lines':[{'count':1,'x':1},{'count':5}]}
             {'saved':[{'a':1,'count':2},{'a':2,'count':1}]} | {'saved':[{'count':1}]} | {'saved':[{'count':1,'a':2}]}
             [1]                                       | {'owner':'b'}            | {'owner':'b'}
             """)
     void copiesOnlyTheMembersThatTheTypeLacks(String stored, String written, String expected) {
-        byte[] json = UnknownMembers.copy(encodeJson(stored), encodeJson(written), Cart.class);
+        byte[] json = UnknownMembers.copy(
+                encodeJson(stored), encodeJson(written), Cart.class, names -> fail("lost %s", names));
 
         assertThat(new String(json, UTF_8)).isEqualTo(expected.replace('\'', '"'));
+    }
+
+    @Test
+    void reportsTheMembersOfAChangedElementButNotOfARemovedOne() {
+        byte[] stored = encodeJson("{'payouts':[{'payee':'ada','iban':'A'},{'payee':'bob','iban':'B'}]}");
+        List<Set<String>> losses = new ArrayList<>();
+
+        UnknownMembers.copy(stored, encodeJson("{'payouts':[{'payee':'bob'}]}"), Batch.class, losses::add);
+        assertThat(losses).isEmpty();
+
+        byte[] changed = encodeJson("{'payouts':[{'payee':'BOB'}]}");
+        assertThat(UnknownMembers.copy(stored, changed, Batch.class, losses::add))
+                .isEqualTo(changed);
+        assertThat(losses).containsExactly(Set.of("iban"));
     }
 
     private static byte[] encodeJson(String text) {
