@@ -186,7 +186,7 @@ final class RatisSession implements Closeable {
         if (!getInfo().isAlive() || !division.getRaftLog().isOpened()) {
             throw new IOException("the Ratis server has stopped after an error");
         }
-        elections.checkProgress(getInfo().isCandidate());
+        elections.checkProgress(getInfo().isCandidate(), System.nanoTime());
     }
 
     void handleRequestVote(PeerConnection connection) throws IOException {
