@@ -5,7 +5,8 @@
 - **Fix.** `StallReporter` watches the loop from a second thread, and reports a stall on connections of its own. The group postpones the failover, for at most 10 s after the last append.
   A report renews no lease, so it cannot make a second owner. From 2 s on, reports also keep other peers from closing their connections. A stall no longer counts towards the 5 s after which calls fail at once.
   The coordinator takes a report for a heartbeat, or it would move the shard after 4 s. Calls that arrive while the lease has lapsed wait for its renewal (`StalledCalls`).
-  On starved cores the log took up to 4.5 s for each commit after such a step, so the 5 s now start again at each acknowledgement.
+  On starved cores the log took up to 4.5 s for each commit after such a step, so the 5 s now start again at each acknowledgement. A stall also does not count against the timeouts of calls that the process has sent.
 - **Rejected.** Announcing a large step before it runs misses a small input that causes much work. Moving the step to another thread leaves its commit on the loop.
+- **Left open.** On cores so starved that such a step and its commit take about 10 s, requests behind it reach their timeout. That happened in 1 of 3 runs, with no failover.
 - **Cost.** One thread per service process, and a new frame type. A handler that blocks the loop for good causes a failover after 11.3 s instead of 1.3 s. A pause of the whole JVM still counts as a freeze.
-- **Tests.** `StalledOwnerTest`, `StallReporterTest`.
+- **Tests.** `StalledOwnerTest`, `StallReporterTest`, `SlowCommitsTest`.

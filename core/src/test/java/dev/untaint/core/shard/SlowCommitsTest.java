@@ -2,6 +2,7 @@ package dev.untaint.core.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.record.Outcome;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +20,19 @@ class SlowCommitsTest extends ShardFixture {
         advance(300);
         resumeLog();
         advance(300);
+        assertThat(getOutcome(response)).isEqualTo(Outcome.OK);
+    }
+
+    @Test
+    void stallOfTheCallerDoesNotCountAgainstItsCallee() {
+        service.define("relay", _ -> FakeService.createCall("remote", "r", "increment"), _ -> FakeService.DONE);
+        PendingResponse response = submit("k", "relay");
+        advance(4_000);
+        process.skipMillis(7_000);
+        advance(500);
+        assertThat(response.getResult()).isNull();
+
+        reply(takeMessage(CallMessage.Invoke.class), Outcome.OK, 0, true);
         assertThat(getOutcome(response)).isEqualTo(Outcome.OK);
     }
 }

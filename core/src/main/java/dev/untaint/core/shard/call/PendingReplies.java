@@ -1,6 +1,7 @@
 package dev.untaint.core.shard.call;
 
 import dev.untaint.core.cluster.Clock;
+import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.message.CallMessage;
@@ -110,6 +111,7 @@ public final class PendingReplies {
     private final Int2ObjectOpenHashMap<Outage> outages = new Int2ObjectOpenHashMap<>();
     private final Long2ObjectLinkedOpenHashMap<Entry> entries = new Long2ObjectLinkedOpenHashMap<>();
     private int heldCount;
+    private long tickMillis;
     private long deadlineCheckMillis = Long.MIN_VALUE;
 
     public PendingReplies(
@@ -119,6 +121,7 @@ public final class PendingReplies {
         this.createCallId = createCallId;
         this.sender = sender;
         this.topology = topology;
+        tickMillis = clock.getMonotonicMillis();
     }
 
     public boolean isEmpty() {
@@ -209,6 +212,12 @@ public final class PendingReplies {
     }
 
     public void onTick(long nowMillis) {
+        long gapMillis = nowMillis - tickMillis;
+        tickMillis = nowMillis;
+        if (gapMillis > Leases.DURATION_MILLIS) {
+            // This process has stalled, and could neither send nor answer. That is no delay of the receivers.
+            entries.values().forEach(entry -> entry.deadlineMillis += entry.deadlineMillis == 0 ? 0 : gapMillis);
+        }
         if (heldCount > 0) {
             outages.forEach((shardId, outage) -> {
                 if (!outage.heldEntries.isEmpty()) {
