@@ -60,6 +60,7 @@ final class WorklistCommand implements Callable<Integer> {
                                 "type",
                                 "status",
                                 "payload",
+                                "undone_by_repair",
                                 "sign_off/actor",
                                 "sign_off/note"));
             }

@@ -139,10 +139,16 @@ public final class PolicyControl {
         return streamReports().anyMatch(report -> report.activeRepairIds().contains(repairId));
     }
 
-    /** Returns a value that changes when a resubmission or a new run may have added to the worklist of the repair. */
+    /**
+     * Returns a value that changes when a resubmission, a new run or a later repair may have changed the worklist of
+     * the repair.
+     */
     public List<Object> getWorklistVersion(long repairId) {
         return List.of(
                 Optional.ofNullable(state.getPolicies().findResubmission(repairId)),
+                state.getRepairs().stream()
+                        .filter(repair -> repair.state() instanceof Repair.Done)
+                        .count(),
                 streamReports().mapToLong(PolicyReport::worklistDigest).sum());
     }
 

@@ -307,7 +307,7 @@ public sealed interface StreamMessage extends ShardMessage {
      * How far a shard follows the policy.
      *
      * @param held absent while the shard cannot count
-     * @param worklistPosition no later durable record has put an effect on a worklist; negative if that is not known
+     * @param worklistPosition no later durable record has withheld an effect; negative if that is not known
      */
     record PolicyStatus(
             long version,

@@ -96,7 +96,7 @@ final class EmitPairing {
                             partner == null ? 0 : partner.payloadDigest(),
                             hasOtherAttempts)));
         }
-        if (kind != null && (guard != null || kind.needsSignOff())) {
+        if (kind != null) {
             records.add(createRecord(kind, emit, effectId));
         }
         return kind == null ? Ids.NONE : effectId;

@@ -72,7 +72,7 @@ public final class PolicyFollower {
     /** Appends {@code record} together with its step, and returns its position. */
     long appendWithheld(StreamRecord.Withheld record) {
         long position = session.stream.appendAttached(record);
-        if (record.kind().needsSignOff()) {
+        if (record.kind().isEffect()) {
             session.stream.runWhenDurable(position, () -> worklistPosition = position);
         }
         return position;

@@ -4,6 +4,7 @@ import dev.untaint.core.coordinator.SignOff;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.report.ReportPart;
 import dev.untaint.core.report.block.ReportGaps;
+import dev.untaint.core.report.scan.BudgetedIdSet;
 import dev.untaint.core.report.scan.ReportException;
 import dev.untaint.core.report.scan.ReportMemory;
 import dev.untaint.core.report.worklist.Worklist;
@@ -11,6 +12,7 @@ import dev.untaint.core.report.worklist.WorklistView;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Lists;
+import dev.untaint.server.admin.format.RequestRows;
 import dev.untaint.server.admin.format.RowFile;
 import dev.untaint.server.admin.format.RowJson;
 import dev.untaint.server.admin.routing.GroupCalls;
@@ -27,6 +29,9 @@ public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) 
     /** Lists the withheld effects of an {@code epoch} that need a sign-off, as rows of the list {@code effects}. */
     public static final String RESUBMISSION_PART = "resubmission/worklist";
 
+    /** Likewise for the emits that have repeated an earlier effect, in that {@code epoch} or a later one. */
+    public static final String REPEATED_PART = "resubmission/repeated";
+
     /** A delayed child can withhold an effect long after the repair, so such a row outlasts the repair's records. */
     static WorklistSection build(GroupCalls groups, Report.Subject subject, RowFile rows, ReportMemory memory)
             throws Exception {
@@ -37,17 +42,52 @@ public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) 
             gaps.addReason("the records of repair " + subject.repairId()
                     + " have expired, so only the effects that were withheld within the retention are listed");
         }
-        groups.merge(GroupReportEndpoints.getPath(subject.repairId(), RESUBMISSION_PART) + "?epoch=" + subject.epoch())
-                .forEachRow(row -> {
-                    if (worklist.addResubmissionEffect(getCategory(row), getEffectId(row))) {
-                        rows.addLine(Json.MAPPER.writeValueAsBytes(row));
-                    }
-                });
+        addWithheldEffects(groups, subject, worklist, rows, memory);
         rows.finish();
         if (hasExpired && rows.getRowCount() == 0) {
             throw ReportException.createExpired(subject.repairId());
         }
         return new WorklistSection(worklist, rows, gaps.withoutUnresponsiveShards());
+    }
+
+    /** The effect of an undone request is not flagged as undone while a surviving request repeats it. */
+    private static void addWithheldEffects(
+            GroupCalls groups, Report.Subject subject, Worklist worklist, RowFile rows, ReportMemory memory)
+            throws Exception {
+        try (var undoneIds = new BudgetedIdSet(memory);
+                var repeatedIds = new BudgetedIdSet(memory)) {
+            mergePart(groups, subject, RESUBMISSION_PART).forEachRow(row -> {
+                if (row.hasNonNull(RequestRows.UNDOING_REPAIR_COLUMN)) {
+                    undoneIds.add(getEffectId(row));
+                } else {
+                    addWithheldEffect(worklist, rows, row);
+                }
+            });
+            if (undoneIds.size() == 0) {
+                return;
+            }
+            mergePart(groups, subject, REPEATED_PART).forEachRow(row -> {
+                if (!row.hasNonNull(RequestRows.UNDOING_REPAIR_COLUMN) && undoneIds.contains(getEffectId(row))) {
+                    repeatedIds.add(getEffectId(row));
+                }
+            });
+            mergePart(groups, subject, RESUBMISSION_PART).forEachRow(row -> {
+                if (repeatedIds.contains(getEffectId(row))) {
+                    row.putNull(RequestRows.UNDOING_REPAIR_COLUMN);
+                }
+                addWithheldEffect(worklist, rows, row);
+            });
+        }
+    }
+
+    private static Lists.RowSource mergePart(GroupCalls groups, Report.Subject subject, String part) {
+        return groups.merge(GroupReportEndpoints.getPath(subject.repairId(), part) + "?epoch=" + subject.epoch());
+    }
+
+    private static void addWithheldEffect(Worklist worklist, RowFile rows, ObjectNode row) {
+        if (worklist.addResubmissionEffect(getCategory(row), getEffectId(row))) {
+            rows.addLine(Json.MAPPER.writeValueAsBytes(row));
+        }
     }
 
     /** Returns false if the repair's records have expired. */

@@ -11,6 +11,7 @@ import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.ResubmissionResult;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.WithheldKind;
+import dev.untaint.core.repair.Closure;
 import dev.untaint.core.report.scan.GroupClosure;
 import dev.untaint.core.selection.GroupHistory;
 import dev.untaint.server.admin.access.AuditEndpoints;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -56,7 +58,8 @@ public final class ResubmissionLists {
     public void register(RoutesConfig routes) {
         registerPart(routes, REQUESTS, StreamRecord.Resubmitted.class, ResubmissionLists::convertResult);
         registerPart(routes, WITHHELD, StreamRecord.Withheld.class, ResubmissionLists::convertWithheld);
-        registerWorklistPart(routes);
+        registerWorklistPart(routes, WorklistSection.RESUBMISSION_PART, false, WithheldKind::needsSignOff);
+        registerWorklistPart(routes, WorklistSection.REPEATED_PART, true, WithheldKind.UNCHANGED_EFFECT::equals);
         registerList(routes, REQUESTS, "handler", "status", "reason", RequestRows.UNDOING_REPAIR_COLUMN);
         registerList(routes, WITHHELD, "kind", "field", "effect_id", "type", "payload");
     }
@@ -90,27 +93,37 @@ public final class ResubmissionLists {
                 }));
     }
 
-    /** Needs no closure, which may have expired. */
-    private void registerWorklistPart(RoutesConfig routes) {
+    /** Needs no closure of the repair, which may have expired. */
+    private void registerWorklistPart(
+            RoutesConfig routes, String name, boolean includesLaterEpochs, Predicate<WithheldKind> kindFilter) {
         routes.get(
-                AccessControl.INTERNAL_PATH + "repairs/{id}/" + WorklistSection.RESUBMISSION_PART,
+                AccessControl.INTERNAL_PATH + "repairs/{id}/" + name,
                 services.routing().asGroupList(context -> {
-                    int epoch =
+                    int firstEpoch =
                             context.queryParamAsClass("epoch", Integer.class).get();
+                    int lastEpoch = services.local().readGroup(LogGroup::getSavedClosures).stream()
+                            .filter(_ -> includesLaterEpochs)
+                            .mapToInt(Closure::epoch)
+                            .reduce(firstEpoch, Math::max);
                     History history = services.local().readGroup(LogGroup::getHistory);
                     Topology topology = services.local().readGroup(LogGroup::getTopology);
-                    return json ->
-                            history.find(Index.REPAIR, Terms.ofRepair(epoch), 0, history.getEndOffset(), stored -> {
-                                if (stored.record() instanceof StreamRecord.Withheld record
-                                        && record.epoch() == epoch
-                                        && record.kind().needsSignOff()) {
-                                    Json.writeLine(
-                                            json,
-                                            convertWithheld(topology.getShard(stored.shardId()), record)
-                                                    .put("status", Json.formatConstant(record.kind())));
-                                }
-                                return true;
-                            });
+                    GroupHistory repairs = services.openHistory();
+                    return json -> IntStream.rangeClosed(firstEpoch, lastEpoch)
+                            .forEach(epoch -> history.find(
+                                    Index.REPAIR, Terms.ofRepair(epoch), 0, history.getEndOffset(), stored -> {
+                                        if (stored.record() instanceof StreamRecord.Withheld record
+                                                && record.epoch() == epoch
+                                                && kindFilter.test(record.kind())) {
+                                            ObjectNode row = convertWithheld(
+                                                            topology.getShard(stored.shardId()), record)
+                                                    .put("status", Json.formatConstant(record.kind()));
+                                            Json.writeLine(
+                                                    json,
+                                                    RequestRows.addUndoingRepair(
+                                                            row, repairs.findUndoingRepairId(record.requestId())));
+                                        }
+                                        return true;
+                                    }));
                 }));
     }
 

@@ -15,6 +15,7 @@ import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Lists;
 import dev.untaint.server.admin.format.Parameters;
 import dev.untaint.server.admin.format.QueryCheck;
+import dev.untaint.server.admin.format.RequestRows;
 import dev.untaint.server.admin.format.RowJson;
 import dev.untaint.server.admin.routing.AccessControl;
 import dev.untaint.server.admin.routing.AdminServices;
@@ -123,7 +124,12 @@ public final class WorklistEndpoints {
         }
         List<String> columns = Stream.concat(
                         RepairList.EFFECTS.getColumns().stream(),
-                        Stream.of("sign_off/actor", "sign_off/time", "sign_off/note", "later_sign_offs"))
+                        Stream.of(
+                                "sign_off/actor",
+                                "sign_off/time",
+                                "sign_off/note",
+                                "later_sign_offs",
+                                RequestRows.UNDOING_REPAIR_COLUMN))
                 .toList();
         if (Lists.isPaged(context)) {
             Json.respond(

@@ -1,0 +1,108 @@
+package dev.untaint.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.api.Application;
+import dev.untaint.api.CommandRef;
+import dev.untaint.api.EffectType;
+import dev.untaint.api.Field;
+import dev.untaint.api.HandlerOption;
+import dev.untaint.api.Service;
+import dev.untaint.client.AdminClient;
+import dev.untaint.client.Selector;
+import dev.untaint.launcher.ClusterSpec;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * A resubmitted order withholds two payouts, and a second repair undoes it. Only one payout depends on that forgery.
+ */
+class UndoneWithheldEffectTest {
+    private static final CommandRef<Long, Void> SET_RATE = CommandRef.of("shop", "set_rate", Long.class);
+    private static final CommandRef<Long, Void> ORDER = CommandRef.of("shop", "order", Long.class);
+    private static final EffectType<Long> PAYOUT = new EffectType<>("payout", Long.class);
+    private static final Field<Long> RATE = Field.int64("rate");
+    private static final long FEE_CENTS = 7;
+
+    private final Instant start = Instant.now();
+
+    @TempDir
+    Path directory;
+
+    private static final class Shop implements Application {
+        @Override
+        public String name() {
+            return "shop";
+        }
+
+        @Override
+        public List<Service> services(Map<String, String> settings) {
+            return List.of(Service.named("shop")
+                    .voidCommand(SET_RATE, (context, rate) -> context.set(RATE, rate), HandlerOption.PUBLIC)
+                    .voidCommand(
+                            ORDER,
+                            (context, cents) -> {
+                                long rate = context.getOrDefault(RATE, 1L);
+                                if (rate > 0) {
+                                    context.emit(PAYOUT, cents * rate);
+                                    context.emit(PAYOUT, FEE_CENTS);
+                                }
+                            },
+                            HandlerOption.PUBLIC,
+                            HandlerOption.RESUBMITTABLE)
+                    .effect(PAYOUT, (_, _) -> {})
+                    .build());
+        }
+    }
+
+    @Test
+    void worklistFlagsTheEffectsThatNoSurvivingRequestRepeats() throws Exception {
+        try (TestCluster cluster = TestCluster.start(
+                directory, new Shop(), ClusterSpec.builder("shop").service("shop", 1))) {
+            AdminClient admin = cluster.getAdminClient();
+            cluster.call("inflater", SET_RATE, "shop", 9L);
+            cluster.call("blocker", SET_RATE, "shop", 0L);
+            cluster.call("buyer", ORDER, "shop", 80L);
+            String firstId = runRepair(cluster, "blocker");
+            runResubmission(admin, firstId);
+            waitForPayouts(admin, firstId, "7", "720");
+
+            String secondId = runRepair(cluster, "inflater");
+            waitForPayouts(admin, firstId, "7 undone by " + secondId, "720 undone by " + secondId);
+
+            runResubmission(admin, secondId);
+            waitForPayouts(admin, firstId, "7", "720 undone by " + secondId);
+            waitForPayouts(admin, secondId, "80");
+        }
+    }
+
+    private String runRepair(TestCluster cluster, String principal) throws Exception {
+        return cluster.repair(new Selector(principal, start, null, null, null)).getId();
+    }
+
+    private static void runResubmission(AdminClient admin, String repairId) throws Exception {
+        admin.post(AdminClient.getResubmissionPath(repairId), Map.of());
+        assertThat(admin.awaitResubmission(repairId, _ -> false)
+                        .path("completed")
+                        .asInt())
+                .isOne();
+    }
+
+    private static void waitForPayouts(AdminClient admin, String repairId, String... expected) throws Exception {
+        ProcessCluster.waitUntil(
+                "the payouts " + List.of(expected) + " on worklist " + repairId,
+                () -> admin.getList(AdminClient.getRepairPath(repairId) + "/worklist").stream()
+                        .map(row -> row.path("payload").asLong()
+                                + (row.hasNonNull("undone_by_repair")
+                                        ? " undone by "
+                                                + row.path("undone_by_repair").asString()
+                                        : ""))
+                        .sorted()
+                        .toList()
+                        .equals(List.of(expected)));
+    }
+}
