@@ -11,6 +11,7 @@ import dev.untaint.api.HandlerOption;
 import dev.untaint.api.Service;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.Selector;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.launcher.ClusterSpec;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,16 +23,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
-/** A descendant of a resubmitted request withholds an effect after the records of its repair have expired. */
+/** Worklists after the records of their repair have expired, as when a descendant withholds an effect that late. */
 class LateWithheldEffectTest {
     private static final CommandRef<Long, Void> SET_RATE = CommandRef.of("shop", "set_rate", Long.class);
     private static final CommandRef<Long, Void> ORDER = CommandRef.of("shop", "order", Long.class);
     private static final CommandRef<Long, Void> SETTLE = CommandRef.of("shop", "settle", Long.class);
+    private static final CommandRef<Long, Void> PAY = CommandRef.of("shop", "pay", Long.class);
     private static final EffectType<Long> PAYOUT = new EffectType<>("payout", Long.class);
     private static final Field<Long> RATE = Field.int64("rate");
     private static final Duration POLL_DELAY = Duration.ofMillis(500);
 
     private final AtomicBoolean isDue = new AtomicBoolean();
+    private final AtomicBoolean isPaid = new AtomicBoolean();
 
     @TempDir
     Path directory;
@@ -59,7 +62,8 @@ class LateWithheldEffectTest {
                             context.send(SETTLE, "escrow", cents, POLL_DELAY);
                         }
                     })
-                    .effect(PAYOUT, (_, _) -> {})
+                    .voidCommand(PAY, (context, cents) -> context.emit(PAYOUT, cents), HandlerOption.PUBLIC)
+                    .effect(PAYOUT, (_, _) -> isPaid.set(true))
                     .build());
         }
     }
@@ -88,11 +92,37 @@ class LateWithheldEffectTest {
             JsonNode summary = admin.getWorklistSummary(id);
             assertThat(summary.path("open").asInt()).isOne();
             assertThat(summary.path("incomplete").asBoolean()).isTrue();
+            assertThat(Instant.parse(summary.path("retained_until").asString()))
+                    .isBetween(start.plusSeconds(10), Instant.now());
             assertThat(admin.getList(path + "/worklist"))
                     .map(row -> row.path("payload").asLong())
                     .containsExactly(80L);
             JsonNode signed = admin.post(path + "/worklist/sign-offs", Map.of("all", true, "note", "paid"));
             assertThat(signed.path("open").asInt()).isZero();
+        }
+    }
+
+    @Test
+    @ExpectedFailure(message = "(?s).*the worklist with an open effect has expired.*")
+    void openEffectOutlastsTheRetention() throws Exception {
+        ClusterSpec.Builder spec =
+                ClusterSpec.builder("shop").service("shop", 1).settings(Map.of("retention_seconds", 10));
+        try (TestCluster cluster = TestCluster.start(directory, new Shop(), spec)) {
+            AdminClient admin = cluster.getAdminClient();
+            Instant start = Instant.now().minusMillis(500);
+            cluster.call("attacker", PAY, "shop", 9L);
+            ProcessCluster.waitUntil("the payout", isPaid::get);
+            String id = cluster.repair(new Selector("attacker", start, null, null, null))
+                    .getId();
+            String path = AdminClient.getRepairPath(id);
+            // A call of the worklist would put it in the cache, which outlasts the records.
+            assertThat(admin.getList(path + "/effects")).hasSize(1);
+
+            ProcessCluster.waitUntil("the expiry of the repair", () -> hasExpired(admin, path + "/effects"));
+
+            assertThat(hasExpired(admin, path + "/worklist"))
+                    .as("the worklist with an open effect has expired")
+                    .isFalse();
         }
     }
 

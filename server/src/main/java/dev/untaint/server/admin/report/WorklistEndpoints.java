@@ -101,9 +101,13 @@ public final class WorklistEndpoints {
 
     private void getSummary(Context context) throws InterruptedException {
         WorklistSection section = getWorklist(context);
+        long retainedUntilMillis =
+                local.getStatus(Parameters.getRepairId(context)).repair().createdMillis()
+                        + services.replicas().getContext().retentionMillis();
         Json.respond(
                 context,
-                section.convertResponse(createView(context, section.worklist()).createSummary()));
+                section.convertResponse(createView(context, section.worklist()).createSummary())
+                        .put("retained_until", Json.formatTime(retainedUntilMillis)));
     }
 
     private void listItems(Context context) throws Exception {
