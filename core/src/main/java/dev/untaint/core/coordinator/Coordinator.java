@@ -216,6 +216,11 @@ public final class Coordinator implements ReplicatedStateMachine {
         return guard == null ? List.of() : guard.listAwaitedLogIds();
     }
 
+    /** Returns whether this replica leads, and {@code group} has a leader and has not stopped for a loss. */
+    public boolean isGroupRunning(int group) {
+        return guard != null && guard.isWitnessRunning(group);
+    }
+
     /** Proposes an administrator's command, and calls back with its outcome. */
     public void submit(MetadataCommand command, Consumer<CommandResult> callback) {
         if (leader == null || guard == null || !guard.isConfirmed()) {

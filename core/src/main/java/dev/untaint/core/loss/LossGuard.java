@@ -158,6 +158,12 @@ public final class LossGuard {
         return listAwaitedLogIds().isEmpty();
     }
 
+    /** Returns whether the witness's leader sends checks, which it does not while its log has stopped. */
+    public boolean isWitnessRunning(int logId) {
+        Witness witness = witnesses.get(logId);
+        return witness != null && hasLiveLeader(witness);
+    }
+
     /** Returns the witnesses that {@link #isConfirmed} waits for. */
     public List<Integer> listAwaitedLogIds() {
         Stream<Integer> awaited = machine.listWitnessLogIds().stream().filter(logId -> !isConfirmedBy(logId));

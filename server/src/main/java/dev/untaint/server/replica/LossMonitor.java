@@ -29,12 +29,18 @@ public final class LossMonitor {
     private final Map<Integer, RaftReplica> logs = new ConcurrentSkipListMap<>(Comparator.reverseOrder());
     private final Map<Integer, LineageState> lineages = new ConcurrentHashMap<>();
     private final BooleanSupplier hasRecentAppend;
+    private final BooleanSupplier isGroupRunning;
     private String loggedReason = "";
     private long leaderlessNanos = System.nanoTime();
     private boolean checkedByShards;
+    private boolean hasJoinedGroup;
 
-    /** {@code hasRecentAppend} returns whether a shard has just appended to this node's log group. */
-    LossMonitor(BooleanSupplier hasRecentAppend) {
+    /**
+     * @param hasRecentAppend returns whether a shard has just appended to this node's log group
+     * @param isGroupRunning returns whether this node's coordinator hears from that group, which has not stopped
+     */
+    LossMonitor(BooleanSupplier hasRecentAppend, BooleanSupplier isGroupRunning) {
+        this.isGroupRunning = isGroupRunning;
         this.hasRecentAppend = hasRecentAppend;
     }
 
@@ -74,13 +80,17 @@ public final class LossMonitor {
     public String getSharedDiskError() {
         updateShardCheck();
         String reason = getStopReason(NodeIds.METADATA_GROUP);
-        return reason.isEmpty() && !checkedByShards ? "the shards have yet to check log group 0" : reason;
+        // A replica that has not joined the group would miss its stop, so the group's leader must keep reporting.
+        boolean isChecked = checkedByShards && (hasJoinedGroup || isGroupRunning.getAsBoolean());
+        return reason.isEmpty() && !isChecked ? "the shards have yet to check log group 0" : reason;
     }
 
     /** Only the owner thread calls it. */
     void updateShardCheck() {
         RaftReplica log = logs.get(NodeIds.METADATA_GROUP);
-        if (log == null || log.getLeaderReplica() < 0) {
+        boolean knowsLeader = log != null && log.getLeaderReplica() >= 0;
+        hasJoinedGroup |= knowsLeader;
+        if (!knowsLeader && !isGroupRunning.getAsBoolean()) {
             leaderlessNanos = System.nanoTime();
         } else if (!checkedByShards) {
             checkedByShards =

@@ -69,7 +69,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
     private final PlacementFollower placement;
     private final ShardAddresses.Receiver dispatcher = this::dispatchMessage;
     private final ShardInspections inspections;
-    private final LossMonitor losses = new LossMonitor(this::hasRecentAppend);
+    private final LossMonitor losses = new LossMonitor(this::hasRecentAppend, this::isGroupRunning);
     private final boolean trackingEnabled;
     private final List<Replica> replicas = new CopyOnWriteArrayList<>();
     private volatile ClusterFile clusterFile;
@@ -164,6 +164,11 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
         return own != null
                 && own.getLastAppendMillis()
                         > context.clusterClock().findMillis().orElse(Long.MAX_VALUE) - Leases.DURATION_MILLIS;
+    }
+
+    private boolean isGroupRunning() {
+        Coordinator coordinator = findCoordinator();
+        return coordinator != null && coordinator.isGroupRunning(config.group());
     }
 
     private long getGroupUseMillis() {
