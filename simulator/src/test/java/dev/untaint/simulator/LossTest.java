@@ -348,6 +348,39 @@ class LossTest {
     }
 
     @Test
+    void acceptanceFollowsAStreamIntoAnotherGroup() {
+        GroupBackup old = GroupBackup.create(cluster, 1);
+        scenario.runCommand(USER, B, set(500));
+        scenario.runFor(3_000);
+        InMemoryStore storeAhead = getStore(B).copy();
+        old.restore();
+        assertStopped(B, 1);
+        old.acceptLoss();
+        scenario.waitUntilServing(B);
+        moveStreamOfB(0);
+        GroupBackup.create(cluster, 0).restore();
+
+        restartShard(B, storeAhead);
+
+        assertValue(B, 10);
+        assertValue(A, 10);
+        assertSetAside(B, 500);
+    }
+
+    @Test
+    void coordinatorKnowsWhetherAGroupRuns() {
+        GroupBackup old = GroupBackup.create(cluster, 1);
+        scenario.runCommand(USER, B, set(500));
+        assertThat(getCoordinator().isGroupRunning(1)).isTrue();
+
+        old.restore();
+        assertStopped(B, 1);
+
+        assertThat(getCoordinator().isGroupRunning(0)).isTrue();
+        assertThat(getCoordinator().isGroupRunning(1)).isFalse();
+    }
+
+    @Test
     void lostMoveHidesTheRecordsInItsSource() {
         GroupBackup old = GroupBackup.create(cluster, 1);
         moveStreamOfB(0);

@@ -209,7 +209,8 @@ final class GroupLayout {
                         streamState,
                         stored,
                         state.getStreamLineages().get(shardId),
-                        shardId < 0 ? List.of() : state.listBases(topology, shardId)));
+                        shardId < 0 ? List.of() : state.listBases(topology, shardId),
+                        state.getStreamLineages().getLossMillis(shardId)));
         setTopology(topology.withNextChange(change));
     }
 
@@ -286,6 +287,7 @@ final class GroupLayout {
             if (moved && handover.lineage() != null) {
                 state.getStreamLineages().put(shardId, handover.lineage());
             }
+            state.getStreamLineages().inheritLoss(shardId, handover.lossMillis());
             streams.put(
                     shardId,
                     new StoredStream(

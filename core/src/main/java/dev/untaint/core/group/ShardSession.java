@@ -159,7 +159,7 @@ final class ShardSession {
                     layout,
                     term.state.getPolicy(),
                     workShare,
-                    term.state.getLineage().getAcceptance().timeMillis());
+                    term.state.getStreamLineages().getLossMillis(shard.id()));
             directiveMillis = now;
             term.node.send(shard.id(), directive);
         }

@@ -1,5 +1,6 @@
 package dev.untaint.core.group;
 
+import dev.untaint.core.codec.Since;
 import dev.untaint.core.lineage.Lineage;
 import dev.untaint.core.lineage.StreamReceipt;
 import java.util.List;
@@ -8,8 +9,13 @@ import java.util.TreeMap;
 
 /** The part of a group's replicated state that identifies the history of each stream. Each owner starts a branch. */
 public final class StreamLineages {
-    /** One stream's lineage in a checkpoint. */
-    public record Entry(int shardId, Lineage lineage) {}
+    /**
+     * One stream's lineage in a checkpoint.
+     *
+     * @param lossMillis the time of the last loss that was accepted where the stream was copied from, or 0
+     */
+    public record Entry(
+            int shardId, Lineage lineage, @Since(5) long lossMillis) {}
 
     /** What a shard's receipt says about the shard and the log. */
     enum Verdict {
@@ -21,25 +27,40 @@ public final class StreamLineages {
     }
 
     private final GroupState state;
-    private final Map<Integer, Lineage> lineages = new TreeMap<>();
+    private final Map<Integer, Entry> lineages = new TreeMap<>();
 
     StreamLineages(GroupState state, List<Entry> entries) {
         this.state = state;
-        entries.forEach(entry -> lineages.put(entry.shardId, entry.lineage));
+        entries.forEach(entry -> lineages.put(entry.shardId, entry));
     }
 
     List<Entry> createSnapshot() {
-        return lineages.entrySet().stream()
-                .map(entry -> new Entry(entry.getKey(), entry.getValue()))
-                .toList();
+        return List.copyOf(lineages.values());
     }
 
     Lineage get(int shardId) {
-        return lineages.getOrDefault(shardId, Lineage.INITIAL);
+        return getEntry(shardId).lineage;
     }
 
     void put(int shardId, Lineage lineage) {
-        lineages.put(shardId, lineage);
+        lineages.put(shardId, new Entry(shardId, lineage, getEntry(shardId).lossMillis));
+    }
+
+    /** Returns the time of the last accepted loss of this group, or of one that held the stream before, or 0. */
+    long getLossMillis(int shardId) {
+        return Math.max(
+                getEntry(shardId).lossMillis, state.getLineage().getAcceptance().timeMillis());
+    }
+
+    void inheritLoss(int shardId, long lossMillis) {
+        if (lossMillis > getEntry(shardId).lossMillis) {
+            lineages.put(shardId, new Entry(shardId, get(shardId), lossMillis));
+        }
+    }
+
+    private Entry getEntry(int shardId) {
+        Entry entry = lineages.get(shardId);
+        return entry != null ? entry : new Entry(shardId, Lineage.INITIAL, 0);
     }
 
     /** Returns the new owner's writer epoch. It is the start of its branch, so no other history grants the same one. */
@@ -51,9 +72,7 @@ public final class StreamLineages {
         Lineage lineage = get(open.shardId())
                 .withBranch(
                         open.owner().processId(),
-                        Math.max(
-                                open.timeMillis(),
-                                state.getLineage().getAcceptance().timeMillis()),
+                        Math.max(open.timeMillis(), getLossMillis(open.shardId())),
                         stream.endPosition());
         put(open.shardId(), lineage);
         return lineage.getLastBranch().startMillis();
@@ -85,7 +104,7 @@ public final class StreamLineages {
         boolean isSuperseded = receipt.hasSteps()
                 ? state.hasSteps() && receipt.timeMillis() < presentSinceMillis
                 : isOtherHistory || receipt.getWriterEpoch() < presentSinceMillis;
-        return isSuperseded || state.getLineage().getAcceptance().covers(receipt.mark())
+        return isSuperseded || receipt.getWriterEpoch() < getLossMillis(shardId)
                 ? Verdict.OBSOLETE_STORE
                 : Verdict.LOG_LOSS;
     }

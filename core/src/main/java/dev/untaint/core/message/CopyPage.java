@@ -38,11 +38,13 @@ public sealed interface CopyPage {
      *
      * @param streamState the encoded state of the source's stream; empty if a group joins
      * @param stored how the source stores that stream
+     * @param lossMillis the time of the last accepted loss that may have affected that stream, or 0
      */
     record Handover(
             List<StreamMessage.Commit> commits,
             byte[] streamState,
             @Nullable StoredStream stored,
             @Since(4) @Nullable Lineage lineage,
-            @Since(4) List<FoldBases.OfShard> bases) {}
+            @Since(4) List<FoldBases.OfShard> bases,
+            @Since(5) long lossMillis) {}
 }
