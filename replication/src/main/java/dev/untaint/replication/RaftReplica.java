@@ -17,9 +17,18 @@ public interface RaftReplica extends ReplicatedLog, AutoCloseable {
 
     /** Returns the saved {@link CheckpointedStateMachine#getLastUseMillis} of a replica's directory, or 0. */
     static long readLastUseMillis(Path directory) throws IOException {
+        return readLineage(directory).lastUseMillis();
+    }
+
+    /** Returns the random ids of the newest terms that are saved in a replica's directory. */
+    static List<Long> readTermIds(Path directory) throws IOException {
+        return readLineage(directory).terms().stream().map(LogLineage.Term::id).toList();
+    }
+
+    private static LogLineage readLineage(Path directory) throws IOException {
         LineageFile file = new LineageFile(directory);
         file.load();
-        return file.get().lastUseMillis();
+        return file.get();
     }
 
     /**

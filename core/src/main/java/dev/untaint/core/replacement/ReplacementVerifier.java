@@ -2,6 +2,7 @@ package dev.untaint.core.replacement;
 
 import dev.untaint.core.cluster.NodeIds;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,9 @@ import java.util.Map;
  * <p>A replacement is <b>proven</b> by a current replica of the metadata group, or by a current replica of its own
  * group, whose peers had to have it too. Nodes pass those on. While a group has no current replica, it needs its
  * replacements to start, so each of its nodes decides from the reports of the group's disks.
+ *
+ * <p>A node that was paused or cut off while it was replaced is still current, and lacks that replacement. So one
+ * current replica refutes only the disks of another history.
  */
 public final class ReplacementVerifier {
     /** A group's nodes learn a proven replacement within this many rounds. */
@@ -59,12 +63,17 @@ public final class ReplacementVerifier {
                 .merge(confirmedTable);
     }
 
-    /** One disk suffices if it is a log node's with the latest step. Two do unless they are older spares. */
+    /**
+     * One disk suffices if it is a log node's with the latest step, or of a current replica's history. Two do unless
+     * they are older spares. A ready replica has a leader, so it takes only proven replacements.
+     */
     private static boolean isSupported(Replacement claim, Collection<NodeReport> reports) {
         List<NodeReport> holders = selectGroupReports(claim, true, reports);
         List<NodeReport> others = selectGroupReports(claim, false, reports);
-        if (others.stream().anyMatch(other -> other.disk().isCurrent())) {
-            return false;
+        List<NodeReport> currentOthers = selectCurrentReports(others);
+        if (!currentOthers.isEmpty()) {
+            return currentOthers.stream().noneMatch(NodeReport::isReady)
+                    && !isRefutedByCurrentReplicas(holders, currentOthers);
         }
         boolean hasLogNode = holders.stream().anyMatch(holder -> holder.table().findBySpare(holder.name()) == null);
         long leadMillis = getLastUseMillis(holders) - getLastUseMillis(others);
@@ -72,14 +81,32 @@ public final class ReplacementVerifier {
     }
 
     private static boolean isRefuted(Replacement claim, Collection<NodeReport> reports) {
-        long claimUseMillis = getLastUseMillis(selectGroupReports(claim, true, reports));
+        List<NodeReport> holders = selectGroupReports(claim, true, reports);
+        long claimUseMillis = getLastUseMillis(holders);
         List<NodeReport> others = selectGroupReports(claim, false, reports);
-        return others.stream().anyMatch(other -> other.disk().isCurrent())
+        return isRefutedByCurrentReplicas(holders, selectCurrentReports(others))
                 || others.stream()
                                 .filter(other ->
                                         claimUseMillis == 0 || other.disk().lastUseMillis() > claimUseMillis)
                                 .count()
                         > 1;
+    }
+
+    /** Two replaced nodes never have the same replacements of their group: the later one has the earlier one's. */
+    private static boolean isRefutedByCurrentReplicas(List<NodeReport> holders, List<NodeReport> currentOthers) {
+        long tableCount = currentOthers.stream()
+                .map(other -> other.table().filter(saved -> isOfGroup(saved, other)))
+                .distinct()
+                .count();
+        return tableCount < currentOthers.size()
+                || currentOthers.stream()
+                        .anyMatch(other -> holders.stream()
+                                .allMatch(holder -> Collections.disjoint(
+                                        holder.disk().termIds(), other.disk().termIds())));
+    }
+
+    private static List<NodeReport> selectCurrentReports(List<NodeReport> reports) {
+        return reports.stream().filter(report -> report.disk().isCurrent()).toList();
     }
 
     private static List<NodeReport> selectGroupReports(

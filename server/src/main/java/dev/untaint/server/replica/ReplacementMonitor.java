@@ -164,20 +164,22 @@ public final class ReplacementMonitor implements AutoCloseable {
                 ? logNode.group()
                 : ownReplacement == null ? DiskReport.NO_GROUP : NodeIds.getGroup(ownReplacement.nodeId());
         boolean isCurrent = replicas != null && replicas.isCurrent(group);
-        long lastUseMillis =
-                RaftReplica.readLastUseMillis(config.dataDirectory().resolve(NodeReplicas.getGroupName(group)));
+        Path logDirectory = config.dataDirectory().resolve(NodeReplicas.getGroupName(group));
+        long lastUseMillis = RaftReplica.readLastUseMillis(logDirectory);
+        List<Long> termIds = RaftReplica.readTermIds(logDirectory);
+        NodeReport probed = reports.get(nodeName);
         var own = new NodeReport(
                 watcher.getCurrent().clusterId(),
                 nodeName,
-                false,
+                probed != null && probed.isReady(),
                 unreachableNames,
                 table,
-                new DiskReport(group, isCurrent, lastUseMillis, verifier.getProvenTable(), false));
+                new DiskReport(group, isCurrent, lastUseMillis, termIds, verifier.getProvenTable(), false));
         // In the first round, this node does not listen yet.
         Map<String, NodeReport> allReports = new HashMap<>(reports);
         allReports.put(nodeName, own);
         saveTable(verifier.updateTable(decidedTable, own, allReports.values()));
-        disk = new DiskReport(group, isCurrent, lastUseMillis, verifier.getProvenTable(), false);
+        disk = new DiskReport(group, isCurrent, lastUseMillis, termIds, verifier.getProvenTable(), false);
     }
 
     private Map<String, NodeConfig> selectTargets(ClusterFile cluster, boolean isLeader) {
