@@ -9,6 +9,7 @@ import dev.untaint.client.AdminClient;
 import dev.untaint.client.RepairStatus;
 import dev.untaint.client.Selector;
 import dev.untaint.client.ServiceClient;
+import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.NodeConfig;
 import dev.untaint.examples.script.ScriptApplication;
 import dev.untaint.launcher.ClusterDirectory;
@@ -16,9 +17,11 @@ import dev.untaint.launcher.ClusterSpec;
 import dev.untaint.launcher.InProcessCluster;
 import dev.untaint.launcher.Ports;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -63,6 +66,8 @@ class AcceptLossTest {
 
     @Test
     void emptyLogStopsAndResumesFromTheOneVolumeThatIsFound() throws Exception {
+        List<?> emit = List.of(Map.of("op", "emit", "type", "email", "payload", "receipt"));
+        services.call("user", "s0", "account", "command", Map.of("ops", emit)).requireSuccess();
         assertThat(acceptLoss(0).requireFailure()).contains("has not stopped", "409");
         assertThat(acceptLoss(1).requireFailure()).contains("group must be below 1");
         cluster.close();
@@ -90,6 +95,26 @@ class AcceptLossTest {
                                     .path("incomplete_reasons")
                                     .toString())
                             .contains("log group 0 may have lost records"));
+        }
+        for (LogNodeConfig node : cluster.getClusterFile().getLogNodes()) {
+            await().atMost(Duration.ofMinutes(1))
+                    .ignoreExceptions()
+                    .untilAsserted(() -> assertIncompleteExport(node, repairPath + "/worklist"));
+        }
+    }
+
+    private void assertIncompleteExport(LogNodeConfig node, String path) throws IOException, InterruptedException {
+        try (AdminClient client = AdminClient.createForNode(cluster.getClusterFile(), node)) {
+            assertThat(client.getList(path))
+                    .isNotEmpty()
+                    .allMatch(row -> row.path("list_incomplete").asBoolean());
+            HttpResponse<InputStream> response = client.openListResponse(path + "?format=csv");
+            try (InputStream rows = response.body()) {
+                assertThat(rows).asString(StandardCharsets.UTF_8).contains("list_incomplete");
+            }
+            assertThat(response.headers().firstValue("Untaint-Incomplete")).hasValue("true");
+            assertThat(response.headers().firstValue("Untaint-Incomplete-Reasons"))
+                    .isPresent();
         }
     }
 

@@ -6,11 +6,19 @@ import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.report.block.ReportGaps;
 import dev.untaint.core.report.block.ReportRow;
 import io.javalin.http.Context;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The JSON of the rows of a repair's lists, and of what they may lack. */
 public final class RowJson {
+    public static final String INCOMPLETE_HEADER = "Untaint-Incomplete";
+    public static final String INCOMPLETE_REASONS_HEADER = "Untaint-Incomplete-Reasons";
+
+    /** Marks each row of an incomplete stream, because a saved file has no headers. */
+    private static final String INCOMPLETE_COLUMN = "list_incomplete";
+
     private RowJson() {}
 
     public static byte[] encodeRow(ReportRow row) {
@@ -24,10 +32,22 @@ public final class RowJson {
     }
 
     public static void setGapHeaders(Context context, ReportGaps gaps) {
-        context.header("Untaint-Incomplete", Boolean.toString(!gaps.isEmpty()));
+        context.header(INCOMPLETE_HEADER, Boolean.toString(!gaps.isEmpty()));
         if (!gaps.isEmpty()) {
-            context.header("Untaint-Incomplete-Reasons", String.join("; ", gaps.listReasons()));
+            context.header(INCOMPLETE_REASONS_HEADER, String.join("; ", gaps.listReasons()));
         }
+    }
+
+    /** Marks {@code row} as one of an incomplete stream, and returns it. */
+    public static ObjectNode markIncomplete(ObjectNode row) {
+        return row.put(INCOMPLETE_COLUMN, true);
+    }
+
+    /** Returns the CSV columns of a stream that has {@code gaps}. */
+    public static List<String> addGapColumn(List<String> columns, ReportGaps gaps) {
+        return gaps.isEmpty()
+                ? columns
+                : Stream.concat(columns.stream(), Stream.of(INCOMPLETE_COLUMN)).toList();
     }
 
     private static ObjectNode convertRow(ReportRow row) {

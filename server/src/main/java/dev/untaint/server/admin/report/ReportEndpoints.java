@@ -34,7 +34,6 @@ import io.javalin.http.Handler;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -48,9 +47,6 @@ import tools.jackson.databind.node.ObjectNode;
  * coordinator's {@link Reports}.
  */
 public final class ReportEndpoints {
-    /** Marks each row of an incomplete stream, because a saved file has no headers. */
-    private static final String INCOMPLETE_COLUMN = "list_incomplete";
-
     private static final List<String> EFFECT_STATUSES = Stream.concat(
                     Json.formatConstants(Stream.concat(
                                     Stream.of(EffectStatus.values()),
@@ -211,17 +207,14 @@ public final class ReportEndpoints {
     private static LineSource markIncomplete(LineSource lines, ReportGaps gaps) {
         return gaps.isEmpty()
                 ? lines
-                : sink -> lines.forEachLine(line -> sink.accept(
-                        Json.MAPPER.writeValueAsBytes(Json.parseRow(line).put(INCOMPLETE_COLUMN, true))));
+                : sink -> lines.forEachLine(line ->
+                        sink.accept(Json.MAPPER.writeValueAsBytes(RowJson.markIncomplete(Json.parseRow(line)))));
     }
 
     private static void writeRows(Context context, RepairList list, ReportGaps gaps, LineSource lines)
             throws Exception {
         Predicate<JsonNode> filter = Parameters.createFilter(context, list.getFilters());
-        List<String> columns = new ArrayList<>(list.getColumns());
-        if (!gaps.isEmpty()) {
-            columns.add(INCOMPLETE_COLUMN);
-        }
+        List<String> columns = RowJson.addGapColumn(list.getColumns(), gaps);
         Lists.stream(
                 context,
                 columns,

@@ -142,7 +142,13 @@ public final class WorklistEndpoints {
                             section.readPage(view, context.queryParam("cursor"), Lists.getLimit(context), filter)));
         } else {
             RowJson.setGapHeaders(context, section.gaps());
-            Lists.respond(context, columns, (cursor, limit) -> section.readPage(view, cursor, limit, filter));
+            Lists.respond(context, RowJson.addGapColumn(columns, section.gaps()), (cursor, limit) -> {
+                Lists.Page page = section.readPage(view, cursor, limit, filter);
+                if (!section.gaps().isEmpty()) {
+                    page.items().forEach(RowJson::markIncomplete);
+                }
+                return page;
+            });
         }
     }
 

@@ -6,6 +6,7 @@ import dev.untaint.config.http.ProbedCalls;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.format.RowJson;
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
 import io.javalin.http.Header;
@@ -88,6 +89,9 @@ public final class LeaderClient implements AutoCloseable {
         try (InputStream body = response.body()) {
             context.status(response.statusCode());
             response.headers().firstValue(Header.CONTENT_TYPE).ifPresent(context::contentType);
+            for (String name : List.of(RowJson.INCOMPLETE_HEADER, RowJson.INCOMPLETE_REASONS_HEADER)) {
+                response.headers().firstValue(name).ifPresent(value -> context.header(name, value));
+            }
             body.transferTo(context.res().getOutputStream());
         }
     }
