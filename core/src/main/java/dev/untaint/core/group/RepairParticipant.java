@@ -28,6 +28,7 @@ final class RepairParticipant {
     private final Collection<ShardSession> sessions;
     private final HistoryExpiry expiry;
     private final RecentMembersCache recentMembers;
+    private final FinishProgress finishProgress = new FinishProgress();
     private final Map<Stamp, TraceRun> runs = new TreeMap<>();
     private GroupDirective directive = new GroupDirective(
             Stamp.ZERO,
@@ -266,6 +267,7 @@ final class RepairParticipant {
         long changedFields = 0;
         long longestHoldMillis = 0;
         long progress = 0;
+        long nowMillis = term.node.getMonotonicMillis();
         if (unfinished != null && feedDriver != null) {
             progress = feedDriver.getCallCount();
             if (!feedDriver.getRefusal().isEmpty()) {
@@ -283,10 +285,12 @@ final class RepairParticipant {
                 longestHoldMillis = Math.max(longestHoldMillis, summary.longestHoldMillis());
             }
             boolean hasWork = unfinished != null && unfinished.shardsWithWork().contains(session.getId());
-            if (summary.finishedEpoch() < epoch
-                    && (hasWork || !session.getStream().isOffline())) {
+            boolean isAwaited = summary.finishedEpoch() < epoch
+                    && (hasWork || !session.getStream().isOffline());
+            if (isAwaited) {
                 waitingFor.add(session.describe());
             }
+            finishProgress.recordShard(session.getId(), isAwaited, stream.writerEpoch(), nowMillis);
             progress += session.getProgress();
         }
         return new ControlMessage.FinishReport(
@@ -294,6 +298,6 @@ final class RepairParticipant {
                 minFinishedEpoch,
                 changedFields,
                 longestHoldMillis,
-                new ControlMessage.Activity(progress, waitingFor));
+                new ControlMessage.Activity(finishProgress.updateProgress(progress, nowMillis), waitingFor));
     }
 }
