@@ -35,6 +35,8 @@ import org.rocksdb.WriteOptions;
  * the owner thread calls only methods that take no lock. After a failed flush or compaction RocksDB stays read-only, so
  * the failure listener gets each of its errors.
  *
+ * <p>A checkpoint can wait for a whole compaction, so it excludes only writes and {@link #close}, and no read.
+ *
  * <pre>
  * | shard id (2) | key of {@link StoreLayout} |   the shard's entry
  * | shard id (2) | 0 |                      the position of the stream's last folded write
@@ -57,6 +59,10 @@ final class BaseStore implements AutoCloseable {
 
     private final Path directory;
     private final Consumer<Throwable> failureListener;
+
+    /** Is acquired before this object's monitor, which reads hold. */
+    private final Object writeLock = new Object();
+
     private @Nullable Options options;
     private @Nullable RocksDB openDatabase;
     private boolean closed;
@@ -120,7 +126,13 @@ final class BaseStore implements AutoCloseable {
     }
 
     /** Atomically applies {@code changes}, which start at {@link #getFoldedOffset}. */
-    synchronized void write(MutationBatch changes) throws IOException {
+    void write(MutationBatch changes) throws IOException {
+        synchronized (writeLock) {
+            applyChanges(changes);
+        }
+    }
+
+    private synchronized void applyChanges(MutationBatch changes) throws IOException {
         long newFoldedOffset = changes.getEndOffset();
         runWrite(database -> {
             try (WriteBatch batch = new WriteBatch();
@@ -159,10 +171,13 @@ final class BaseStore implements AutoCloseable {
     }
 
     /** Adds the store's files to {@code checkpointDirectory}. */
-    synchronized List<Manifest.BaseFile> writeCheckpoint(Path checkpointDirectory) throws IOException {
-        if (foldedOffset == 0) {
-            return List.of();
+    List<Manifest.BaseFile> writeCheckpoint(Path checkpointDirectory) throws IOException {
+        synchronized (writeLock) {
+            return foldedOffset == 0 ? List.of() : createCheckpoint(checkpointDirectory);
         }
+    }
+
+    private List<Manifest.BaseFile> createCheckpoint(Path checkpointDirectory) throws IOException {
         Path staging = directory.resolveSibling(directory.getFileName() + "-checkpoint");
         BaseFiles.deleteDirectory(staging);
         runWrite(database -> {
@@ -177,7 +192,13 @@ final class BaseStore implements AutoCloseable {
     }
 
     @Override
-    public synchronized void close() {
+    public void close() {
+        synchronized (writeLock) {
+            closeDatabase();
+        }
+    }
+
+    private synchronized void closeDatabase() {
         closed = true;
         if (openDatabase != null) {
             openDatabase.close();
@@ -242,7 +263,7 @@ final class BaseStore implements AutoCloseable {
         }
     }
 
-    private RocksDB getDatabase() throws RocksDBException {
+    private synchronized RocksDB getDatabase() throws RocksDBException {
         if (closed) {
             throw new IllegalStateException("the history is closed");
         }
