@@ -111,10 +111,13 @@ public sealed interface StreamRecord {
     /**
      * The shard has applied every compensation, resolved every effect, and dropped the pending sends of members.
      *
-     * @param timedOutRequestIds commands that failed because the fence held them too long; the list is bounded
+     * @param timedOutRequestIds commands that failed because the fence held them too long; at most
+     *     {@link #MAX_TIMED_OUT_IDS}
      */
     @Tag(9)
-    record RepairFinished(int epoch, long[] timedOutRequestIds) implements RepairRecord {}
+    record RepairFinished(int epoch, long[] timedOutRequestIds) implements RepairRecord {
+        public static final int MAX_TIMED_OUT_IDS = 1_000;
+    }
 
     /** Stands for an {@link EffectResolved} with status irreversible for each effect of a compressed batch. */
     @Tag(10)

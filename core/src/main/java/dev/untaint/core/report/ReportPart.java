@@ -73,7 +73,7 @@ public enum ReportPart {
                             "records of the oldest requests have expired in log group " + source.group()));
                 }
             }
-            case TIMED_OUT -> listTimedOut(source, output.createWriter());
+            case TIMED_OUT -> listTimedOut(source, output);
             case CHANGES -> new ChangeScan(source, scan, shards, Set.of(RowBlock.Kind.CHANGE), output).run();
             case EFFECTS -> new ChangeScan(source, scan, shards, Set.of(RowBlock.Kind.EFFECT), output).run();
             case VIOLATIONS -> new ChangeScan(source, scan, shards, Set.of(RowBlock.Kind.VIOLATION), output).run();
@@ -93,11 +93,16 @@ public enum ReportPart {
         writer.flush();
     }
 
-    private static void listTimedOut(GroupClosure source, RowBlockWriter writer) {
+    private static void listTimedOut(GroupClosure source, PartOutput output) {
+        RowBlockWriter writer = output.createWriter();
         source.forEachRecord(StreamRecord.RepairFinished.class, (shard, record) -> {
             for (long requestId : record.timedOutRequestIds()) {
                 writer.addRow(
                         RowBlock.Category.of(RowBlock.Kind.PLAIN), new ReportRow.TimedOut(requestId, shard.service()));
+            }
+            if (record.timedOutRequestIds().length >= StreamRecord.RepairFinished.MAX_TIMED_OUT_IDS) {
+                output.addBlock(new ReportBlock.Gap("shard " + shard.getName() + " has recorded only its first "
+                        + record.timedOutRequestIds().length + " timed-out commands"));
             }
         });
         writer.flush();

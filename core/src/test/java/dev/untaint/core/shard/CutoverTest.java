@@ -13,6 +13,7 @@ import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
+import dev.untaint.faults.ExpectedFailure;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -296,6 +297,23 @@ class CutoverTest extends ShardFixture {
                         .getFirst()
                         .timedOutRequestIds())
                 .containsExactly(request.id());
+    }
+
+    @Test
+    @ExpectedFailure(message = "the timed-out commands")
+    void commandThatTheFenceHoldsTooLongIsListedAfterACrash() {
+        RequestInfo request = createRemoteRequest(false);
+        group.fence();
+        invoke(request, 0, "k", "increment");
+        advance(10_500);
+        assertThat(takeMessage(CallMessage.Reply.class).outcome()).isEqualTo(Outcome.UNAVAILABLE);
+
+        crashAfterNextAppend();
+        fenceAndCommit();
+        advance(400);
+        long[] requestIds =
+                group.getRecords(StreamRecord.RepairFinished.class).getFirst().timedOutRequestIds();
+        assertThat(requestIds).as("the timed-out commands").containsExactly(request.id());
     }
 
     private static FeedItem.OperationCall createMax(long argument) {

@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,10 @@ final class SimulatedReports implements RequestSource, ShardAccess, ShardEvaluat
 
     /** Without {@code committed}, it is the part of the plan as it was right before the commit of {@code epoch}. */
     ReportBlock.Source readPart(ReportPart part, int epoch, boolean committed) {
+        return readPart(part, epoch, committed, SimulatedReports::createMemory);
+    }
+
+    ReportBlock.Source readPart(ReportPart part, int epoch, boolean committed, Supplier<ReportMemory> memory) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         PartOutput output = new PartOutput(this::encodeRow, block -> bytes.writeBytes(block.encode()));
         for (int group = 0; group < state.getTopology().getGroupCount(); group++) {
@@ -72,7 +77,7 @@ final class SimulatedReports implements RequestSource, ShardAccess, ShardEvaluat
                     committed,
                     closure.endOffset(),
                     0);
-            part.produceBlocks(source, source.createScan(new ScanTasks(null), createMemory()), this, output);
+            part.produceBlocks(source, source.createScan(new ScanTasks(null), memory.get()), this, output);
         }
         return sink -> ReportBlock.readAll(new ByteArrayInputStream(bytes.toByteArray()), sink);
     }

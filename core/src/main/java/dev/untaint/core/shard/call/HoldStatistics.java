@@ -1,13 +1,13 @@
 package dev.untaint.core.shard.call;
 
 import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.shard.stream.Counter;
 import dev.untaint.core.shard.stream.ShardContext;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /** Measures how long fences hold calls, and lists the commands that timed out behind one. A crash loses both. */
 public final class HoldStatistics {
-    private static final int MAX_TIMED_OUT_IDS = 1_000;
     private static final long MAX_BACKLOG_MILLIS = 300;
     private static final long RECOVERY_MILLIS = 1_000;
 
@@ -83,7 +83,7 @@ public final class HoldStatistics {
         if (call.heldSinceMillis != Call.NOT_HELD
                 && !call.query
                 && call.request.id() != Ids.NONE
-                && timedOutIds.size() < MAX_TIMED_OUT_IDS) {
+                && timedOutIds.size() < StreamRecord.RepairFinished.MAX_TIMED_OUT_IDS) {
             timedOutIds.add(call.request.id());
         }
     }

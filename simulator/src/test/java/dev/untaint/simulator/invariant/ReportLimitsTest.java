@@ -1,0 +1,98 @@
+package dev.untaint.simulator.invariant;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.core.cluster.MemoryBudget;
+import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.codec.ByteWriter;
+import dev.untaint.core.history.MemoryHistory;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.Selector;
+import dev.untaint.core.report.ReportPart;
+import dev.untaint.core.report.block.PartOutput;
+import dev.untaint.core.report.block.ReportBlock;
+import dev.untaint.core.report.scan.GroupClosure;
+import dev.untaint.core.report.scan.ReportMemory;
+import dev.untaint.core.report.scan.ScanTasks;
+import dev.untaint.core.shard.stream.ShardOptions;
+import dev.untaint.faults.ExpectedFailure;
+import dev.untaint.simulator.Simulation;
+import dev.untaint.simulator.cluster.ClusterOptions;
+import dev.untaint.simulator.environment.EventQueue;
+import dev.untaint.simulator.workload.EffectType;
+import dev.untaint.simulator.workload.Instruction;
+import dev.untaint.simulator.workload.Program;
+import dev.untaint.simulator.workload.ServiceKey;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The lists of a committed repair at their limits. */
+class ReportLimitsTest {
+    private final EventQueue events = new EventQueue(1, null);
+    private final Simulation simulation = new Simulation(
+            events, new ClusterOptions(1, 1, 1, ClusterOptions.LONG_RETENTION_MILLIS, 0, ShardOptions.DEFAULTS));
+    private final SimulatedReports reports =
+            new SimulatedReports(simulation.getCluster().getDurableState());
+
+    @Test
+    void streamsTheEffectsWithoutAnyMemory() throws Exception {
+        assertThat(listEffectsWithoutMemory(ReportPart.EFFECTS)).hasSize(1);
+    }
+
+    @Test
+    @ExpectedFailure(message = "exceeds the tracer's memory budget")
+    void pagesTheEffectsWithoutAnyMemory() throws Exception {
+        assertThat(listEffectsWithoutMemory(ReportPart.PREVIEW)).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"999,0", "1000,1"})
+    void flagsTheTimedOutListOfAShardThatHasReachedItsBound(int idCount, int expectedGapCount) throws Exception {
+        Topology topology = simulation.getCluster().getTopology();
+        var history = new MemoryHistory(() -> topology);
+        ByteWriter records = new ByteWriter();
+        records.writeBytes(StreamRecord.CODEC.encode(new StreamRecord.RepairFinished(
+                1, LongStream.rangeClosed(1, idCount).toArray())));
+        history.append(0, 1, records.toByteArray(), 1);
+        var closure = new Closure(1, 1, new Selector("forger", 0, 1, null, null), List.of(), 0, 0);
+        var source = new GroupClosure(0, topology, history, closure, List.of(), true, 0, 0);
+        var bytes = new ByteArrayOutputStream();
+
+        ReportPart.TIMED_OUT.produceBlocks(
+                source,
+                source.createScan(new ScanTasks(null), SimulatedReports.createMemory()),
+                reports,
+                new PartOutput(_ -> new byte[] {'x'}, block -> bytes.writeBytes(block.encode())));
+
+        List<ReportBlock> blocks = new ArrayList<>();
+        ReportBlock.readAll(new ByteArrayInputStream(bytes.toByteArray()), blocks::add);
+        assertThat(blocks).filteredOn(ReportBlock.Gap.class::isInstance).hasSize(expectedGapCount);
+    }
+
+    /** Repairs a command with a write and an executed payout, and reads {@code part} with a memory budget of 0. */
+    private List<byte[]> listEffectsWithoutMemory(ReportPart part) throws Exception {
+        events.runFor(5_000);
+        simulation.submit(
+                "forger",
+                Program.createCommand(
+                        new ServiceKey("s0", "a"),
+                        new Instruction.Add("balance", 1),
+                        new Instruction.Emit(EffectType.PAYOUT, 0)));
+        events.runFor(2_000);
+        simulation.getAdministrator().createRepair(now -> new Selector("forger", 0, now, null, null), true, _ -> {});
+        events.runFor(5_000);
+        assertThat(simulation.getCluster().getDurableState().getDoneEpoch()).isOne();
+
+        List<byte[]> lines = new ArrayList<>();
+        reports.readPart(part, 1, true, () -> new ReportMemory(new MemoryBudget(0)))
+                .forEachRowBlock(block -> block.forEachLine(lines::add));
+        return lines;
+    }
+}
