@@ -13,5 +13,9 @@
       <groupId>dev.untaint</groupId>
       <artifactId>untaint-config</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.untaint</groupId>
+      <artifactId>untaint-faults</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -10,6 +10,7 @@ import dev.untaint.config.NodeConfig;
 import dev.untaint.config.ServiceNodeConfig;
 import dev.untaint.config.Settings;
 import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.faults.ExpectedFailure;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -54,6 +56,20 @@ class ServiceClientTest {
             }
         } finally {
             standby.stop(0);
+        }
+    }
+
+    @Test
+    @ExpectedFailure(message = "the call has ended")
+    void callWithoutAnIdempotencyKeyEndsSoonOnAPausedProcess() throws Exception {
+        try (var paused = new ServerSocket(0, 50, InetAddress.ofLiteral(HOST));
+                var client = new ServiceClient(createCluster(paused.getLocalPort()))) {
+            var call = new FutureTask<>(() -> client.callWithJson("ada", "ledger", "key", "pay", "{}"));
+
+            assertThat(Thread.startVirtualThread(call).join(Duration.ofSeconds(6)))
+                    .as("the call has ended")
+                    .isTrue();
+            assertThat(call.exceptionNow()).isInstanceOf(ApiException.class);
         }
     }
 

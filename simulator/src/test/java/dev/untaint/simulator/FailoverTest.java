@@ -22,6 +22,7 @@ import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.shard.stream.ShardOptions;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.cluster.GroupBackup;
@@ -142,6 +143,18 @@ class FailoverTest {
         scenario.waitUntil("the shard is back home", () -> getOwnerId() == home.getNodeId());
         assertThat(scenario.readField(B)).isEqualTo(new Value.Int(startMillisByRequest.size()));
         scenario.assertPromisesHold();
+    }
+
+    @Test
+    @ExpectedFailure(message = "the owner after 60 s without a write to its store")
+    void leavesAnOwnerWhoseDiskHangs() {
+        home.getNewestInstance().store().hangWrites();
+        scenario.runCommand(USER, B, add(1));
+        scenario.runFor(60_000);
+
+        assertThat(getOwnerId())
+                .as("the owner after 60 s without a write to its store")
+                .isNotIn(home.getNodeId(), Member.NONE);
     }
 
     @Test

@@ -13,10 +13,14 @@ import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.coordinator.CommandResult;
 import dev.untaint.core.coordinator.Coordinator;
 import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.core.lineage.HistoryMark;
+import dev.untaint.core.lineage.StreamReceipt;
+import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.shard.stream.ShardOptions;
 import dev.untaint.core.store.InMemoryStore;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.cluster.GroupBackup;
@@ -180,6 +184,87 @@ class LossWitnessTest {
         polls.discard();
 
         replicated.waitUntil("the group stops", () -> hasGroupStopped(nodes));
+    }
+
+    @Test
+    void falseClaimOfALossStopsNoGroupWhoseLeaderHasAcceptedTheShard() {
+        claimLoss(false);
+
+        assertThat(hasGroupStopped(cluster)).isFalse();
+    }
+
+    @Test
+    @ExpectedFailure(message = "the group has stopped")
+    void falseClaimOfALossStopsNoGroupAfterAnElection() {
+        claimLoss(true);
+
+        assertThat(hasGroupStopped(cluster)).as("the group has stopped").isFalse();
+    }
+
+    @Test
+    @ExpectedFailure(message = "a process with an empty store serves")
+    void emptyLogServesNothingBeforeARunningProcessHasReportedTheLoss() {
+        scenario.runCommand(USER, A, set(500));
+        scenario.runCommand(USER, B, set(500));
+        int witnessId = scenario.getShard(A).getNodeId();
+        var reports = scenario.holdMessages(envelope -> envelope.sender() == witnessId);
+
+        GroupBackup.createEmpty(cluster, 0).restore();
+        restartShard(B, new InMemoryStore());
+        boolean hasServed = cluster.getEvents().runUntil(() -> isServing(B), 5_000);
+        reports.discard();
+
+        scenario.waitUntil("the group stops", () -> hasGroupStopped(cluster));
+        assertThat(hasServed).as("a process with an empty store serves").isFalse();
+    }
+
+    @Test
+    @ExpectedFailure(message = "a process with an old store serves")
+    void oldLogServesNothingBeforeTheLatestOwnerHasReportedTheLoss() {
+        var replicated = new Scenario(
+                new ClusterOptions(1, 2, 2, ClusterOptions.LONG_RETENTION_MILLIS, 0, ShardOptions.DEFAULTS));
+        Cluster nodes = replicated.getCluster();
+        replicated.runCommand(USER, B, set(100));
+        replicated.runFor(8_000);
+        ShardNode home = replicated.getShard(B);
+        nodes.getShardNodes(A.service()).forEach(node -> node.getProcess().crash());
+        home.getProcess().crash();
+        GroupBackup old = GroupBackup.create(nodes, 0);
+        replicated.waitUntil(
+                "the standby serves",
+                () -> !nodes.listServingInstances(home.getInfo()).isEmpty());
+        int ownerId = nodes.listServingInstances(home.getInfo()).getFirst().nodeId();
+        replicated.runFor(2_000);
+
+        // The log nodes ignore a joined process until it has registered again.
+        var reports = replicated.holdMessages(envelope -> envelope.sender() == ownerId);
+        old.restore();
+        home.restart(SimulatedStore.Recovery.INTACT);
+        boolean hasServed = nodes.getEvents()
+                .runUntil(() -> home.getNewestInstance().shard().isServing(), 5_000);
+        reports.discard();
+
+        replicated.waitUntil("the group stops", () -> hasGroupStopped(nodes));
+        assertThat(hasServed).as("a process with an old store serves").isFalse();
+    }
+
+    /** Replaces the messages of the shard of {@link Scenario#B} with a receipt that the log has never given. */
+    private void claimLoss(boolean electsLeader) {
+        scenario.runCommand(USER, B, set(500));
+        int nodeId = scenario.getShard(B).getNodeId();
+        var claim = new StreamMessage.CheckReceipt(
+                new StreamReceipt(HistoryMark.EMPTY.withPosition(1_000_000), 0, Long.MAX_VALUE));
+        cluster.getNetwork().addFilter(envelope -> {
+            if (envelope.sender() == nodeId && envelope.message() instanceof StreamMessage.FromShard) {
+                return envelope.withMessage(claim);
+            }
+            return envelope;
+        });
+        scenario.runFor(300);
+        if (electsLeader) {
+            cluster.getGroupLog(0).electLeader();
+        }
+        scenario.runFor(5_000);
     }
 
     /** Restarts the log and the shard of {@link Scenario#B} on empty disks, and returns the log's earlier ones. */

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.repair.LiveLoad;
 import dev.untaint.core.repair.LiveLoad.Totals;
+import dev.untaint.faults.ExpectedFailure;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.DoubleFunction;
 import org.junit.jupiter.api.Test;
@@ -21,9 +24,12 @@ class ThroughputControllerTest {
 
     /** Runs the controller for 20 s against {@code cluster}, which gives the totals per second at a share. */
     private static Means runController(Totals baseline, DoubleFunction<Totals> cluster) {
+        return runController(baseline, cluster, 400);
+    }
+
+    private static Means runController(Totals baseline, DoubleFunction<Totals> cluster, int stepCount) {
         var controller = new ThroughputController(0);
         var delayed = new ArrayDeque<>(Collections.nCopies(DELAY_STEPS, LiveLoad.NONE));
-        int stepCount = 400;
         Totals actual = Totals.ZERO;
         double rateSum = 0;
         double shareSum = 0;
@@ -101,5 +107,36 @@ class ThroughputControllerTest {
     void speedsUpAgainIfTheLossHasAnotherCause() {
         assertThat(runController(BASELINE, _ -> new Totals(1_000, 200_000)).share())
                 .isGreaterThan(0.3);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the throughput in a repair of 400 ms")
+    void keepsMostOfTheThroughputInAShortRepair() {
+        Means means = runController(BASELINE, share -> new Totals((long) (10_000 * (1 - 0.6 * share)), 200_000), 8);
+
+        assertThat(means.requestsPerSecond())
+                .as("the throughput in a repair of 400 ms")
+                .isGreaterThan(7_000);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the throughput in the first 400 ms of the sweep")
+    void keepsMostOfTheThroughputWhenACostlySweepFollowsACheapTrace() {
+        int traceStepCount = 100;
+        List<Long> rates = new ArrayList<>();
+
+        runController(BASELINE, share -> {
+            rates.add(rates.size() < traceStepCount ? 10_000 : (long) (10_000 * (1 - 0.6 * share)));
+            return new Totals(rates.getLast(), 200_000);
+        });
+
+        assertThat(rates.stream()
+                        .skip(traceStepCount)
+                        .limit(8)
+                        .mapToLong(Long::longValue)
+                        .average()
+                        .orElseThrow())
+                .as("the throughput in the first 400 ms of the sweep")
+                .isGreaterThan(7_000);
     }
 }

@@ -11,6 +11,7 @@ import dev.untaint.core.record.QueryReads;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.step.StepResult;
+import dev.untaint.faults.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -133,6 +134,24 @@ class QueryRecordsTest extends ShardFixture {
         crashAndRestart();
         assertThat(isAnswered(new InspectionMessage.Inspect(4, true, keys, List.of())))
                 .isTrue();
+    }
+
+    @Test
+    @ExpectedFailure(message = "the discarded queries")
+    void attemptWhoseShardCrashesBeforeItRespondsIsDiscarded() {
+        var response = submit("k", "query-relay");
+        long requestId = takeMessage(CallMessage.Invoke.class).request().id();
+        advance(1_000);
+        crashAndRestart();
+        fenceAndCommit();
+        advance(1_000);
+
+        assertThat(response.isDone()).isFalse();
+        assertThat(listRecordedIds()).containsExactly(requestId);
+        assertThat(group.getRecords(StreamRecord.QueryDiscarded.class))
+                .as("the discarded queries")
+                .extracting(StreamRecord.QueryDiscarded::requestId)
+                .contains(requestId);
     }
 
     private boolean isAnswered(InspectionMessage.Inspect question) {

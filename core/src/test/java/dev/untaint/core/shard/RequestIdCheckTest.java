@@ -7,6 +7,7 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.TraceId;
+import dev.untaint.faults.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,6 +43,18 @@ class RequestIdCheckTest extends ShardFixture {
         receiveFromRemote(delivery);
         advance(100);
         assertThat(getSteps()).hasSize(1);
+    }
+
+    @Test
+    @ExpectedFailure(message = "writes that a selector from before the call omits")
+    void recordsNoWriteUnderAnIdFromLongBeforeTheCall() {
+        long fromMillis = process.getWallMillis() - 60_000;
+        invoke(createRequest(Ids.create(fromMillis - 600_000, REMOTE, false, 0)), 0, "k", "increment");
+        advance(100);
+
+        assertThat(getSteps())
+                .as("writes that a selector from before the call omits")
+                .noneMatch(step -> Ids.getTimeMillis(step.request().id()) < fromMillis);
     }
 
     private static RequestInfo createRequest(long id) {

@@ -26,6 +26,11 @@ public final class SimulatedProcess implements Clock, Background {
         CRASHED
     }
 
+    /** Ends a background task without any callback, as if it blocked for ever. */
+    static final class HungTaskException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
     private final EventQueue events;
     private final MachineClock clock;
     private final int parallelism;
@@ -112,6 +117,8 @@ public final class SimulatedProcess implements Clock, Background {
             try {
                 T result = task.get();
                 callback = () -> onSuccess.accept(result);
+            } catch (HungTaskException _) {
+                return;
             } catch (RuntimeException error) {
                 events.log(() -> "background task failed: " + error);
                 callback = () -> onFailure.accept(error);

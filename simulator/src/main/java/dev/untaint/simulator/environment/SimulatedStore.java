@@ -32,6 +32,7 @@ public final class SimulatedStore implements Store {
     private boolean isFull;
     private boolean isCorrupt;
     private boolean isBroken;
+    private boolean isHung;
 
     public SimulatedStore(EventQueue events) {
         this.events = events;
@@ -53,6 +54,11 @@ public final class SimulatedStore implements Store {
     /** Makes every read and write of the data fail with an I/O error. */
     public void setBroken(boolean isBroken) {
         this.isBroken = isBroken;
+    }
+
+    /** Makes every write hang without an error: its background task never ends. */
+    public void hangWrites() {
+        isHung = true;
     }
 
     /** Makes every access fail its checksum until the store is wiped. */
@@ -82,6 +88,9 @@ public final class SimulatedStore implements Store {
 
     @Override
     public void write(List<Mutation> mutations, long appliedPosition) {
+        if (isHung) {
+            throw new SimulatedProcess.HungTaskException();
+        }
         if (isFull) {
             throw new UncheckedIOException(new IOException("the simulated disk is full"));
         }
