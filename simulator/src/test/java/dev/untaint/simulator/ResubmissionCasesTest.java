@@ -75,6 +75,29 @@ class ResubmissionCasesTest extends ResubmissionTestBase {
         scenario.assertPromisesHold();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void runsAReaderWhoseWriteTheReplacementOfItsWriterHasRead(boolean undoesReplacementFirst) {
+        scenario.runCommand(USER, B, add(60));
+        scenario.runCommand("eve", A, set(1));
+        runTainted(B, GET, add(100));
+        scenario.runCommand(USER, A, GET, call(createCommand(B, new Instruction.AtLeast(FIELD, 50, true), add(-50))));
+        runRepair(now -> new Selector(FORGER, 0, now, null, null));
+        if (undoesReplacementFirst) {
+            scenario.runCommand("trent", CONFIG, set(98));
+        }
+        resubmitRepair(1);
+        if (undoesReplacementFirst) {
+            runRepair(now -> new Selector("trent", 0, now, null, null));
+        }
+
+        repairAndResubmit("eve");
+        resubmitRepair(2);
+
+        assertValue(B, 110);
+        scenario.assertPromisesHold();
+    }
+
     private long runPayoutOfForgedCredit() {
         scenario.runCommand("eve", B, add(1_000));
         return scenario.runCommand(USER, B, new Instruction.AtLeast(FIELD, 70, true), add(-70))
@@ -248,6 +271,54 @@ class ResubmissionCasesTest extends ResubmissionTestBase {
         resubmitRepair(2);
 
         assertThat(getResult(earlier)).isEqualTo("WRITE_CONFLICT");
+        assertValue(B, 3);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void restoresAStartedChildThatWasDueAfterARestoredOne() {
+        scenario.runCommand("eve", A, set(1));
+        runTainted(B, new Instruction.Send(createCommand(B, set(2)), 8_000));
+        long later = scenario.runCommand(USER, A, GET, new Instruction.Send(createCommand(B, set(3)), 20_000))
+                .getResponse()
+                .requestId();
+        repairAndResubmit(FORGER);
+        scenario.runFor(21_000);
+
+        repairAndResubmit("eve");
+        scenario.runFor(21_000);
+
+        assertThat(getResult(later)).isEqualTo(COMPLETED);
+        assertValue(B, 3);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void restoresAChildThatIsUndoneAloneAfterAnEarlierChildOfItsSender() {
+        scenario.runCommand("eve", A, set(1));
+        runTainted(
+                B,
+                new Instruction.Send(createCommand(B, set(2)), 8_000),
+                new Instruction.Send(createCommand(A, GET, call(createCommand(B, set(3)))), 10_000));
+        repairAndResubmit(FORGER);
+        scenario.runFor(11_000);
+
+        repairAndResubmit("eve");
+
+        assertValue(B, 3);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void addsTheDelayOfAStartedSenderToTheDueTimeOfItsChild() {
+        var second = new Instruction.Send(createCommand(B, set(3)), 8_000);
+        runTainted(A, new Instruction.Send(createCommand(A, second), 10_000));
+        scenario.runFor(10_500);
+        scenario.runCommand(USER, B, set(2));
+
+        repairAndResubmit(FORGER);
+        scenario.runFor(19_000);
+
         assertValue(B, 3);
         scenario.assertPromisesHold();
     }

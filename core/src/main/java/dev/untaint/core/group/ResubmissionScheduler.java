@@ -224,7 +224,12 @@ final class ResubmissionScheduler {
 
     private RerunTracker startTracker(ResubmissionPlan plan, Task task, long requestId) {
         long maxDelayMillis = task.node.hasFieldSuccessors() ? task.footprint.getMaxDelayMillis() : 0;
-        var tracker = new RerunTracker(plan.getRequests(), requestId, maxDelayMillis, getClusterMillis());
+        var tracker = new RerunTracker(
+                plan.getRequests(),
+                id -> plan.isRequired(task.node, id),
+                requestId,
+                maxDelayMillis,
+                getClusterMillis());
         task.tracker = tracker;
         task.footprint = new TreeFootprint(task.node.getId()); // Frees it: far more tasks are tracked than undecided.
         return tracker;

@@ -27,8 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastPositions that of the original's last write to each field, if it is not the one in {@code positions}
  * @param descendants those of {@code descendantIds} with which a new descendant can be paired
  * @param inputChanged the request that has this copy has another input than the original's descendant at its site
- * @param dueMillis when the request that has this copy would have been due in the original's tree, if it has a delay,
- *     or follows one, and never started there; else 0
+ * @param dueMillis {@code originalMillis} plus the delays that lead to the request that has this copy; 0 without any
  */
 @SelfVersioned
 public record Rerun(
@@ -140,13 +139,19 @@ public record Rerun(
         }
         List<PriorDescendant> priors = listDescendants(site);
         long inputDigest = PriorEffect.computeDigest(send.input());
-        boolean hasDueTime =
-                (dueMillis > 0 || send.delayMillis() > 0) && priors.stream().noneMatch(PriorDescendant::started);
+        boolean hasDueTime = dueMillis > 0 || send.delayMillis() > 0;
         return new ChildSite(
                 send.childId(),
                 isKnown ? site : NEW_SITE,
                 priors.stream().anyMatch(prior -> prior.inputDigest != inputDigest),
                 hasDueTime ? Math.max(originalMillis, dueMillis) + send.delayMillis() : 0);
+    }
+
+    /** Returns {@link #dueMillis} if the request that has this copy never started in the original's tree, else 0. */
+    public long findUnstartedDueMillis() {
+        return dueMillis == 0 || listDescendants(requestSite).stream().anyMatch(PriorDescendant::started)
+                ? 0
+                : dueMillis;
     }
 
     private ChildSite getOwnSite() {

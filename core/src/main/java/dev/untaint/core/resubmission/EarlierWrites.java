@@ -5,21 +5,32 @@ import dev.untaint.core.record.ResubmissionResult.SkipReason;
 import dev.untaint.core.resubmission.PlanEntry.AccessKind;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the requests of a {@link ResubmissionPlan} depend on the honest writes that they read before an earlier repair
  * undid them. Such a writer is either restored already or missing, so it has no predecessors and is on no cycle.
+ * Its replacement can be undone too, and can have read what a reader wrote: see {@link #findDependentIds}.
  */
 final class EarlierWrites {
     private final UndoneRequests requests;
     private final Long2ObjectMap<PlanNode> runnableNodes;
     private final Long2ObjectLinkedOpenHashMap<PlanNode> writers = new Long2ObjectLinkedOpenHashMap<>();
     private final Set<PlanNode> trackedWriters = new LinkedHashSet<>();
+    private final Set<PlanNode> waitingReaders = new LinkedHashSet<>();
 
     /** The writers in {@link #chain} since its last read that have run again. */
     private final List<PlanNode> replacedWriters = new ArrayList<>();
@@ -32,8 +43,7 @@ final class EarlierWrites {
         this.runnableNodes = runnableNodes;
     }
 
-    /** Returns the writers whose replacements must be tracked to their ends before their readers are ready. */
-    static Set<PlanNode> addDependencies(
+    static EarlierWrites addDependencies(
             UndoneRequests requests, List<PlanEntry> entries, Long2ObjectMap<PlanNode> runnableNodes) {
         EarlierWrites writes = new EarlierWrites(requests, runnableNodes);
         for (PlanEntry entry : entries) {
@@ -44,7 +54,43 @@ final class EarlierWrites {
         writes.writers.values().stream()
                 .filter(writer -> requests.findReplacementId(writer.id) == Ids.NONE)
                 .forEach(PlanNode::markWritesMissing);
-        return writes.trackedWriters;
+        return writes;
+    }
+
+    /** Returns the writers whose replacements must be tracked to their ends before their readers are ready. */
+    Set<PlanNode> getTrackedWriters() {
+        return trackedWriters;
+    }
+
+    /** Returns the ids of those of {@code nodes} that cannot run without a write of a tracked writer's reader. */
+    LongSet findDependentIds(Collection<PlanNode> nodes) {
+        LongSet dependentIds = new LongOpenHashSet();
+        if (waitingReaders.isEmpty()) {
+            return dependentIds;
+        }
+        Map<PlanNode.ValueChain, NavigableMap<Integer, PlanNode>> readersByChain = new HashMap<>();
+        for (PlanNode node : nodes) {
+            for (PlanNode.ChainAccess access : node.accesses) {
+                if (!access.write()) {
+                    readersByChain
+                            .computeIfAbsent(access.chain(), _ -> new TreeMap<>())
+                            .put(access.index(), node);
+                }
+            }
+        }
+        Deque<PlanNode> unvisited = new ArrayDeque<>(waitingReaders);
+        while (!unvisited.isEmpty()) {
+            for (PlanNode.ChainAccess access : unvisited.removeFirst().accesses) {
+                NavigableMap<Integer, PlanNode> readers = readersByChain.get(access.chain());
+                while (access.write() && readers != null && readers.higherKey(access.index()) != null) {
+                    PlanNode reader = readers.pollLastEntry().getValue();
+                    if (dependentIds.add(reader.id)) {
+                        unvisited.add(reader);
+                    }
+                }
+            }
+        }
+        return dependentIds;
     }
 
     private void startChain() {
@@ -89,6 +135,7 @@ final class EarlierWrites {
         replacedWriters.clear();
         if (barrier != null) {
             barrier.addSuccessor(reader, false);
+            waitingReaders.add(reader);
         }
     }
 }

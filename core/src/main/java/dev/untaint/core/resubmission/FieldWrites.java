@@ -58,11 +58,13 @@ public record FieldWrites(
                 dueMillis.merge(other.dueMillis));
     }
 
+    /** Returns whether another request's restored child was due after {@code scheduledMillis}. A tie has no order. */
+    boolean isDueAfter(long originalId, long scheduledMillis) {
+        return dueMillis.getValueForOther(originalId) > scheduledMillis;
+    }
+
     /** {@code originalPosition} is 0 if only the time is known. Within one millisecond, the answer is then true. */
     boolean isAfter(long originalId, long originalPosition, long originalMillis) {
-        if (dueMillis.getValueForOther(originalId) >= originalMillis) {
-            return true;
-        }
         return originalPosition > 0
                 ? Math.max(position, lastPosition.getValueForOther(originalId)) > originalPosition
                         || unpositionedMillis >= originalMillis

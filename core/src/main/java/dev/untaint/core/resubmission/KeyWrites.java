@@ -102,15 +102,18 @@ public final class KeyWrites {
                 timeMillis,
                 position == 0 ? timeMillis : 0,
                 new Maximum(rerun.findLastPosition(term), rerun.originalId()),
-                new Maximum(rerun.dueMillis(), rerun.originalId()));
+                new Maximum(rerun.findUnstartedDueMillis(), rerun.originalId()));
     }
 
     /** Returns whether a write follows the original of {@code rerun}, and does not commute with {@code write}. */
     public boolean hasConflict(Rerun rerun, Op.Write write, ServiceTraits traits) {
-        long position = rerun.dueMillis() > 0 ? 0 : findPosition(rerun, Terms.ofField(keyTerm, write.field()));
-        long timeMillis = Math.max(rerun.originalMillis(), rerun.dueMillis());
+        long unstartedDueMillis = rerun.findUnstartedDueMillis();
+        long position = unstartedDueMillis > 0 ? 0 : findPosition(rerun, Terms.ofField(keyTerm, write.field()));
+        long timeMillis = Math.max(rerun.originalMillis(), unstartedDueMillis);
+        long scheduledMillis = Math.max(rerun.originalMillis(), rerun.dueMillis());
         return streamNonCommuting(write, traits)
-                .anyMatch(last -> last.isAfter(rerun.originalId(), position, timeMillis));
+                .anyMatch(last -> last.isDueAfter(rerun.originalId(), scheduledMillis)
+                        || last.isAfter(rerun.originalId(), position, timeMillis));
     }
 
     /** All results have the term of the field of {@code write}. */

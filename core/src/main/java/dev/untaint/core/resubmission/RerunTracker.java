@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ public final class RerunTracker {
     private static final long TIMEOUT_MILLIS = 60_000;
 
     private final UndoneRequests requests;
+    private final LongPredicate isRequired;
     private final long maxDelayMillis;
     private final long deadlineMillis;
 
@@ -30,9 +32,11 @@ public final class RerunTracker {
     private boolean failed;
     private boolean missing;
 
-    /** {@code nowMillis} is cluster time. */
-    public RerunTracker(UndoneRequests requests, long requestId, long maxDelayMillis, long nowMillis) {
+    /** {@code nowMillis} is cluster time. {@code isRequired} tells whether an undone request counts as missing. */
+    public RerunTracker(
+            UndoneRequests requests, LongPredicate isRequired, long requestId, long maxDelayMillis, long nowMillis) {
         this.requests = requests;
+        this.isRequired = isRequired;
         this.maxDelayMillis = maxDelayMillis;
         deadlineMillis = nowMillis + TIMEOUT_MILLIS;
         addRequest(requestId, 0);
@@ -41,11 +45,11 @@ public final class RerunTracker {
     /** A later repair may have undone the request, and its resubmission may have replaced it again. */
     private void addRequest(long requestId, long dueMillis) {
         long id = requestId;
-        while (requests.isUndone(id)) {
+        while (requests.isUndone(id) && requests.findReplacementId(id) != Ids.NONE) {
             id = requests.findReplacementId(id);
         }
-        if (id == Ids.NONE) {
-            missing = true;
+        if (requests.isUndone(id)) {
+            missing |= isRequired.test(id);
         } else {
             dueMillisById.put(id, dueMillis);
         }

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongIterators;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -33,6 +34,7 @@ public final class ResubmissionPlan {
     /** Their skips are created on demand, since their number has no bound if the entries have overflowed. */
     private final LongIterator unlistedIds;
 
+    private final LongSet dependentIds;
     private final LongArrayFIFOQueue cyclicIds = new LongArrayFIFOQueue();
     private final PriorityQueue<PlanNode> ready = new PriorityQueue<>(ID_ORDER);
 
@@ -61,7 +63,9 @@ public final class ResubmissionPlan {
         addValueChains(entries, honestNodes);
         removeCycles(entries, runnableNodes);
         addEdges(entries, runnableNodes, true);
-        EarlierWrites.addDependencies(requests, entries, runnableNodes).forEach(this::checkPredecessors);
+        EarlierWrites earlierWrites = EarlierWrites.addDependencies(requests, entries, runnableNodes);
+        dependentIds = earlierWrites.findDependentIds(honestNodes.values());
+        earlierWrites.getTrackedWriters().forEach(this::checkPredecessors);
         for (PlanNode node : honestNodes.values()) {
             if (runnableNodes.containsKey(node.id)) {
                 checkPredecessors(node);
@@ -117,6 +121,19 @@ public final class ResubmissionPlan {
 
     public UndoneRequests getRequests() {
         return requests;
+    }
+
+    /**
+     * Returns whether the readers of {@code node} need {@code undoneId}, a part of its replacement that has not run
+     * again. They do not if it may need their own writes, since neither could then ever run. The entries do not tell
+     * what a member of an earlier repair has read.
+     */
+    public boolean isRequired(PlanNode node, long undoneId) {
+        long rootId = requests.findRootId(undoneId);
+        return !requests.isInEarlierRepair(node.id)
+                || requests.hasFailed(undoneId)
+                || requests.findSkipReason(rootId) == SkipReason.MARKED
+                || !(dependentIds.contains(rootId) || requests.isInEarlierRepair(rootId));
     }
 
     /** Removes and returns a decision that depends on no other, or returns null. */

@@ -6,6 +6,7 @@ import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.ResubmissionResult.SkipReason;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -25,7 +26,11 @@ public final class TreeFootprint {
     private final Map<Long, Long> keyPositions = new LinkedHashMap<>();
     private final Map<Long, Long> inheritedPositions = new LinkedHashMap<>();
     private final Map<Long, Long> lastPositions = new LinkedHashMap<>();
-    private final Set<FieldWrites> nonCommutingWrites = new HashSet<>();
+    private final Map<Long, Set<FieldWrites>> nonCommutingWritesByRequest = new HashMap<>();
+
+    /** For each descendant that started, the sum of the delays from the root to it. */
+    private final Map<Long, Long> totalDelaysByRequest = new HashMap<>();
+
     private final List<Rerun.PriorDescendant> pairableDescendants = new ArrayList<>();
     private final TreeEffects effects = new TreeEffects();
     private final Set<Long> descendantIds = new LinkedHashSet<>();
@@ -57,6 +62,11 @@ public final class TreeFootprint {
         if (start != null) {
             maxDelayMillis = Math.max(maxDelayMillis, footprint.requestId() == rootId ? 0 : start.delayMillis());
             startedIds.add(footprint.requestId());
+            if (footprint.requestId() != rootId) {
+                totalDelaysByRequest.put(
+                        footprint.requestId(),
+                        getTotalDelayMillis(start.request().parentId()) + start.delayMillis());
+            }
             inheritRerun(start.request().rerun());
         }
         addPositions(writePositions, footprint.writePositions());
@@ -66,7 +76,9 @@ public final class TreeFootprint {
         effects.addFootprint(footprint.requestId(), footprint.outputs());
         Arrays.stream(footprint.childIds()).forEach(descendantIds::add);
         addLastPositions(footprint.lastPositions());
-        nonCommutingWrites.addAll(footprint.nonCommutingWrites());
+        nonCommutingWritesByRequest
+                .computeIfAbsent(footprint.requestId(), _ -> new HashSet<>())
+                .addAll(footprint.nonCommutingWrites());
         pairableDescendants.addAll(footprint.pairableChildren());
         tooLarge = footprint.tooLarge()
                 || writePositions.size() + effects.getEffectCount() + descendantIds.size() > Footprint.MAX_ENTRIES;
@@ -120,9 +132,22 @@ public final class TreeFootprint {
     /** Applies the rule of the shards' guards, so that only a write that arrives later can fail a step. */
     private boolean hasConflict(Footprint.Start start) {
         Map<Long, Long> positions = collectPositions();
-        return nonCommutingWrites.stream()
-                .anyMatch(other ->
-                        other.isAfter(rootId, positions.getOrDefault(other.term(), 0L), getOriginalMillis(start)));
+        long originalMillis = getOriginalMillis(start);
+        long rootMillis = Math.max(originalMillis, getDueMillis(start));
+        return nonCommutingWritesByRequest.entrySet().stream()
+                .anyMatch(request -> request.getValue().stream()
+                        .anyMatch(other -> other.isDueAfter(rootId, rootMillis + getTotalDelayMillis(request.getKey()))
+                                || other.isAfter(rootId, positions.getOrDefault(other.term(), 0L), originalMillis)));
+    }
+
+    private long getTotalDelayMillis(long requestId) {
+        return totalDelaysByRequest.getOrDefault(requestId, 0L);
+    }
+
+    /** A root has a due time if it is a delayed descendant of an earlier resubmission. */
+    private static long getDueMillis(Footprint.Start start) {
+        Rerun earlier = start.request().rerun();
+        return earlier == null ? 0 : earlier.dueMillis();
     }
 
     private static long getOriginalMillis(Footprint.Start start) {
@@ -171,6 +196,6 @@ public final class TreeFootprint {
                 Footprint.listPositions(laterPositions, Footprint.MAX_ENTRIES + Footprint.MAX_KEYS),
                 listDescendants(start),
                 false,
-                0);
+                getDueMillis(start));
     }
 }

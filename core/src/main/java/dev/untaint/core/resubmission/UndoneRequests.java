@@ -119,6 +119,10 @@ public final class UndoneRequests {
         return epochs.get(requestId) == epoch;
     }
 
+    boolean hasFailed(long replacementId) {
+        return failedIds.contains(replacementId);
+    }
+
     boolean isInEarlierRepair(long requestId) {
         return epochs.getOrDefault(requestId, epoch) < epoch;
     }

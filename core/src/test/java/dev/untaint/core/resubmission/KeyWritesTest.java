@@ -42,6 +42,14 @@ class KeyWritesTest {
         assertThat(hasConflict("field" + FIELD_COUNT, position)).isTrue();
     }
 
+    @Test
+    void doesNotOrderRestoredChildrenWithOneDueTime() {
+        var restored = new FieldWrites(1, "put", 0, 99, 99, Maximum.NONE, new Maximum(8_100, 1));
+
+        assertThat(restored.isDueAfter(2, 8_100)).isFalse();
+        assertThat(restored.isDueAfter(2, 8_099)).isTrue();
+    }
+
     private boolean hasConflict(String field, long position) {
         return writes.streamNonCommuting(new Op.Put(field, Value.ABSENT, Value.ABSENT), ServiceTraits.EMPTY)
                 .anyMatch(last -> last.isAfter(1, position, position));

@@ -128,7 +128,7 @@ final class RerunOrderCheck {
                         .filter(other -> other.op instanceof Op.Write && conflicts(own.op, other.op))
                         .filter(other -> model.getRemovalEpoch(other.getRequestId()) > own.step.epoch())
                         .filter(other -> findOriginalPosition(other).orElse(0) > ownPosition)
-                        .filter(other -> getOriginalMillis(other) >= rerun.dueMillis())
+                        .filter(other -> getOriginalMillis(other) >= rerun.findUnstartedDueMillis())
                         .forEach(other -> report.accept(own + " lands after the later write " + other));
             }
         }
