@@ -292,7 +292,12 @@ public final class AdminClient implements AutoCloseable {
 
     public JsonNode post(String path, Object body) throws InterruptedException {
         // A loss is accepted also while the audit log is unavailable.
-        return path.endsWith("/accept-loss") ? call("POST", path, body, CALL_TIMEOUT) : sendChange("POST", path, body);
+        return path.endsWith("/accept-loss") ? postUnsequenced(path, body) : sendChange("POST", path, body);
+    }
+
+    /** Posts without {@code Untaint-Audit-Sequence}, to a server or an endpoint that has no audit log. */
+    public JsonNode postUnsequenced(String path, Object body) throws InterruptedException {
+        return call("POST", path, body, CALL_TIMEOUT);
     }
 
     public void delete(String path) throws InterruptedException {

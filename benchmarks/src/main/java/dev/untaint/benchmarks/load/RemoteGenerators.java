@@ -45,13 +45,14 @@ public final class RemoteGenerators implements LoadSource {
     }
 
     private LoadRun start(Phase phase, int concurrency, double totalRate, long seed, BooleanSupplier isPaused) {
-        callAll((client, slice) -> client.post(
+        callAll((client, slice) -> client.postUnsequenced(
                 GeneratorServer.START_PATH,
                 new GeneratorServer.Start(profile, slice, phase, concurrency, totalRate, seed)));
         return new LoadRun() {
             @Override
             public Progress getProgress() {
-                return callAll((client, _) -> client.post(GeneratorServer.PROGRESS_PATH, isPaused.getAsBoolean()))
+                return callAll((client, _) ->
+                                client.postUnsequenced(GeneratorServer.PROGRESS_PATH, isPaused.getAsBoolean()))
                         .stream()
                         .map(json -> JsonMapper.shared().treeToValue(json, Progress.class))
                         .reduce(Progress.EMPTY, Progress::plus);
