@@ -310,6 +310,23 @@ class ResubmissionCasesTest extends ResubmissionTestBase {
     }
 
     @Test
+    void keepsTheRestoredWriteOfAStartedChildThatWasDueLater() {
+        scenario.runCommand("eve", A, set(1));
+        runTainted(B, new Instruction.Send(createCommand(B, set(2)), 8_000));
+        scenario.runCommand(USER, A, GET, new Instruction.Send(createCommand(B, set(3)), 10_000));
+        runRepair(now -> new Selector(FORGER, 0, now, null, null));
+        scenario.runFor(11_000);
+        repairAndResubmit("eve");
+        scenario.runFor(11_000);
+
+        resubmitRepair(1);
+        scenario.runFor(9_000);
+
+        assertValue(B, 3);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
     void addsTheDelayOfAStartedSenderToTheDueTimeOfItsChild() {
         var second = new Instruction.Send(createCommand(B, set(3)), 8_000);
         runTainted(A, new Instruction.Send(createCommand(A, second), 10_000));

@@ -10,6 +10,7 @@ import dev.untaint.core.record.Op;
  * @param unpositionedMillis the time of the last resubmitted write whose original had no step on the key, or 0
  * @param lastPosition for other requests, a resubmitted write also counts at that of the original's last write
  * @param dueMillis for other requests, the write of a delayed child that had not started also counts at its due time
+ * @param startedDueMillis the same for one that had started, which counts only if the other write has no position
  */
 public record FieldWrites(
         long term,
@@ -18,7 +19,8 @@ public record FieldWrites(
         long timeMillis,
         long unpositionedMillis,
         Maximum lastPosition,
-        Maximum dueMillis) {
+        Maximum dueMillis,
+        Maximum startedDueMillis) {
     /** Stands for the fields that a {@link KeyWrites} has evicted. */
     static final long ANY_FIELD = 0;
 
@@ -44,7 +46,8 @@ public record FieldWrites(
     }
 
     FieldWrites withTerm(long otherTerm) {
-        return new FieldWrites(otherTerm, kind, position, timeMillis, unpositionedMillis, lastPosition, dueMillis);
+        return new FieldWrites(
+                otherTerm, kind, position, timeMillis, unpositionedMillis, lastPosition, dueMillis, startedDueMillis);
     }
 
     FieldWrites merge(FieldWrites other) {
@@ -55,12 +58,14 @@ public record FieldWrites(
                 Math.max(timeMillis, other.timeMillis),
                 Math.max(unpositionedMillis, other.unpositionedMillis),
                 lastPosition.merge(other.lastPosition),
-                dueMillis.merge(other.dueMillis));
+                dueMillis.merge(other.dueMillis),
+                startedDueMillis.merge(other.startedDueMillis));
     }
 
     /** Returns whether another request's restored child was due after {@code scheduledMillis}. A tie has no order. */
-    boolean isDueAfter(long originalId, long scheduledMillis) {
-        return dueMillis.getValueForOther(originalId) > scheduledMillis;
+    boolean isDueAfter(long originalId, long originalPosition, long scheduledMillis) {
+        return dueMillis.getValueForOther(originalId) > scheduledMillis
+                || (originalPosition == 0 && startedDueMillis.getValueForOther(originalId) > scheduledMillis);
     }
 
     /** {@code originalPosition} is 0 if only the time is known. Within one millisecond, the answer is then true. */

@@ -85,7 +85,14 @@ public final class KeyWrites {
                 addField(
                         rerun == null
                                 ? new FieldWrites(
-                                        term, kind, position, step.timeMillis(), 0, Maximum.NONE, Maximum.NONE)
+                                        term,
+                                        kind,
+                                        position,
+                                        step.timeMillis(),
+                                        0,
+                                        Maximum.NONE,
+                                        Maximum.NONE,
+                                        Maximum.NONE)
                                 : describeRerunWrite(rerun, term, kind));
             }
         }
@@ -95,6 +102,8 @@ public final class KeyWrites {
         long position = findPosition(rerun, term);
         // One millisecond earlier, so that a resubmitted request's own writes are not later than itself.
         long timeMillis = rerun.originalMillis() - 1;
+        var dueMillis = new Maximum(rerun.dueMillis(), rerun.originalId());
+        boolean isUnstarted = rerun.findUnstartedDueMillis() > 0;
         return new FieldWrites(
                 term,
                 kind,
@@ -102,7 +111,8 @@ public final class KeyWrites {
                 timeMillis,
                 position == 0 ? timeMillis : 0,
                 new Maximum(rerun.findLastPosition(term), rerun.originalId()),
-                new Maximum(rerun.findUnstartedDueMillis(), rerun.originalId()));
+                isUnstarted ? dueMillis : Maximum.NONE,
+                isUnstarted ? Maximum.NONE : dueMillis);
     }
 
     /** Returns whether a write follows the original of {@code rerun}, and does not commute with {@code write}. */
@@ -112,7 +122,7 @@ public final class KeyWrites {
         long timeMillis = Math.max(rerun.originalMillis(), unstartedDueMillis);
         long scheduledMillis = Math.max(rerun.originalMillis(), rerun.dueMillis());
         return streamNonCommuting(write, traits)
-                .anyMatch(last -> last.isDueAfter(rerun.originalId(), scheduledMillis)
+                .anyMatch(last -> last.isDueAfter(rerun.originalId(), position, scheduledMillis)
                         || last.isAfter(rerun.originalId(), position, timeMillis));
     }
 

@@ -134,10 +134,17 @@ public final class TreeFootprint {
         Map<Long, Long> positions = collectPositions();
         long originalMillis = getOriginalMillis(start);
         long rootMillis = Math.max(originalMillis, getDueMillis(start));
-        return nonCommutingWritesByRequest.entrySet().stream()
-                .anyMatch(request -> request.getValue().stream()
-                        .anyMatch(other -> other.isDueAfter(rootId, rootMillis + getTotalDelayMillis(request.getKey()))
-                                || other.isAfter(rootId, positions.getOrDefault(other.term(), 0L), originalMillis)));
+        for (Map.Entry<Long, Set<FieldWrites>> request : nonCommutingWritesByRequest.entrySet()) {
+            long scheduledMillis = rootMillis + getTotalDelayMillis(request.getKey());
+            for (FieldWrites other : request.getValue()) {
+                long position = positions.getOrDefault(other.term(), 0L);
+                if (other.isDueAfter(rootId, position, scheduledMillis)
+                        || other.isAfter(rootId, position, originalMillis)) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private long getTotalDelayMillis(long requestId) {

@@ -19,7 +19,7 @@ class KeyWritesTest {
     void setFields() {
         for (int number = 1; number <= FIELD_COUNT; number++) {
             long term = Terms.ofField("stock", "item", "field" + number);
-            writes.addField(new FieldWrites(term, "put", number, number, 0, Maximum.NONE, Maximum.NONE));
+            writes.addField(new FieldWrites(term, "put", number, number, 0, Maximum.NONE, Maximum.NONE, Maximum.NONE));
         }
     }
 
@@ -44,10 +44,10 @@ class KeyWritesTest {
 
     @Test
     void doesNotOrderRestoredChildrenWithOneDueTime() {
-        var restored = new FieldWrites(1, "put", 0, 99, 99, Maximum.NONE, new Maximum(8_100, 1));
+        var restored = new FieldWrites(1, "put", 0, 99, 99, Maximum.NONE, new Maximum(8_100, 1), Maximum.NONE);
 
-        assertThat(restored.isDueAfter(2, 8_100)).isFalse();
-        assertThat(restored.isDueAfter(2, 8_099)).isTrue();
+        assertThat(restored.isDueAfter(2, 0, 8_100)).isFalse();
+        assertThat(restored.isDueAfter(2, 0, 8_099)).isTrue();
     }
 
     private boolean hasConflict(String field, long position) {
