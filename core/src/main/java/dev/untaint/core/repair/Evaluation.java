@@ -2,12 +2,23 @@ package dev.untaint.core.repair;
 
 import dev.untaint.core.record.Value;
 import java.util.List;
+import java.util.zip.CRC32C;
 
 /**
  * Requests from a shard the values of a field after each of {@code operations}, from {@code firstResultIndex} on. The
  * operations before that index only lead up to it.
  */
 public record Evaluation(Value base, List<FeedItem.OperationCall> operations, int firstResultIndex) {
-    /** {@code values} may end early. It is empty only if an operation up to the first result has failed. */
-    public record Result(List<Value> values) {}
+    /**
+     * @param values may end early. It is empty only if an operation up to the first result has failed.
+     * @param checksums those of some of the next values, all of which are {@link Value.Bytes}
+     */
+    public record Result(List<Value> values, List<Long> checksums) {}
+
+    /** Returns the length and the CRC of {@code bytes}. It can be forged, so it proves only a difference. */
+    public static long computeChecksum(Value.Bytes bytes) {
+        var crc = new CRC32C();
+        crc.update(bytes.value());
+        return ((long) bytes.value().length << Integer.SIZE) | crc.getValue();
+    }
 }

@@ -6,6 +6,7 @@ import dev.untaint.core.record.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 
 /** Executes and records the operations of one step. */
 final class StepBuilder {
@@ -50,8 +51,11 @@ final class StepBuilder {
     }
 
     StepBuilder apply(String field, long number) {
-        Value argument = new Value.Int(number);
-        Value after = TestCluster.evaluateOperation(getValue(field), argument);
+        return apply(field, new Value.Int(number), TestCluster::evaluateOperation);
+    }
+
+    StepBuilder apply(String field, Value argument, BinaryOperator<Value> operation) {
+        Value after = operation.apply(getValue(field), argument);
         return addOp(new Op.Apply(field, getValue(field), "mix", argument, after));
     }
 

@@ -8,6 +8,7 @@ import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.history.History;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.Evaluation;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.FoldBases;
 import dev.untaint.core.repair.MemberBatch;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One tracer for each group of a {@link TestCluster}, with the members in transit and the shards' feeds. */
@@ -38,6 +40,8 @@ final class TestRun {
 
     boolean dropsCaches;
     int evaluationCount;
+    Function<Evaluation, Evaluation.Result> evaluator =
+            evaluation -> TestCluster.evaluate(evaluation, evaluationCount % 3 == 0 ? 2 : Integer.MAX_VALUE);
 
     private final TestCluster cluster;
     private final Selector selector;
@@ -69,8 +73,8 @@ final class TestRun {
             output = tracer.advance(
                     new TraceInput(endOffset, repairEndOffset, batches, List.copyOf(restartedFeeds), readyFeeds));
             for (PendingEvaluation pending : tracer.listEvaluations()) {
-                pending.setResult(
-                        TestCluster.evaluate(pending.evaluation, ++evaluationCount % 3 == 0 ? 2 : Integer.MAX_VALUE));
+                evaluationCount++;
+                pending.setResult(evaluator.apply(pending.evaluation));
             }
             if (evictsEvents) {
                 tracer.partitions.evictEvents();

@@ -17,6 +17,9 @@ public final class CleanValues {
     /** The values of one evaluation, and those of one response, end after this many bytes. */
     private static final int MAX_RESULT_BYTES = 256 << 10;
 
+    /** The checksums of one evaluation end after values of this many bytes, which bounds its time. */
+    private static final long MAX_CHECKSUMMED_BYTES = 256 << 20;
+
     private static final int MAX_RESPONSE_BYTES = 1 << 20;
     private static final int VALUE_OVERHEAD_BYTES = 16;
 
@@ -67,30 +70,41 @@ public final class CleanValues {
         List<Evaluation.Result> results = new ArrayList<>();
         long byteCount = 0;
         for (int index = 0; index < evaluations.size() && byteCount < MAX_RESPONSE_BYTES; index++) {
-            List<Value> values = listValues(code, evaluations.get(index));
-            results.add(new Evaluation.Result(values));
-            byteCount += values.stream().mapToLong(CleanValues::getResultBytes).sum();
+            Evaluation.Result result = computeResult(code, evaluations.get(index));
+            results.add(result);
+            byteCount += result.values().stream()
+                            .mapToLong(CleanValues::getResultBytes)
+                            .sum()
+                    + (long) VALUE_OVERHEAD_BYTES * result.checksums().size();
         }
         return results;
     }
 
-    private static List<Value> listValues(ServiceCode code, Evaluation evaluation) {
+    private static Evaluation.Result computeResult(ServiceCode code, Evaluation evaluation) {
         var subject = new Compensation("", "", 0, evaluation.base(), List.of());
         List<Value> values = new ArrayList<>();
+        List<Long> checksums = new ArrayList<>();
         Value value = evaluation.base();
         long byteCount = 0;
-        for (int index = 0; index < evaluation.operations().size() && byteCount < MAX_RESULT_BYTES; index++) {
+        for (int index = 0; index < evaluation.operations().size() && byteCount < MAX_CHECKSUMMED_BYTES; index++) {
             try {
                 value = applyCall(code, subject, value, evaluation.operations().get(index));
             } catch (EvaluationException _) {
                 break; // If the compensation needs the operation too, staging reports the error.
             }
-            if (index >= evaluation.firstResultIndex()) {
-                values.add(value);
-                byteCount += getResultBytes(value);
+            if (index < evaluation.firstResultIndex()) {
+                continue;
             }
+            if (byteCount < MAX_RESULT_BYTES) {
+                values.add(value);
+            } else if (value instanceof Value.Bytes bytes) {
+                checksums.add(Evaluation.computeChecksum(bytes));
+            } else {
+                break;
+            }
+            byteCount += getResultBytes(value);
         }
-        return values;
+        return new Evaluation.Result(values, checksums);
     }
 
     private static long getResultBytes(Value value) {

@@ -25,20 +25,35 @@ final class EvaluatedValues {
     /** {@code value} is null if an operation failed. */
     private record Entry(Value base, @Nullable Value value) {}
 
+    private record Checksum(Value base, long value) {}
+
     /** {@code results} names the values that the shard may return, in order. */
     private record Request(PendingEvaluation pending, Value base, PendingWrites target, List<PendingWrites> results) {}
 
     private final Map<PendingWrites, Entry> entries = new HashMap<>();
+    private final Map<PendingWrites, Checksum> checksums = new HashMap<>();
     private @Nullable Request request;
     private long byteCount;
 
-    /** Gives {@code state} its value, and returns false if that is not known. */
+    /** Gives {@code state} its value, or the fact that it differs. Returns false if neither is known. */
     boolean tryEvaluate(FoldState state) {
         Entry entry = entries.get(state.getPendingWrites());
         if (entry == null || !entry.base.equals(state.getClean())) {
-            return false;
+            return tryProveDifference(state);
         }
         state.setEvaluated(entry.value);
+        return true;
+    }
+
+    private boolean tryProveDifference(FoldState state) {
+        Checksum checksum = checksums.get(state.getPendingWrites());
+        if (checksum == null
+                || !checksum.base.equals(state.getClean())
+                || (state.getReal() instanceof Value.Bytes real
+                        && Evaluation.computeChecksum(real) == checksum.value)) {
+            return false;
+        }
+        state.setDifferingBytes();
         return true;
     }
 
@@ -58,6 +73,12 @@ final class EvaluatedValues {
             putEntry(
                     request.results.get(index),
                     new Entry(request.base, result.values().get(index)));
+        }
+        int firstIndex = result.values().size();
+        for (int index = 0; index < Math.min(result.checksums().size(), request.results.size() - firstIndex); index++) {
+            checksums.put(
+                    request.results.get(firstIndex + index),
+                    new Checksum(request.base, result.checksums().get(index)));
         }
     }
 
@@ -83,7 +104,7 @@ final class EvaluatedValues {
     }
 
     long getAllocatedBytes() {
-        return byteCount + (request == null ? 0 : request.pending.byteCount);
+        return byteCount + (long) ENTRY_BYTES * checksums.size() + (request == null ? 0 : request.pending.byteCount);
     }
 
     /** Returns the prefix that the last request reached, if that was for the same value. */

@@ -18,6 +18,9 @@ public final class FoldState {
     /** A shard's result for the base after {@code writes}. */
     public record Evaluated(PendingWrites writes, Value value) {}
 
+    /** The base after {@code writes} is a {@link Value.Bytes} that differs from {@code real}. */
+    private record Difference(PendingWrites writes, Value real) {}
+
     /** False until the first write, which supplies the value before it. */
     private boolean initialized;
 
@@ -35,6 +38,8 @@ public final class FoldState {
 
     /** The result of the longest prefix of {@link #pending} that is known. */
     private @Nullable Evaluated evaluated;
+
+    private @Nullable Difference difference;
     /** The last member whose write was skipped since the last surviving put, or {@link Ids#NONE}. */
     private long cause;
     /** The latest removal epoch among the writes skipped since the last surviving put. */
@@ -57,6 +62,7 @@ public final class FoldState {
         copy.pending = pending;
         copy.opaque = opaque;
         copy.evaluated = evaluated;
+        copy.difference = difference;
         copy.cause = cause;
         copy.skippedEpoch = skippedEpoch;
         return copy;
@@ -89,7 +95,16 @@ public final class FoldState {
 
     /** Returns whether only a shard can tell if an observation differs. */
     public boolean needsEvaluation() {
-        return isTainted() && !opaque && findCleanValue() == null;
+        return isTainted() && !opaque && findCleanValue() == null && !hasDifferingBytes();
+    }
+
+    /** Notes that the symbolic value's result is a {@link Value.Bytes} that differs from the real value. */
+    public void setDifferingBytes() {
+        difference = new Difference(getPendingWrites(), real);
+    }
+
+    private boolean hasDifferingBytes() {
+        return difference != null && difference.writes.equals(pending) && difference.real.equals(real);
     }
 
     /** Returns the point from which an evaluation of the symbolic value starts. */
@@ -112,6 +127,7 @@ public final class FoldState {
         opaque = true;
         pending = PendingWrites.createEmpty(getPendingWrites().start());
         evaluated = null;
+        difference = null;
     }
 
     /** Returns null if the value is symbolic, and has not been evaluated. */
@@ -134,7 +150,8 @@ public final class FoldState {
     }
 
     public boolean changesAtLeast(long threshold) {
-        Value value = findCleanValue();
+        // The content of bytes does not affect the comparison.
+        Value value = hasDifferingBytes() ? new Value.Bytes(new byte[0]) : findCleanValue();
         return isTainted() && (value == null || value.isAtLeast(threshold) != real.isAtLeast(threshold));
     }
 
@@ -169,6 +186,7 @@ public final class FoldState {
         pending = null;
         opaque = false;
         evaluated = null;
+        difference = null;
         cause = Ids.NONE;
         skippedEpoch = SURVIVES;
     }

@@ -1,0 +1,119 @@
+package dev.untaint.core.trace;
+
+import static dev.untaint.core.trace.TestCluster.ATTACKER;
+import static dev.untaint.core.trace.TestCluster.USER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.core.record.Value;
+import dev.untaint.core.shard.repair.CleanValues;
+import dev.untaint.core.step.Execution;
+import dev.untaint.core.step.HandlerInfo;
+import dev.untaint.core.step.Invocation;
+import dev.untaint.core.step.ServiceCode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The field is a list that exceeds the size of one evaluation's values. Its operation drops a prefix, and adds a byte.
+ */
+class LargeValueEvaluationTest {
+    private static final int LIST_BYTES = 300_000;
+
+    private final TestCluster cluster = new TestCluster(1, 2);
+    private final List<Long> expectedIds = new ArrayList<>();
+
+    @Test
+    void readersOfADifferentListShareEvaluations() {
+        runRequest(USER, step -> step.put("list", new Value.Bytes(new byte[LIST_BYTES])));
+        expectedIds.add(runRequest(ATTACKER, step -> step.put("list", new Value.Bytes(new byte[1]))));
+        for (int index = 0; index < 200; index++) {
+            appendByte(0);
+            runRequest(USER, step -> step.atLeast("list", 1));
+            expectedIds.add(runRequest(USER, step -> step.get("list")));
+        }
+
+        TestRun run = traceAttacker();
+
+        assertThat(run.getMemberIds())
+                .containsExactly(expectedIds.stream().mapToLong(Long::longValue).toArray());
+        assertThat(run.evaluationCount).isLessThan(50);
+    }
+
+    @Test
+    void readersSurviveOnceTheListIsEqualAgain() {
+        byte[] forged = new byte[LIST_BYTES];
+        forged[2] = 1;
+        runRequest(USER, step -> step.put("list", new Value.Bytes(new byte[LIST_BYTES])));
+        expectedIds.add(runRequest(ATTACKER, step -> step.put("list", new Value.Bytes(forged))));
+        for (int index = 0; index < 6; index++) {
+            appendByte(1);
+            long readerId = runRequest(USER, step -> step.get("list"));
+            if (index < 2) {
+                expectedIds.add(readerId);
+            }
+        }
+
+        assertThat(traceAttacker().getMemberIds())
+                .containsExactly(expectedIds.stream().mapToLong(Long::longValue).toArray());
+    }
+
+    private void appendByte(int droppedCount) {
+        runRequest(USER, step -> step.apply("list", new Value.Int(droppedCount), LargeValueEvaluationTest::shiftList));
+    }
+
+    private static Value shiftList(Value current, Value droppedCount) {
+        byte[] list = ((Value.Bytes) current).value();
+        return new Value.Bytes(Arrays.copyOfRange(list, (int) ((Value.Int) droppedCount).value(), list.length + 1));
+    }
+
+    private long runRequest(String principal, Consumer<StepBuilder> body) {
+        return cluster.runRequest(principal, 0, "key", body).id();
+    }
+
+    private TestRun traceAttacker() {
+        TestRun run = TestRun.create(cluster, cluster.selectPrincipal(ATTACKER), TestBackground.SEQUENTIAL);
+        run.evaluator = evaluation ->
+                CleanValues.evaluateAll(new ListService(), List.of(evaluation)).getFirst();
+        return run.runRound();
+    }
+
+    private static final class ListService implements ServiceCode {
+        @Override
+        public boolean hasOperation(String name) {
+            return true;
+        }
+
+        @Override
+        public Value applyOperation(String name, Value current, Value argument) {
+            return shiftList(current, argument);
+        }
+
+        @Override
+        public HandlerInfo findHandler(String name) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public Execution createExecution(Invocation invocation) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void executeEffect(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public boolean hasCompensator(String type) {
+            return false;
+        }
+
+        @Override
+        public void compensateEffect(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion) {
+            throw new UnsupportedOperationException();
+        }
+    }
+}
