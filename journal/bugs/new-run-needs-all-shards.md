@@ -10,4 +10,4 @@
 
 **Cost.** A stalled group still delays a new run by those 2 s. Asking only at an emit would avoid that, but a step cannot wait once it has begun.
 
-**Test.** `RepeatedEffectsTest.newRunWaitsOnlyOnceForAShardThatDoesNotAnswer`.
+**Test.** `RepeatedEffectsTest.newRunWaitsOnlyOnceForAShardThatDoesNotAnswer`. `newRunWithoutEmitsDoesNotWaitForAShardThatDoesNotAnswer` is an expected failure.

@@ -14,6 +14,7 @@ import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.WithheldKind;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.Instruction;
@@ -197,15 +198,26 @@ class RepeatedEffectsTest {
                 new Instruction.Sleep(2_000),
                 callKey(A, emitPayout("rest", 0)));
         abortRun(program, FIRST);
-        int nodeId = scenario.getShard(incidents.findKeyOnOtherShard(A)).getNodeId();
-        scenario.holdMessages(
-                envelope -> envelope.sender() == nodeId && envelope.message() instanceof CallMessage.UnpairedEffects);
+        holdAnswersOfOtherShard();
 
         ClientRequest request = incidents.submitWithKey(program, "key");
         scenario.runFor(5_000);
 
         assertThat(request.isAcknowledged()).isTrue();
         assertEffects(List.of("deposit"), List.of("rest"));
+    }
+
+    @Test
+    @ExpectedFailure(message = "(?s).*the new run has ended.*")
+    void newRunWithoutEmitsDoesNotWaitForAShardThatDoesNotAnswer() {
+        Program program = Program.createCommand(A, READ_FIRST, new Instruction.Sleep(2_000));
+        abortRun(program, FIRST);
+        holdAnswersOfOtherShard();
+
+        ClientRequest request = incidents.submitWithKey(program, "key");
+        scenario.runFor(3_000);
+
+        assertThat(request.isAcknowledged()).as("the new run has ended").isTrue();
     }
 
     @Test
@@ -345,6 +357,12 @@ class RepeatedEffectsTest {
                 .findFirst()
                 .orElseThrow()
                 .getWorklistVersion(1);
+    }
+
+    private void holdAnswersOfOtherShard() {
+        int nodeId = scenario.getShard(incidents.findKeyOnOtherShard(A)).getNodeId();
+        scenario.holdMessages(
+                envelope -> envelope.sender() == nodeId && envelope.message() instanceof CallMessage.UnpairedEffects);
     }
 
     private void selectAmount(String principal, String amount) {
