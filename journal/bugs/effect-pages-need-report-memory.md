@@ -1,8 +1,9 @@
-# Pages of effects get 507 beyond the memory budget (open)
+# Pages of effects got 507 beyond the memory budget
 
 - **Found by** the model-written report `journal`.
-- **Symptom:** For a `done` repair, the pages of `effects` are refused if the budget has no room for the written fields. By reading, so is the worklist, if it has none for the ids of its effects.
-- **Cause:** Pages share one computation with the summary, whose top fields need a replay of the closure.
-- **Extent:** The streamed list, which `untaint repair export ID effects` reads, needs no budget. So the irreversible effects of a `done` repair stay available. `ReportLimitsTest.streamsTheEffectsWithoutAnyMemory` shows that for a log group with a budget of 0.
-- **Fix:** Not attempted. Pages would need a computation of their own.
-- **Test:** `ReportLimitsTest.pagesTheEffectsWithoutAnyMemory`, expected to fail.
+- **Symptom:** For a `done` repair, the pages of `effects` were refused if the budget had no room for the written fields. The streamed list was not.
+- **Cause:** Pages shared one computation with the summary, whose top fields need a replay of the closure.
+- **Fix:** A committed repair's pages of effects are computed from the shards' records alone.
+- **Cost:** One more scan of those records, and one more file of rows, at the first page.
+- **Test:** `MemoryBudgetTest`, and `ReportLimitsTest.streamsTheEffectsWithoutAnyMemory`.
+- **Open:** The worklist keeps the ids of its effects in the budget, and is refused if they do not fit. Spilling them was not attempted. `WorklistViewTest.worklistBeyondTheMemoryBudgetHasAllItsEffects` is expected to fail.

@@ -32,6 +32,7 @@ class MemoryBudgetTest {
         try (ProcessCluster cluster = new ProcessCluster(directory.resolve("cluster"), spec)) {
             cluster.getNodes().up();
             writeFields(cluster, "first");
+            cluster.runCommand("first", "effect", Op.emit("email", 3_600_000));
             RepairStatus done = runRepair(cluster, "first");
             assertThat(done.isDone()).isTrue();
             writeFields(cluster, "second");
@@ -45,6 +46,11 @@ class MemoryBudgetTest {
                     List.of("summary", "changes?limit=10", "exposed?limit=10", "exposed", "exposed?format=csv")) {
                 assertRefused(cluster.getNodes().getClusterFile(), path + "/" + call);
             }
+            assertThat(cluster.admin.getList(path + "/effects")).hasSize(1);
+            assertThat(cluster.admin
+                            .pollUntil(path + "/effects?limit=10", page -> page.has("as_of"))
+                            .path("items"))
+                    .hasSize(1);
             RepairStatus spilled = runRepair(cluster, "second");
             assertThat(spilled.isDone()).as("%s", spilled.json()).isTrue();
             assertThat(spilled.getChangedFields()).isEqualTo(KEY_COUNT * FIELDS_PER_KEY);

@@ -16,7 +16,6 @@ import dev.untaint.core.report.scan.GroupClosure;
 import dev.untaint.core.report.scan.ReportMemory;
 import dev.untaint.core.report.scan.ScanTasks;
 import dev.untaint.core.shard.stream.ShardOptions;
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.Simulation;
 import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.environment.EventQueue;
@@ -43,13 +42,7 @@ class ReportLimitsTest {
 
     @Test
     void streamsTheEffectsWithoutAnyMemory() throws Exception {
-        assertThat(listEffectsWithoutMemory(ReportPart.EFFECTS)).hasSize(1);
-    }
-
-    @Test
-    @ExpectedFailure(message = "exceeds the tracer's memory budget")
-    void pagesTheEffectsWithoutAnyMemory() throws Exception {
-        assertThat(listEffectsWithoutMemory(ReportPart.PREVIEW)).isNotEmpty();
+        assertThat(listEffectsWithoutMemory()).hasSize(1);
     }
 
     @ParameterizedTest
@@ -76,8 +69,8 @@ class ReportLimitsTest {
         assertThat(blocks).filteredOn(ReportBlock.Gap.class::isInstance).hasSize(expectedGapCount);
     }
 
-    /** Repairs a command with a write and an executed payout, and reads {@code part} with a memory budget of 0. */
-    private List<byte[]> listEffectsWithoutMemory(ReportPart part) throws Exception {
+    /** Repairs a command with a write and an executed payout, and reads its effects with a memory budget of 0. */
+    private List<byte[]> listEffectsWithoutMemory() throws Exception {
         events.runFor(5_000);
         simulation.submit(
                 "forger",
@@ -91,7 +84,7 @@ class ReportLimitsTest {
         assertThat(simulation.getCluster().getDurableState().getDoneEpoch()).isOne();
 
         List<byte[]> lines = new ArrayList<>();
-        reports.readPart(part, 1, true, () -> new ReportMemory(new MemoryBudget(0)))
+        reports.readPart(ReportPart.EFFECTS, 1, true, () -> new ReportMemory(new MemoryBudget(0)))
                 .forEachRowBlock(block -> block.forEachLine(lines::add));
         return lines;
     }

@@ -7,6 +7,7 @@ import dev.untaint.core.coordinator.SignOff;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.report.scan.BudgetedIdSet;
 import dev.untaint.core.report.scan.ReportMemory;
+import dev.untaint.faults.ExpectedFailure;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,5 +32,16 @@ class WorklistViewTest {
             var view = new WorklistView(Map.of(CATEGORY, idSet), Map.of(CATEGORY, ids), List.of(signOff));
             assertThat(view.createSummary().open()).isEqualTo(expectedOpenCount);
         });
+    }
+
+    @Test
+    @ExpectedFailure(message = "exceeds the tracer's memory budget")
+    void worklistBeyondTheMemoryBudgetHasAllItsEffects() {
+        var worklist = new Worklist(new ReportMemory(new MemoryBudget(64 << 10)));
+        for (int index = 1; index <= 100_000; index++) {
+            worklist.addEffect(CATEGORY, Ids.create(Ids.START_MILLIS + index, 0, false, 0));
+        }
+
+        assertThat(worklist.createView(List.of()).createSummary().open()).isEqualTo(100_000);
     }
 }

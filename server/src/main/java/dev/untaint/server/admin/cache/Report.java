@@ -42,6 +42,10 @@ public final class Report implements AutoCloseable {
     private final ReportSources sources;
     private final ReportSection<Result<RequestsSection>> requests;
     private final ReportSection<Result<ChangesSection>> changes;
+
+    /** Unlike {@link #changes}, it replays nothing, so it needs no memory budget. */
+    private final ReportSection<Result<ChangesSection>> committedEffects;
+
     private final ReportSection<Result<RowFile>> exposed;
     private final ReportSection<Result<Long>> exposedCount;
     private final ReportSection<WorklistSection> worklist;
@@ -55,6 +59,7 @@ public final class Report implements AutoCloseable {
                 ReportPart.MEMBERS,
                 (blocks, files, memory) -> RequestsSection.build(sources.groups(), blocks, files.call(), memory));
         changes = createSection(ReportPart.PREVIEW, (blocks, files, _) -> ChangesSection.build(blocks, files));
+        committedEffects = createSection(ReportPart.EFFECTS, (blocks, files, _) -> ChangesSection.build(blocks, files));
         exposed = createSection(ReportPart.EXPOSED, this::buildExposed);
         exposedCount = createSection(
                 ReportPart.EXPOSED_COUNT, (blocks, _, memory) -> ExposedCount.countQueries(blocks, memory));
@@ -75,7 +80,7 @@ public final class Report implements AutoCloseable {
 
     /** Ignores the exposed queries, for which nobody need wait. */
     boolean isRunning() {
-        return Stream.of(requests, changes, worklist).anyMatch(ReportSection::isRunning);
+        return Stream.of(requests, changes, committedEffects, worklist).anyMatch(ReportSection::isRunning);
     }
 
     /** Returns the rows of {@code list}, or throws 202 while they are being computed. */
@@ -85,18 +90,23 @@ public final class Report implements AutoCloseable {
                 Result<RequestsSection> section = requests.getResult(POLL_TIMEOUT);
                 yield new Result<>(section.value.rows(), section.gaps);
             }
-            case CHANGES -> getChangeRows(ChangesSection::changes, !subject.committed);
-            case EFFECTS -> getChangeRows(ChangesSection::effects, !subject.committed);
-            case VIOLATIONS -> getChangeRows(ChangesSection::violations, true);
+            case CHANGES -> getChangeRows(changes, ChangesSection::changes, !subject.committed);
+            case EFFECTS ->
+                getChangeRows(
+                        subject.committed ? committedEffects : changes, ChangesSection::effects, !subject.committed);
+            case VIOLATIONS -> getChangeRows(changes, ChangesSection::violations, true);
             case EXPOSED -> exposed.getResult(POLL_TIMEOUT);
             case UNDONE, TIMED_OUT ->
                 throw ApiException.createInvalid("the list " + list.getPath() + " has no pages; omit limit and cursor");
         };
     }
 
-    private Result<RowFile> getChangeRows(Function<ChangesSection, RowFile> getFile, boolean needsShards)
+    private static Result<RowFile> getChangeRows(
+            ReportSection<Result<ChangesSection>> source,
+            Function<ChangesSection, RowFile> getFile,
+            boolean needsShards)
             throws InterruptedException {
-        Result<ChangesSection> section = changes.getResult(POLL_TIMEOUT);
+        Result<ChangesSection> section = source.getResult(POLL_TIMEOUT);
         return new Result<>(
                 getFile.apply(section.value), needsShards ? section.gaps : section.gaps.withoutUnresponsiveShards());
     }
@@ -159,7 +169,8 @@ public final class Report implements AutoCloseable {
 
     @Override
     public void close() {
-        Stream.of(requests, changes, exposed, exposedCount, worklist).forEach(ReportSection::close);
+        Stream.of(requests, changes, committedEffects, exposed, exposedCount, worklist)
+                .forEach(ReportSection::close);
     }
 
     private static <T> ObjectNode summarizeSection(ReportSection<Result<T>> section, Function<T, Object> getSummary)
