@@ -14,7 +14,7 @@ properties: `ignoreUnknown` bypasses it, and it has no path for buffered members
 **Failed attempt.** The first version also kept members in a call that `346f68fe` had started, whose record lacked them. A model-written test of the fix found those children interrupted after the upgrade.
 
 The first version also gave a changed list element the members of the element at its index. The same test then saw one payee get another's IBAN. A list element has no identity, so that write is
-now refused, or deferred, unless the type declares that it ignores the member.
+now refused, or deferred, unless `@JsonIgnoreProperties` names the member. A second test of the fix added elements that differ only in unknown members, and types with `ignoreUnknown`.
 
 **What remains.** An object that replaces another at the same path gets the member too, as a row keeps a column. A value that travels through another call or field loses it, and so does a changed list element
 in an operation that a repair runs again.

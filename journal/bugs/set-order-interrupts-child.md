@@ -8,6 +8,9 @@
 
 **Failed attempt.** Keeping the hash order for strings, integers and UUIDs, and for nothing else. A model-written test of the fix showed that the upgrade then interrupted 10 of 10 children that looped over dates.
 
-**Cost.** A set of strings now iterates in sorted order.
+Then the order of the JSON applied to operations too. A second test of the fix showed that a repair ran an earlier release's operations in another order, and reassigned vouchers. So an operation
+keeps each hash order that is the same in every JVM (`StableHashes`).
+
+**Cost.** In a handler, a set of strings now iterates in sorted order.
 
 **Tests.** `DeploymentTest.keepsTheEarlierMappingInACallThatAnEarlierReleaseHasStarted`, `ValueCodecTest.readsSetsAndMapsInTheSameOrderInEveryJvm`.

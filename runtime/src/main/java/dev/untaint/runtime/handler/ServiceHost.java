@@ -216,8 +216,10 @@ public final class ServiceHost implements ServiceCode {
 
     private static <T, A> Value evaluate(
             Operation<T, A> operation, Value current, Value argument, boolean verifiesResult) {
-        T before = ValueCodec.decode(operation.valueType(), current, operation.name());
-        A decoded = ValueCodec.decode(operation.argumentType(), argument, operation.name());
+        T before = EarlierMapping.runForOperation(
+                () -> ValueCodec.decode(operation.valueType(), current, operation.name()));
+        A decoded = EarlierMapping.runForOperation(
+                () -> ValueCodec.decode(operation.argumentType(), argument, operation.name()));
         T after = operation.body().apply(before, Objects.requireNonNull(decoded));
         ValueType<T> type = operation.valueType();
         return ValueCodec.copyUnknownMembers(

@@ -1,6 +1,7 @@
 package dev.untaint.runtime.json;
 
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The mapping of {@code 346f68fe}: sets and maps have their hash order, and a write drops unknown members. A call that
@@ -8,6 +9,8 @@ import java.util.function.Supplier;
  */
 public final class EarlierMapping {
     private static final ScopedValue<Boolean> ENABLED = ScopedValue.newInstance();
+
+    private static final ScopedValue<Boolean> IN_OPERATION = ScopedValue.newInstance();
 
     private EarlierMapping() {}
 
@@ -18,5 +21,17 @@ public final class EarlierMapping {
 
     static boolean isEnabled() {
         return ENABLED.isBound();
+    }
+
+    /**
+     * Runs {@code decoder} with the hash orders that are the same in every JVM. A repair runs an operation again, and
+     * does not know which release ran it first.
+     */
+    public static <T> @Nullable T runForOperation(Supplier<@Nullable T> decoder) {
+        return ScopedValue.where(IN_OPERATION, true).call(decoder::get);
+    }
+
+    static boolean isInOperation() {
+        return IN_OPERATION.isBound();
     }
 }

@@ -9,6 +9,7 @@ import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JacksonModule;
+import tools.jackson.databind.JavaType;
 import tools.jackson.databind.deser.ValueInstantiator;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.module.SimpleValueInstantiators;
@@ -25,22 +26,29 @@ final class OrderedInstantiator extends ValueInstantiator.Base {
         @Override
         public ValueInstantiator modifyValueInstantiator(
                 DeserializationConfig config, BeanDescription.Supplier bean, ValueInstantiator instantiator) {
-            if (bean.getBeanClass() == HashSet.class) {
-                return new OrderedInstantiator(HashSet.class, LinkedHashSet::new, HashSet::new);
+            JavaType type = bean.getType();
+            StableHashes hashes = new StableHashes(config.getTypeFactory());
+            if (type.hasRawClass(HashSet.class)) {
+                return new OrderedInstantiator(
+                        HashSet.class, LinkedHashSet::new, HashSet::new, hashes.isStable(type.getContentType()));
             }
-            return bean.getBeanClass() == HashMap.class
-                    ? new OrderedInstantiator(HashMap.class, LinkedHashMap::new, HashMap::new)
+            return type.hasRawClass(HashMap.class)
+                    ? new OrderedInstantiator(
+                            HashMap.class, LinkedHashMap::new, HashMap::new, hashes.isStable(type.getKeyType()))
                     : instantiator;
         }
     }
 
     private final Supplier<Object> ordered;
     private final Supplier<Object> hashed;
+    private final boolean hasStableHashes;
 
-    private OrderedInstantiator(Class<?> type, Supplier<Object> ordered, Supplier<Object> hashed) {
+    private OrderedInstantiator(
+            Class<?> type, Supplier<Object> ordered, Supplier<Object> hashed, boolean hasStableHashes) {
         super(type);
         this.ordered = ordered;
         this.hashed = hashed;
+        this.hasStableHashes = hasStableHashes;
     }
 
     static JacksonModule createModule() {
@@ -54,6 +62,7 @@ final class OrderedInstantiator extends ValueInstantiator.Base {
 
     @Override
     public Object createUsingDefault(DeserializationContext context) {
-        return (EarlierMapping.isEnabled() ? hashed : ordered).get();
+        boolean keepsHashOrder = EarlierMapping.isEnabled() || (hasStableHashes && EarlierMapping.isInOperation());
+        return (keepsHashOrder ? hashed : ordered).get();
     }
 }

@@ -1,9 +1,11 @@
 package dev.untaint.runtime.json;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,11 +14,18 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.cfg.JsonNodeFeature;
-import tools.jackson.databind.exc.UnrecognizedPropertyException;
+import tools.jackson.databind.cfg.MapperConfig;
+import tools.jackson.databind.deser.DeserializationProblemHandler;
+import tools.jackson.databind.introspect.Annotated;
+import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
+import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -32,6 +41,21 @@ public final class UnknownMembers {
             .with(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
             .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES);
 
+    /** Reports each member that no annotation names, whatever {@code ignoreUnknown} says. */
+    private static final JsonMapper NAMING_MAPPER = JsonCodec.MAPPER
+            .rebuild()
+            .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .annotationIntrospector(new JacksonAnnotationIntrospector() {
+                private static final long serialVersionUID = 1;
+
+                @Override
+                public JsonIgnoreProperties.Value findPropertyIgnoralByName(
+                        MapperConfig<?> config, Annotated annotated) {
+                    return super.findPropertyIgnoralByName(config, annotated).withoutIgnoreUnknown();
+                }
+            })
+            .build();
+
     private final Map<String, List<Member>> membersByName = new LinkedHashMap<>();
 
     /** The members of changed array elements. Such an element has no identity, so it cannot get them back. */
@@ -42,7 +66,7 @@ public final class UnknownMembers {
     /**
      * Returns {@code json}, which encodes a {@code type}, with the unknown members of {@code storedJson}.
      *
-     * @param onLoss gets the names that cannot be kept, unless the type declares that it ignores all unknown ones
+     * @param onLoss gets the names that cannot be kept, except those that {@code @JsonIgnoreProperties} names
      */
     public static byte[] copy(byte[] storedJson, byte[] json, Class<?> type, Consumer<Set<String>> onLoss) {
         if (EarlierMapping.isEnabled()) {
@@ -56,7 +80,10 @@ public final class UnknownMembers {
             JsonNode target = readTree(json);
             UnknownMembers members = new UnknownMembers();
             members.collect(readTree(storedJson), readTree(knownJson), target);
-            if (!members.lostNames.isEmpty() && hasUndeclaredMember(storedJson, type)) {
+            if (!members.lostNames.isEmpty()) {
+                members.lostNames.retainAll(listUndeclaredNames(storedJson, type));
+            }
+            if (!members.lostNames.isEmpty()) {
                 onLoss.accept(members.lostNames);
             }
             return members.insert(target, json, type);
@@ -65,16 +92,25 @@ public final class UnknownMembers {
         }
     }
 
-    private static boolean hasUndeclaredMember(byte[] json, Class<?> type) {
-        try {
-            JsonCodec.MAPPER
-                    .readerFor(type)
-                    .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-                    .readValue(JsonCodec.decodeText(json));
-            return false;
-        } catch (UnrecognizedPropertyException _) {
-            return true;
-        }
+    private static Set<String> listUndeclaredNames(byte[] json, Class<?> type) {
+        Set<String> names = new HashSet<>();
+        NAMING_MAPPER
+                .readerFor(type)
+                .withHandler(new DeserializationProblemHandler() {
+                    @Override
+                    public boolean handleUnknownProperty(
+                            DeserializationContext context,
+                            JsonParser parser,
+                            ValueDeserializer<?> deserializer,
+                            Object bean,
+                            String name) {
+                        names.add(name);
+                        parser.skipChildren();
+                        return true;
+                    }
+                })
+                .readValue(JsonCodec.decodeText(json));
+        return names;
     }
 
     private void collect(JsonNode stored, JsonNode known, JsonNode target) {
@@ -94,9 +130,11 @@ public final class UnknownMembers {
     private void collectInElements(JsonNode stored, JsonNode known, ArrayNode target) {
         int[] knownIndexes = findKnownIndexes(stored, known);
         Map<JsonNode, Queue<Integer>> targetIndexes = indexElements(target);
+        Map<JsonNode, Set<JsonNode>> variants = new HashMap<>();
         List<Integer> changedIndexes = new ArrayList<>();
         for (int index = 0; index < stored.size(); index++) {
             JsonNode element = known.get(knownIndexes[index]);
+            variants.computeIfAbsent(element, _ -> new HashSet<>()).add(stored.get(index));
             Integer targetIndex =
                     targetIndexes.getOrDefault(element, new ArrayDeque<>()).poll();
             if (targetIndex == null) {
@@ -105,10 +143,13 @@ public final class UnknownMembers {
                 collect(stored.get(index), element, target.get(targetIndex));
             }
         }
-        // Without a new element, the others were removed.
-        if (target.size() > stored.size() - changedIndexes.size()) {
-            for (int index : changedIndexes) {
-                JsonNode element = known.get(knownIndexes[index]);
+        boolean hasNewElement = target.size() > stored.size() - changedIndexes.size();
+        for (int index : changedIndexes) {
+            JsonNode element = known.get(knownIndexes[index]);
+            // Otherwise the element was removed. Of several that this version cannot tell apart, any may have been.
+            if (hasNewElement
+                    || (targetIndexes.containsKey(element)
+                            && variants.getOrDefault(element, Set.of()).size() > 1)) {
                 UnknownMembers members = new UnknownMembers();
                 members.collect(stored.get(index), element, element.deepCopy());
                 members.membersByName.forEach((name, values) -> {

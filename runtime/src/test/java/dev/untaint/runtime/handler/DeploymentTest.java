@@ -23,6 +23,7 @@ import dev.untaint.core.step.StepResult;
 import dev.untaint.transport.NodeEventLoop;
 import java.sql.Timestamp;
 import java.time.Instant;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -44,6 +45,8 @@ class DeploymentTest {
     record Sizes(Set<Integer> values) {}
 
     record Bids(SortedSet<Integer> values) {}
+
+    record Sellers(Set<Seller> values) {}
 
     record Seller(Tier tier, long rate) {}
 
@@ -199,6 +202,24 @@ class DeploymentTest {
                     .isInstanceOf(isChild ? StepResult.Defer.class : StepResult.Fail.class);
         }
         assertThat(fields).containsEntry("sellers", stored);
+    }
+
+    @Test
+    void givesAnOperationTheHashOrderOnlyIfEveryJvmHasIt() {
+        ServiceHost host = createHost(Service.named("shop")
+                .operation(new Operation<>(
+                        "first",
+                        ValueType.json(Sizes.class),
+                        ValueType.INT64,
+                        (sizes, _) -> new Sizes(Set.of(sizes.values.iterator().next()))))
+                .operation(new Operation<>("check", ValueType.json(Sellers.class), ValueType.INT64, (sellers, _) -> {
+                    assertThat(sellers.values).isInstanceOf(LinkedHashSet.class);
+                    return sellers;
+                })));
+
+        assertThat(host.reapplyOperation("first", createJson("{'values':[2,16]}"), new Value.Int(0)))
+                .isEqualTo(createJson("{'values':[16]}"));
+        host.reapplyOperation("check", createJson("{'values':[]}"), new Value.Int(0));
     }
 
     private static Seller raiseRate(Seller seller) {

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class UnknownMembersTest {
-    @JsonIgnoreProperties(ignoreUnknown = true)
+    @JsonIgnoreProperties(value = "x", ignoreUnknown = true)
     record Line(int count) {}
 
     @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -62,6 +62,21 @@ class UnknownMembersTest {
         assertThat(UnknownMembers.copy(stored, changed, Batch.class, losses::add))
                 .isEqualTo(changed);
         assertThat(losses).containsExactly(Set.of("iban"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            {'lines':[{'count':1,'y':1}]}                   | {'lines':[{'count':2}]} | [[y]]
+            {'lines':[{'count':1,'x':1}],'tip':1}           | {'lines':[{'count':2}]} | []
+            {'lines':[{'count':1,'y':1},{'count':1,'y':2}]} | {'lines':[{'count':1}]} | [[y]]
+            {'lines':[{'count':1,'y':1},{'count':1,'y':1}]} | {'lines':[{'count':1}]} | []
+            """)
+    void reportsEachLossThatNoAnnotationNames(String stored, String written, String expected) {
+        List<Set<String>> losses = new ArrayList<>();
+
+        UnknownMembers.copy(encodeJson(stored), encodeJson(written), Cart.class, losses::add);
+
+        assertThat(losses).hasToString(expected);
     }
 
     private static byte[] encodeJson(String text) {
