@@ -85,7 +85,6 @@ public final class SelectorResolver {
                 "excluded requests that are marked because they are among the added ids",
                 formatIds(excludedIds.longStream().filter(included::containsKey)));
         excludedIds.removeAll(new LongOpenHashSet(included.keySet()));
-        excludeReplacements(base, matches, excludedIds);
         long[] matchedIds =
                 streamIds(matches).filter(id -> !excludedIds.contains(id)).toArray();
         if (!selection.rootCall().equals(RootCallFilter.NONE)) {
@@ -148,15 +147,39 @@ public final class SelectorResolver {
         }
     }
 
-    /** Adds those of {@code matches} that replace an excluded request, which only their records can tell. */
-    private void excludeReplacements(Selector base, Map<Long, FoundRequest> matches, LongSet excludedIds)
+    /** Returns those of {@code requests} that replace an excluded request, which only their records can tell. */
+    private LongSet findReplacementIds(List<FoundRequest> requests, LongSet excludedIds) throws InterruptedException {
+        Map<Long, FoundRequest> remaining = finder.findRequests(new Selector(
+                null,
+                0,
+                Long.MAX_VALUE,
+                requests.stream().mapToLong(FoundRequest::getId).sorted().toArray(),
+                null,
+                excludedIds.longStream().sorted().toArray()));
+        LongSet ids = new LongOpenHashSet();
+        for (FoundRequest request : requests) {
+            FoundRequest found = remaining.get(request.getId());
+            // A step that sends a resubmitted child has the child's rerun, so the root call decides.
+            if (found == null || (found.rootCall() == null && request.rootCall() != null)) {
+                ids.add(request.getId());
+            }
+        }
+        return ids;
+    }
+
+    /** Adds those of {@code requests} that replace an excluded request, with their descendants. */
+    private void excludeReplacements(Map<Long, FoundRequest> requests, Set<Long> candidateIds, LongSet excludedIds)
             throws InterruptedException {
-        if (excludedIds.longStream().anyMatch(finder::isUndone)) {
-            long[] ids =
-                    streamIds(matches).filter(id -> !excludedIds.contains(id)).toArray();
-            Map<Long, FoundRequest> remaining = finder.findRequests(
-                    replaceIds(base, ids, new long[0], excludedIds).withInclusion(null));
-            Arrays.stream(ids).filter(id -> !remaining.containsKey(id)).forEach(excludedIds::add);
+        boolean hasNewIds = excludedIds.longStream().anyMatch(finder::isUndone);
+        while (hasNewIds) {
+            // An ancestor without a root call may be known only from the step that sends a resubmitted child.
+            LongSet replacementIds = findReplacementIds(
+                    requests.values().stream()
+                            .filter(found -> !excludedIds.contains(found.getId())
+                                    && (found.rootCall() != null || candidateIds.contains(found.getId())))
+                            .toList(),
+                    excludedIds);
+            hasNewIds = excludedIds.addAll(findDescendants(requests, found -> replacementIds.contains(found.getId())));
         }
     }
 
@@ -236,6 +259,7 @@ public final class SelectorResolver {
                                 && handlers.contains(found.rootCall().getQualifiedHandler())));
         // A containment may mark a named request that lies outside the selection.
         Arrays.stream(exclusions.requestIds()).forEach(excludedIds::add);
+        excludeReplacements(requests, candidates.keySet(), excludedIds);
         return excludedIds;
     }
 
