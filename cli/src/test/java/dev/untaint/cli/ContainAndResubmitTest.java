@@ -16,6 +16,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -25,6 +26,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -211,6 +214,74 @@ class ContainAndResubmitTest {
         run("repair", "apply", staleId).requireSuccess();
         run("repair", "resubmit", staleId, "--retry-failed").requireSuccess();
         assertThat(readFields("s0", "m").path("count").asInt()).isEqualTo(11);
+    }
+
+    /** The repair that undoes the failed request is that of another principal, or that of the same file. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void retriesAFailedRequestThatAnotherRepairUndidFirst(boolean appliesFileTwice) throws Exception {
+        String key = "stale-" + appliesFileTwice;
+        call("rate-" + key, key, createSet("rate", 99)).requireSuccess();
+        call("fee-" + key, key, createSet("fee", 0)).requireSuccess();
+        Map<String, ?> payment = Map.of("op", "call", "service", "s1", "key", key, "ops", List.of(createAdd("paid", 1)));
+        call("user", key, GET_RATE, Map.of("op", "get", "field", "fee"), payment, createAdd("count", 1))
+                .requireSuccess();
+        String repairId = planRepair("rate-" + key);
+        run("repair", "apply", repairId).requireSuccess();
+        call("owner", key, createAdd("count", Long.MAX_VALUE)).requireSuccess();
+        Path failedIds = directory.resolve(key + ".txt");
+        assertThat(run("repair", "resubmit", repairId, "--failed-ids", failedIds)
+                        .out())
+                .contains("failed: handler_failed");
+        call("owner", key, createAdd("count", -Long.MAX_VALUE)).requireSuccess();
+        String undoingId = appliesFileTwice ? planRepairOfFile(failedIds) : planRepair("fee-" + key);
+        run("repair", "apply", undoingId).requireSuccess();
+        String retryId = planRepairOfFile(failedIds);
+        run("repair", "apply", retryId).requireSuccess();
+
+        // Without its own retry, the later repair may have marked the request as malicious.
+        run("repair", "resubmit", undoingId, "--retry-failed").requireSuccess();
+        assertThat(readFields("s1", key)).isEmpty();
+        run("repair", "resubmit", retryId, "--retry-failed").requireSuccess();
+        run("repair", "resubmit", undoingId, "--retry-failed=" + appliesFileTwice).requireSuccess();
+
+        assertThat(readFields("s0", key).path("count").asInt()).isOne();
+        assertThat(readFields("s1", key).path("paid").asInt()).isOne();
+    }
+
+    private static String planRepairOfFile(Path idsFile) {
+        return runForJson("repair", "plan", "--ids-file", idsFile).path("id").asString();
+    }
+
+    @Test
+    void excludesAChildThatWasResubmittedAloneWithTheOriginalOfItsSender() throws Exception {
+        call("rate-forger", "y", createSet("rate", 99)).requireSuccess();
+        call("child-forger", "y-child", createSet("rate", 99)).requireSuccess();
+        List<?> childOps = List.of(GET_RATE, createAdd("paid", 80));
+        call("cashier", "y", GET_RATE, Map.of("op", "send", "service", "s0", "key", "y-child", "ops", childOps))
+                .requireSuccess();
+        waitUntil(() -> readFields("s0", "y-child").has("paid"));
+        List<String> startTimes = new ArrayList<>();
+        List<String> originalIds = new ArrayList<>();
+        for (String principal : List.of("rate-forger", "child-forger")) {
+            String repairId = planRepair(principal);
+            run("repair", "apply", repairId).requireSuccess();
+            startTimes.add(admin.get(AdminClient.getRepairPath(repairId))
+                    .path("created_at")
+                    .asString());
+            run("repair", "resubmit", repairId).requireSuccess();
+            waitUntil(() -> readFields("s0", "y-child").has("paid"));
+            originalIds.add(admin.getList(AdminClient.getResubmissionPath(repairId) + "/requests?status=completed")
+                    .getFirst()
+                    .path("original_request_id")
+                    .asString());
+        }
+        call("cashier", "y", createAdd("stolen", 1)).requireSuccess();
+
+        Map<String, ?> exclusion = Map.of("request_ids", List.of(originalIds.getFirst()));
+        for (String startTime : startTimes) {
+            assertMarkedCount(1, Map.of("principal", "cashier", "from", startTime, "exclude", exclusion));
+        }
     }
 
     @Test

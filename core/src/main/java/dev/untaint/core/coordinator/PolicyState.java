@@ -138,6 +138,13 @@ public final class PolicyState {
                 running == null
                         ? null
                         : new Policy.ResubmissionOrder(
-                                running.epoch(), running.requestsPerSecond(), running.retryFailed()));
+                                running.epoch(), running.requestsPerSecond(), running.retryFailed(), listRetryRepairIds()));
+    }
+
+    private List<Long> listRetryRepairIds() {
+        return resubmissions.values().stream()
+                .filter(resubmission -> resubmission.retryFailed() && resubmission.result() != null)
+                .map(Resubmission::repairId)
+                .toList();
     }
 }

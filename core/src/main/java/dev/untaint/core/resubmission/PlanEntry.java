@@ -12,7 +12,7 @@ public sealed interface PlanEntry {
      * An undone request, from its first step if {@code started}, else from the step that sent it.
      *
      * @param skipReason why it must not run again, whatever it did
-     * @param retryIds the ids by which the repair marks it. If there are any, and each is that of a resubmitted request
+     * @param retryIds the ids by which repairs mark it. If there are any, and each is that of a resubmitted request
      *     that failed, it is marked only so that it can be retried.
      */
     @Tag(0)

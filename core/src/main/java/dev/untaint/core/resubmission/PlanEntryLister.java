@@ -140,10 +140,7 @@ public final class PlanEntryLister {
     private PlanEntry.Member describeMember(RequestInfo request, StoredRecord stored, boolean started) {
         var step = (StreamRecord.Step) stored.record();
         List<Closure> marking = listMarkingClosures(request, step.epoch());
-        List<Long> retryIds =
-                order.retryFailed() && marking.size() == 1 && marking.getFirst().epoch() == order.epoch()
-                        ? marking.getFirst().selector().listSelectingIds(request)
-                        : List.of();
+        List<Long> retryIds = listRetryIds(request, marking);
         SkipReason reason = null;
         if (!marking.isEmpty()) {
             reason = SkipReason.MARKED;
@@ -157,6 +154,22 @@ public final class PlanEntryLister {
             reason = checkOutcome(request.id());
         }
         return new PlanEntry.Member(request.id(), request.parentId(), stored.shardId(), started, reason, retryIds);
+    }
+
+    /** Returns an empty list unless each of {@code marking} is a retry that selects {@code request} by named ids. */
+    private List<Long> listRetryIds(RequestInfo request, List<Closure> marking) {
+        List<Long> retryIds = new ArrayList<>();
+        for (Closure closure : marking) {
+            boolean isRetry = closure.epoch() == order.epoch()
+                    ? order.retryFailed()
+                    : order.retryRepairIds().contains(closure.repairId());
+            List<Long> selectingIds = isRetry ? closure.selector().listSelectingIds(request) : List.of();
+            if (selectingIds.isEmpty()) {
+                return List.of();
+            }
+            retryIds.addAll(selectingIds);
+        }
+        return List.copyOf(retryIds);
     }
 
     /** A client that got no success may have sent its request again. */

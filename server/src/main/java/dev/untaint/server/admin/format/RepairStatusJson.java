@@ -40,7 +40,7 @@ public final class RepairStatusJson {
         List<String> warnings = new ArrayList<>(activityWarnings);
         SelectorResolver.describeDefaultStart(repair.selector()).ifPresent(warnings::add);
         if (plan != null && status.counts().markedRequests() == 0 && status.phase() != RepairStatus.Phase.TRACING) {
-            warnings.add("the selector matches no command");
+            warnings.add("the selector matches no command, or only commands that are already undone");
         }
         switch (repair.state()) {
             case Repair.Unapplied(String reason) -> {
