@@ -223,7 +223,8 @@ class ContainAndResubmitTest {
         String key = "stale-" + appliesFileTwice;
         call("rate-" + key, key, createSet("rate", 99)).requireSuccess();
         call("fee-" + key, key, createSet("fee", 0)).requireSuccess();
-        Map<String, ?> payment = Map.of("op", "call", "service", "s1", "key", key, "ops", List.of(createAdd("paid", 1)));
+        Map<String, ?> payment =
+                Map.of("op", "call", "service", "s1", "key", key, "ops", List.of(createAdd("paid", 1)));
         call("user", key, GET_RATE, Map.of("op", "get", "field", "fee"), payment, createAdd("count", 1))
                 .requireSuccess();
         String repairId = planRepair("rate-" + key);
@@ -243,7 +244,8 @@ class ContainAndResubmitTest {
         run("repair", "resubmit", undoingId, "--retry-failed").requireSuccess();
         assertThat(readFields("s1", key)).isEmpty();
         run("repair", "resubmit", retryId, "--retry-failed").requireSuccess();
-        run("repair", "resubmit", undoingId, "--retry-failed=" + appliesFileTwice).requireSuccess();
+        run("repair", "resubmit", undoingId, "--retry-failed=" + appliesFileTwice)
+                .requireSuccess();
 
         assertThat(readFields("s0", key).path("count").asInt()).isOne();
         assertThat(readFields("s1", key).path("paid").asInt()).isOne();

@@ -138,7 +138,10 @@ public final class PolicyState {
                 running == null
                         ? null
                         : new Policy.ResubmissionOrder(
-                                running.epoch(), running.requestsPerSecond(), running.retryFailed(), listRetryRepairIds()));
+                                running.epoch(),
+                                running.requestsPerSecond(),
+                                running.retryFailed(),
+                                listRetryRepairIds()));
     }
 
     private List<Long> listRetryRepairIds() {

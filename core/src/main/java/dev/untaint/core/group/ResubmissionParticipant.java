@@ -66,7 +66,7 @@ final class ResubmissionParticipant {
                 : List.of(
                         order.epoch(),
                         order.retryFailed(),
-order.retryRepairIds(),
+                        order.retryRepairIds(),
                         term.state.getEpoch(),
                         term.state.getLayout().getTopology().getShards());
         if (!version.equals(inputVersion) || (scheduler != null && scheduler.isOutdated())) {

@@ -22,10 +22,14 @@ public record Policy(
      *
      * @param requestsPerSecond per shard; 0 pauses
      * @param retryFailed the repair marked failed resubmitted requests by id only to undo their steps, so they run too
-     * @param retryRepairIds the other repairs whose last resubmission had {@code retryFailed}. A request that one of them
-     *     marked may be a member of this repair, if this one undid it first.
+     * @param retryRepairIds the other repairs whose last resubmission had {@code retryFailed}. A request that one of
+     *     them marked may be a member of this repair, if this one undid it first.
      */
-    public record ResubmissionOrder(int epoch, int requestsPerSecond, boolean retryFailed, @Since(5) List<Long> retryRepairIds) {}
+    public record ResubmissionOrder(
+            int epoch,
+            int requestsPerSecond,
+            boolean retryFailed,
+            @Since(5) List<Long> retryRepairIds) {}
 
     public @Nullable Containment findContainment(String principal) {
         for (int index = 0; index < containments.size(); index++) {
