@@ -14,6 +14,7 @@ import dev.untaint.core.record.Value;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.ServiceOperation;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -47,18 +48,40 @@ class OperationEvaluationTest {
         scenario.getShard(B).getProcess().crash();
         scenario.startRepair();
         scenario.runFor(10_000);
-        assertThat(scenario.getCluster()
-                        .getMetadataLog()
-                        .findLeader()
-                        .getStateMachine()
-                        .findStatus(1)
-                        .blockedOn())
+        assertThat(getBlockedOn())
                 .singleElement()
                 .asString()
                 .startsWith(scenario.getShard(B).getInfo().getName());
         scenario.getShard(B).restart(SimulatedStore.Recovery.INTACT);
 
         assertHonestRequestsSurvive();
+    }
+
+    @Test
+    void waitsForAnOperationThatADeploymentRemoved() {
+        scenario.getSimulation().getDeployedOperations().remove(ServiceOperation.KEEP_MAXIMUM);
+        restartShard();
+        scenario.startRepair();
+        scenario.runFor(10_000);
+        assertThat(getBlockedOn()).singleElement().asString().contains("KEEP_MAXIMUM");
+        scenario.getSimulation().getDeployedOperations().add(ServiceOperation.KEEP_MAXIMUM);
+        restartShard();
+
+        assertHonestRequestsSurvive();
+    }
+
+    private void restartShard() {
+        scenario.getShard(B).getProcess().crash();
+        scenario.getShard(B).restart(SimulatedStore.Recovery.INTACT);
+    }
+
+    private List<String> getBlockedOn() {
+        return scenario.getCluster()
+                .getMetadataLog()
+                .findLeader()
+                .getStateMachine()
+                .findStatus(1)
+                .blockedOn();
     }
 
     private void assertHonestRequestsSurvive() {

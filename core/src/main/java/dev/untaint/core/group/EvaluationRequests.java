@@ -2,11 +2,13 @@ package dev.untaint.core.group;
 
 import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.repair.Evaluation;
 import dev.untaint.core.trace.field.PendingEvaluation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Has shards evaluate operations for one tracer, which does not run meanwhile. Owner thread only. */
 final class EvaluationRequests {
@@ -19,6 +21,7 @@ final class EvaluationRequests {
         final Stamp id;
         long byteCount;
         long resendMillis = Long.MIN_VALUE;
+        String missingOperation = "";
 
         Batch(Stamp id) {
             this.id = id;
@@ -67,10 +70,17 @@ final class EvaluationRequests {
                 || response.results().isEmpty()) {
             return;
         }
+        batch.missingOperation = response.results().getFirst().missingOperation();
+        if (!batch.missingOperation.isEmpty()) {
+            return;
+        }
         for (int index = 0;
                 index < Math.min(batch.evaluations.size(), response.results().size());
                 index++) {
-            batch.evaluations.get(index).setResult(response.results().get(index));
+            Evaluation.Result result = response.results().get(index);
+            if (result.missingOperation().isEmpty()) {
+                batch.evaluations.get(index).setResult(result);
+            }
         }
         batchesByShard.remove(shardId);
         term.loop.requestRun();
@@ -80,7 +90,15 @@ final class EvaluationRequests {
         return !batchesByShard.isEmpty();
     }
 
-    boolean isPending(int shardId) {
-        return batchesByShard.containsKey(shardId);
+    /** Returns the shard's name and its problem, or null if no evaluation waits for it. */
+    @Nullable String describeWait(ShardSession session) {
+        Batch batch = batchesByShard.get(session.getId());
+        if (batch == null) {
+            return null;
+        }
+        return batch.missingOperation.isEmpty()
+                ? session.describe()
+                : session.describe() + " (the trace needs operation " + batch.missingOperation
+                        + ", which the service lacks)";
     }
 }

@@ -353,8 +353,10 @@ final class TraceRun {
             }
         }
         for (ShardSession session : sessions) {
-            if (driver.evaluations.isPending(session.getId()) && !waitingFor.contains(session.describe())) {
-                waitingFor.add(session.describe());
+            String description = driver.evaluations.describeWait(session);
+            if (description != null) {
+                waitingFor.remove(session.describe());
+                waitingFor.add(description);
             }
         }
         boolean settled = started

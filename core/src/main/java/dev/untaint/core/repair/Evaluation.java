@@ -12,8 +12,9 @@ public record Evaluation(Value base, List<FeedItem.OperationCall> operations, in
     /**
      * @param values may end early. It is empty only if an operation up to the first result has failed.
      * @param checksums those of some of the next values, all of which are {@link Value.Bytes}
+     * @param missingOperation unless it is empty, there is no result until a deployment brings that operation back
      */
-    public record Result(List<Value> values, List<Long> checksums) {}
+    public record Result(List<Value> values, List<Long> checksums, String missingOperation) {}
 
     /** Returns the length and the CRC of {@code bytes}. It can be forged, so it proves only a difference. */
     public static long computeChecksum(Value.Bytes bytes) {

@@ -70,6 +70,20 @@ class LinkSearchTest {
                 .isEqualTo("rate");
     }
 
+    @Test
+    void addAndEqualReadAfterAnOperationAreNotBlamed() {
+        RequestInfo forgery = forge(step -> step.add("limit", 5).add("name", 5).set("rate", 90));
+        cluster.runRequest(USER, 0, "key", step -> step.apply("limit", 1).apply("name", 1));
+
+        assertThat(findProvenField(
+                        forgery, step -> step.add("limit", 1).get("name").get("rate")))
+                .isEqualTo("rate");
+        assertThat(TestRun.previewFields(TestRun.traceAttacker(cluster).createScan(0)))
+                .filteredOn(field -> field.field().equals("limit"))
+                .singleElement()
+                .satisfies(field -> assertThat(field.taintedRequests()).isZero());
+    }
+
     private RequestInfo forge(Consumer<StepBuilder> body) {
         return cluster.runRequest(ATTACKER, 0, "key", body);
     }

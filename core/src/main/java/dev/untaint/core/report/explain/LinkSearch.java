@@ -51,7 +51,7 @@ public final class LinkSearch {
         /** It differs without the closure, and the cause is the last member that wrote the field. */
         DIFFERS_BY_CAUSE,
         DIFFERS,
-        /** The fold reached its limit. */
+        /** The fold reached its limit, or only a shard can evaluate the clean value. */
         UNDECIDED,
         /** It can differ only without a part of the closure, if the members' writes cancel out. */
         EQUAL,
@@ -172,7 +172,12 @@ public final class LinkSearch {
             record.applyStep(0, record.size(), state);
         }
         EventBlock step = loadRecord(name, observation.offset);
-        if (step.observesDifference(0, Math.min(observation.eventCount, step.size()), state)) {
+        boolean[] isUnevaluated = {false};
+        if (step.observesDifference(
+                0, Math.min(observation.eventCount, step.size()), state, _ -> isUnevaluated[0] = true)) {
+            if (isUnevaluated[0]) {
+                return isAdd ? Evidence.ADD_APPLIES : Evidence.UNDECIDED;
+            }
             return state.getCause() == causeId ? Evidence.DIFFERS_BY_CAUSE : Evidence.DIFFERS;
         }
         return isAdd ? Evidence.ADD_APPLIES : Evidence.EQUAL;

@@ -89,7 +89,13 @@ public final class CleanValues {
         for (int index = 0; index < evaluation.operations().size() && byteCount < MAX_CHECKSUMMED_BYTES; index++) {
             try {
                 value = applyCall(code, subject, value, evaluation.operations().get(index));
-            } catch (EvaluationException _) {
+            } catch (EvaluationException error) {
+                if (error.isOperationMissing && values.isEmpty()) {
+                    return new Evaluation.Result(
+                            values,
+                            checksums,
+                            evaluation.operations().get(index).operation());
+                }
                 break; // If the compensation needs the operation too, staging reports the error.
             }
             if (index < evaluation.firstResultIndex()) {
@@ -104,7 +110,7 @@ public final class CleanValues {
             }
             byteCount += getResultBytes(value);
         }
-        return new Evaluation.Result(values, checksums);
+        return new Evaluation.Result(values, checksums, "");
     }
 
     private static long getResultBytes(Value value) {

@@ -305,15 +305,23 @@ public final class EventBlock {
         lastWritePosition = isWrite ? record.position() : lastWritePosition;
     }
 
-    /** Returns whether the step from {@code start} to {@code end} observes a difference if it survives. */
+    /**
+     * Returns whether the step from {@code start} to {@code end} observes a difference if it survives. An add to a
+     * value that needs an evaluation is assumed to apply.
+     */
     public boolean observesDifference(int start, int end, FoldState before) {
-        return observesDifference(start, end, before, _ -> {});
+        return findDifference(start, end, before, _ -> {}, true);
     }
 
     /**
      * {@code evaluator} gets each observed state that needs an evaluation. One that it leaves so counts as different.
      */
     public boolean observesDifference(int start, int end, FoldState before, Consumer<FoldState> evaluator) {
+        return findDifference(start, end, before, evaluator, false);
+    }
+
+    private boolean findDifference(
+            int start, int end, FoldState before, Consumer<FoldState> evaluator, boolean assumesAddsApply) {
         FoldState state = end - start == 1 ? before : before.copy();
         int ordinal = 0;
         for (int index = start; index < end; index++) {
@@ -323,7 +331,7 @@ public final class EventBlock {
             boolean differs = switch (getKind(index)) {
                 case GET -> state.changesGet();
                 case AT_LEAST_TRUE, AT_LEAST_FALSE -> state.changesAtLeast(getOperand(index));
-                case ADD -> state.changesAdd(getOperand(index));
+                case ADD -> !(assumesAddsApply && state.needsEvaluation()) && state.changesAdd(getOperand(index));
                 case PUT, APPLY, COMPENSATION -> false;
             };
             if (differs) {
