@@ -8,8 +8,8 @@ had not finished after 60 s.
 **Cause.** An evaluation's values end after 256 KiB, so each reader of a larger value cost a round trip with the whole value. The tracer kept all of a block's values.
 
 **Fix.** After that limit, the shard returns the length and the CRC of each further value. A checksum that differs from that of the real value proves a difference. An equal one
-proves nothing, so the tracer then asks for the value.
+proves nothing, so the tracer then asks for the value. The next evaluation starts from the last value that is known, also when live traffic extends a block.
 
-**Cost.** `Evaluation.Result` has one more component. A reader of a large value that is equal still costs a round trip, and the tracer holds one value for each field that it is folding.
+**Cost.** `Evaluation.Result` has two more components. A reader of a large value that is equal still costs a round trip, and the tracer holds one value for each field that it is folding.
 
 **Test.** `LargeValueEvaluationTest`.

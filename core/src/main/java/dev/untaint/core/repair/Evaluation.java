@@ -3,6 +3,7 @@ package dev.untaint.core.repair;
 import dev.untaint.core.record.Value;
 import java.util.List;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Requests from a shard the values of a field after each of {@code operations}, from {@code firstResultIndex} on. The
@@ -12,9 +13,14 @@ public record Evaluation(Value base, List<FeedItem.OperationCall> operations, in
     /**
      * @param values may end early. It is empty only if an operation up to the first result has failed.
      * @param checksums those of some of the next values, all of which are {@link Value.Bytes}
+     * @param lastValue the value with the last checksum, if there are many; a later evaluation can start from it
      * @param missingOperation unless it is empty, there is no result until a deployment brings that operation back
      */
-    public record Result(List<Value> values, List<Long> checksums, String missingOperation) {}
+    public record Result(
+            List<Value> values,
+            List<Long> checksums,
+            @Nullable Value lastValue,
+            String missingOperation) {}
 
     /** Returns the length and the CRC of {@code bytes}. It can be forged, so it proves only a difference. */
     public static long computeChecksum(Value.Bytes bytes) {

@@ -24,6 +24,7 @@ class LargeValueEvaluationTest {
 
     private final TestCluster cluster = new TestCluster(1, 2);
     private final List<Long> expectedIds = new ArrayList<>();
+    private int operationCount;
 
     @Test
     void readersOfADifferentListShareEvaluations() {
@@ -40,6 +41,15 @@ class LargeValueEvaluationTest {
         assertThat(run.getMemberIds())
                 .containsExactly(expectedIds.stream().mapToLong(Long::longValue).toArray());
         assertThat(run.evaluationCount).isLessThan(50);
+
+        operationCount = 0;
+        for (int round = 0; round < 20; round++) {
+            appendByte(0);
+            runRequest(USER, step -> step.get("list"));
+            run.runRound();
+        }
+        assertThat(run.getMemberIds()).hasSize(expectedIds.size() + 20);
+        assertThat(operationCount).as("operations for 20 live appends").isLessThan(60);
     }
 
     @Test
@@ -80,7 +90,7 @@ class LargeValueEvaluationTest {
         return run.runRound();
     }
 
-    private static final class ListService implements ServiceCode {
+    private final class ListService implements ServiceCode {
         @Override
         public boolean hasOperation(String name) {
             return true;
@@ -88,6 +98,7 @@ class LargeValueEvaluationTest {
 
         @Override
         public Value applyOperation(String name, Value current, Value argument) {
+            operationCount++;
             return shiftList(current, argument);
         }
 

@@ -89,7 +89,7 @@ final class TestCluster {
                 values.add(value);
             }
         }
-        return new Evaluation.Result(values, List.of(), "");
+        return new Evaluation.Result(values, List.of(), null, "");
     }
 
     private static @Nullable Value evaluateCall(Value current, FeedItem.OperationCall call) {

@@ -20,6 +20,9 @@ public final class CleanValues {
     /** The checksums of one evaluation end after values of this many bytes, which bounds its time. */
     private static final long MAX_CHECKSUMMED_BYTES = 256 << 20;
 
+    /** Fewer operations are repeated by the next evaluation, which saves the tracer the memory for a second value. */
+    private static final int MIN_CHECKSUMS_FOR_LAST_VALUE = 16;
+
     private static final int MAX_RESPONSE_BYTES = 1 << 20;
     private static final int VALUE_OVERHEAD_BYTES = 16;
 
@@ -75,7 +78,8 @@ public final class CleanValues {
             byteCount += result.values().stream()
                             .mapToLong(CleanValues::getResultBytes)
                             .sum()
-                    + (long) VALUE_OVERHEAD_BYTES * result.checksums().size();
+                    + (long) VALUE_OVERHEAD_BYTES * result.checksums().size()
+                    + (result.lastValue() == null ? 0 : getResultBytes(result.lastValue()));
         }
         return results;
     }
@@ -85,6 +89,7 @@ public final class CleanValues {
         List<Value> values = new ArrayList<>();
         List<Long> checksums = new ArrayList<>();
         Value value = evaluation.base();
+        Value lastValue = null;
         long byteCount = 0;
         for (int index = 0; index < evaluation.operations().size() && byteCount < MAX_CHECKSUMMED_BYTES; index++) {
             try {
@@ -94,6 +99,7 @@ public final class CleanValues {
                     return new Evaluation.Result(
                             values,
                             checksums,
+                            null,
                             evaluation.operations().get(index).operation());
                 }
                 break; // If the compensation needs the operation too, staging reports the error.
@@ -105,12 +111,14 @@ public final class CleanValues {
                 values.add(value);
             } else if (value instanceof Value.Bytes bytes) {
                 checksums.add(Evaluation.computeChecksum(bytes));
+                lastValue = bytes;
             } else {
                 break;
             }
             byteCount += getResultBytes(value);
         }
-        return new Evaluation.Result(values, checksums, "");
+        return new Evaluation.Result(
+                values, checksums, checksums.size() < MIN_CHECKSUMS_FOR_LAST_VALUE ? null : lastValue, "");
     }
 
     private static long getResultBytes(Value value) {

@@ -80,6 +80,26 @@ final class EvaluatedValues {
                     request.results.get(firstIndex + index),
                     new Checksum(request.base, result.checksums().get(index)));
         }
+        int lastIndex = firstIndex + result.checksums().size() - 1;
+        if (result.lastValue() != null && lastIndex < request.results.size()) {
+            putEntry(request.results.get(lastIndex), new Entry(request.base, result.lastValue()));
+        }
+    }
+
+    /** Keeps only the value that {@code exit} holds anyway. A fold of the extended block continues from it. */
+    void finishBlock(FoldState exit) {
+        entries.clear();
+        checksums.clear();
+        request = null;
+        byteCount = 0;
+        if (exit.isSymbolic() && exit.getEvaluatedPrefix().writes().count() > 0) {
+            Evaluated prefix = exit.getEvaluatedPrefix();
+            putEntry(prefix.writes(), new Entry(exit.getClean(), prefix.value()));
+        }
+    }
+
+    boolean hasRequest() {
+        return request != null;
     }
 
     /** Requests the value of {@code state}, or a prefix of it if it has too many writes for one request. */

@@ -10,6 +10,7 @@ import dev.untaint.core.trace.read.FieldName;
 import dev.untaint.core.trace.read.KeyScans;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -110,7 +111,7 @@ public final class Fold {
             long offset = timeline.getResumeOffset();
             FoldState state = timeline.getResumeState();
             if (offset >= context.endOffset || (offset > lastTaintOffset && !state.isTainted())) {
-                timeline.evaluatedValues = null;
+                finishEvaluations(timeline, state);
                 return COMPLETE;
             }
             if (stopsAtHorizon && offset > horizonOffset) {
@@ -148,9 +149,15 @@ public final class Fold {
                 if (suspendedOffset != COMPLETE) {
                     return suspendedOffset;
                 }
-                timeline.evaluatedValues = null;
+                finishEvaluations(timeline, Objects.requireNonNull(block.exit));
             }
             timeline.resumeIndex++;
+        }
+    }
+
+    private static void finishEvaluations(Timeline timeline, FoldState exit) {
+        if (timeline.evaluatedValues != null) {
+            timeline.evaluatedValues.finishBlock(exit);
         }
     }
 

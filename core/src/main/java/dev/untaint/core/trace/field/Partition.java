@@ -270,7 +270,7 @@ public final class Partition implements MemberWrites.Visitor {
         timeline.isLoading = suspendedOffset != Fold.COMPLETE
                 && (awaitsNextWindow
                         || evaluation != null
-                        || timeline.evaluatedValues != null
+                        || (timeline.evaluatedValues != null && timeline.evaluatedValues.hasRequest())
                         || fold.needsParallelLoad()
                         || !fold.hasBudget());
         timelineBytes += isRetained ? timeline.getAllocatedBytes() : 0;
