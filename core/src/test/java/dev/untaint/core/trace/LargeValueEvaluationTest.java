@@ -41,15 +41,22 @@ class LargeValueEvaluationTest {
         assertThat(run.getMemberIds())
                 .containsExactly(expectedIds.stream().mapToLong(Long::longValue).toArray());
         assertThat(run.evaluationCount).isLessThan(50);
+    }
 
-        operationCount = 0;
-        for (int round = 0; round < 20; round++) {
+    @Test
+    void liveReadersDoNotRepeatEarlierOperations() {
+        runRequest(USER, step -> step.put("list", new Value.Bytes(new byte[LIST_BYTES])));
+        runRequest(ATTACKER, step -> step.put("list", new Value.Bytes(new byte[1])));
+        TestRun run = traceAttacker();
+
+        for (int round = 0; round < 100; round++) {
             appendByte(0);
             runRequest(USER, step -> step.get("list"));
             run.runRound();
         }
-        assertThat(run.getMemberIds()).hasSize(expectedIds.size() + 20);
-        assertThat(operationCount).as("operations for 20 live appends").isLessThan(60);
+
+        assertThat(run.getMemberIds()).hasSize(101);
+        assertThat(operationCount).isLessThan(200);
     }
 
     @Test

@@ -102,6 +102,9 @@ final class Timeline {
 
     /** Frees the events of the folded blocks but the last, which the tail of the history extends. */
     void evictEvents() {
+        if (evaluatedValues != null && !evaluatedValues.hasRequest()) {
+            evaluatedValues = null;
+        }
         for (int index = 0; index < resumeIndex - 1; index++) {
             EventBlock block = blocks.get(index);
             if (!block.isEvicted()) {
