@@ -8,6 +8,7 @@ import dev.untaint.client.Selector;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.LogNodeConfig;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,37 @@ class AuditedCallsTest {
                             List.of("operator", "containment.create", "principal unknown"),
                             List.of("operator", "token.create", "token eve"),
                             List.of("viewer", "containment.lift", "principal attacker"));
+        }
+    }
+
+    @Test
+    void entriesOfRefusalsOmitSecrets() throws Exception {
+        try (ScriptCluster scripts = ScriptCluster.start(directory, 2)) {
+            AdminClient admin = scripts.cluster().getAdminClient();
+            ClusterFile file = scripts.cluster().getClusterFile();
+            String namedSecret = createToken(admin, "operator");
+            String rootSecret = file.readAdminToken();
+            String body = "{\"application_settings\": {\"api_key\": unquoted_secret}}";
+            ProcessCluster.waitUntil("a response other than 503", () -> {
+                URI url = file.getLogNodes().getFirst().adminUrl();
+                try (var raw = new RawAdminCall(url, "POST /v1/layout/services HTTP/1.1", rootSecret, body.length())) {
+                    raw.sendText(body);
+                    return !raw.readResponse().startsWith("HTTP/1.1 503");
+                }
+            });
+            try (var viewer = new AdminClient(file, createToken(admin, "viewer"))) {
+                for (String secret : List.of(namedSecret, rootSecret)) {
+                    assertThatThrownBy(() -> admin.delete("/v1/tokens/" + secret))
+                            .hasMessageEndingWith("(HTTP 404)");
+                    assertThatThrownBy(() -> viewer.delete("/v1/tokens/" + secret))
+                            .hasMessageEndingWith("(HTTP 403)");
+                }
+            }
+
+            assertThat(admin.getList("/v1/audit").toString())
+                    .doesNotContain("unquoted_secret", namedSecret, rootSecret)
+                    .contains("malformed JSON body");
+            assertThat(admin.getList("/v1/audit?action=token.revoke")).hasSize(4);
         }
     }
 

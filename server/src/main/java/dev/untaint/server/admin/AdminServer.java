@@ -226,7 +226,7 @@ public final class AdminServer implements AutoCloseable {
                         .filter(Objects::nonNull)
                         .collect(Collectors.joining(".", "the member ", " has a value of the wrong type")));
             case JacksonException error ->
-                ApiException.createInvalid("malformed JSON body: " + error.getOriginalMessage());
+                ApiException.createInvalid(RefusalAudit.MALFORMED_BODY + ": " + error.getOriginalMessage());
             default -> {
                 LOG.error("{} {} failed", context.method(), context.path(), failure);
                 yield new ApiException(HttpStatus.INTERNAL_SERVER_ERROR, "internal_error", failure.toString());

@@ -8,6 +8,7 @@ import dev.untaint.server.admin.routing.AccessControl;
 import dev.untaint.server.admin.routing.AdminServices;
 import dev.untaint.server.admin.routing.LeaderClient;
 import dev.untaint.server.admin.routing.LocalReplicas;
+import dev.untaint.server.admin.routing.TokenSecrets;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
@@ -23,6 +24,9 @@ import tools.jackson.core.JacksonException;
 
 /** Audits the actions that a node refuses before it submits their command, which would carry the audit entry. */
 public final class RefusalAudit {
+    /** The prefix of an error message that continues with the JSON parser's, which may quote the body. */
+    public static final String MALFORMED_BODY = "malformed JSON body";
+
     private static final Logger LOG = LoggerFactory.getLogger(RefusalAudit.class);
     private static final String PATH = AccessControl.INTERNAL_PATH + "refusals";
     private static final String PRINCIPAL_TARGET = "principal";
@@ -75,13 +79,20 @@ public final class RefusalAudit {
                 sendRefusal(new Refusal(
                         AccessControl.getIdentity(context).name(),
                         route.action,
-                        LocalReplicas.truncate(describeTarget(context, call.replaceFirst(route.target))),
-                        LocalReplicas.truncate(context.path()),
-                        status == HttpStatus.FORBIDDEN
-                                ? AuditEntry.FORBIDDEN
-                                : LocalReplicas.truncate(String.valueOf(error.getMessage()))));
+                        sanitizeText(describeTarget(context, call.replaceFirst(route.target))),
+                        sanitizeText(context.path()),
+                        status == HttpStatus.FORBIDDEN ? AuditEntry.FORBIDDEN : describeReason(error)));
             }
         }
+    }
+
+    private static String describeReason(ApiException error) {
+        String message = String.valueOf(error.getMessage());
+        return message.startsWith(MALFORMED_BODY) ? MALFORMED_BODY : sanitizeText(message);
+    }
+
+    private static String sanitizeText(String text) {
+        return LocalReplicas.truncate(TokenSecrets.redactSecrets(text));
     }
 
     /** The rest of the body is not recorded, because that of a new service may have secrets. */

@@ -84,6 +84,12 @@ public final class TokenEndpoints {
 
     private void revokeToken(Context context) {
         String name = context.pathParam("name");
+        // The audit entry of the command would store the secret. RefusalAudit redacts it.
+        if (!TokenSecrets.redactSecrets(name).equals(name)
+                && local.readCoordinator(coordinator -> coordinator.getAdminRecords().listTokens().stream()
+                        .noneMatch(token -> token.name().equals(name)))) {
+            throw ApiException.createNotFound("the token does not exist; expected a token's name, not its secret");
+        }
         local.submit(context, "token.revoke", "token " + name, "", new MetadataCommand.RevokeToken(name));
         Json.respond(context, Map.of());
     }

@@ -12,6 +12,8 @@ public final class TokenSecrets {
     private static final String SECRET_PREFIX = "untaint_";
     private static final int SECRET_BYTES = 32;
     private static final Pattern SECRET = Pattern.compile(SECRET_PREFIX + "[0-9a-f]{" + 2 * SECRET_BYTES + "}");
+    private static final Pattern NAMED_OR_ROOT_SECRET =
+            Pattern.compile("(" + SECRET_PREFIX + ")?[0-9a-f]{" + 2 * SECRET_BYTES + ",}");
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private TokenSecrets() {}
@@ -24,6 +26,11 @@ public final class TokenSecrets {
 
     static boolean isWellFormed(String secret) {
         return SECRET.matcher(secret).matches();
+    }
+
+    /** Replaces each substring of {@code text} with the format of a named token's secret or a generated root token. */
+    public static String redactSecrets(String text) {
+        return NAMED_OR_ROOT_SECRET.matcher(text).replaceAll("[redacted]");
     }
 
     /** A secret has 256 random bits, so a fast hash without salt cannot be reversed by search. */
