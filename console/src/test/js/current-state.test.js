@@ -3,11 +3,19 @@
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { createServer } from "node:http";
-import { text } from "node:stream/consumers";
 import { after, before, describe, it } from "node:test";
-import { ConsoleTab, launchBrowser } from "./browser.js";
-import { startCluster, waitUntil } from "./cluster.js";
+import {
+  cluster,
+  createEmit,
+  openFragment,
+  receivedIds,
+  runCommand,
+  startFixture,
+  stopFixture,
+  tab,
+  waitForAdmin,
+  waitForHeldCount,
+} from "./script-fixture.js";
 
 const READER_COUNT = 120;
 const KEY_WITH_LINE_BREAK = "line\nbreak";
@@ -15,46 +23,10 @@ const PRECISE_PAYLOAD = '{"amount":12345678901234567.891,"fee":0.100000000000000
 const READ_RATE = { op: "call", service: "s1", key: "shop", ops: [{ op: "get", field: "rate" }] };
 const NOTE_LABEL = "What was done about it";
 
-/** @type {Awaited<ReturnType<typeof startCluster>>} */
-let cluster;
-/** @type {import("playwright-core").Browser} */
-let browser;
-/** @type {ConsoleTab} */
-let tab;
-/** The ids of the executed effects. @type {Set<string>} */
-const receivedIds = new Set();
-const receiver = createServer(async (request, response) => {
-  receivedIds.add(JSON.parse(await text(request)).effect_id);
-  response.end();
-});
-
-/** @param {string} principal @param {string} service @param {string} key @param {...object} ops */
-function runCommand(principal, service, key, ...ops) {
-  return cluster.callService(principal, service, key, "command", JSON.stringify({ ops }));
-}
-
-/** @param {string} payload */
-function createEmit(payload) {
-  return { op: "emit", type: "email", payload };
-}
-
 /** Emits an email only once the forged stock is undone, so a resubmission withholds it. */
 function createConditionalEmit() {
   const check = { op: "at_least", field: "stock", value: 0, stop_if_false: true };
   return { op: "call", service: "s1", key: "shop", ops: [check, createEmit("in stock")] };
-}
-
-/** @param {string} path @param {(body: any) => unknown} condition */
-function waitForAdmin(path, condition) {
-  return waitUntil(() => cluster.callAdmin(path), condition);
-}
-
-/** @param {number} count */
-function waitForHeldCount(count) {
-  return waitForAdmin(
-    "/containments",
-    (status) => status.in_force && status.held_effects === count && status.uncounted.length === 0,
-  );
 }
 
 /** @param {number} rate */
@@ -71,11 +43,6 @@ async function overrideResponse(path, members, check) {
   await tab.page.unrouteAll({ behavior: "wait" });
 }
 
-/** @param {string} fragment */
-function openFragment(fragment) {
-  return tab.page.goto(`${cluster.adminUrls[0]}/#${fragment}`).then(() => tab.page.reload());
-}
-
 /** Returns the rows of all pages of a card's list. @param {string} cardTitle @param {number} rowCount */
 async function readAllPages(cardTitle, rowCount) {
   const card = tab.page.getByRole("region", { name: cardTitle, exact: true });
@@ -90,20 +57,8 @@ async function readAllPages(cardTitle, rowCount) {
 }
 
 describe("the console's current state", () => {
-  before(async () => {
-    await once(receiver.listen(0, "127.0.0.1"), "listening");
-    const { port } = /** @type {import("node:net").AddressInfo} */ (receiver.address());
-    cluster = await startCluster(["--app", "script", "--log-groups", "2", "--effect-url", `http://127.0.0.1:${port}/`]);
-    browser = await launchBrowser();
-    tab = await ConsoleTab.open(browser, cluster.adminUrls[0]);
-    await tab.signIn(cluster.rootToken);
-    await tab.waitForText("All log nodes are ready.");
-  });
-
-  after(async () => {
-    receiver.close().closeAllConnections();
-    await browser?.close();
-  });
+  before(startFixture);
+  after(stopFixture);
 
   it("confirms a lift with the effects that are held when its dialog opens, and then executes them", async () => {
     await runCommand("suspect", "s0", "flag", { op: "set", field: "value", value: 1 });

@@ -20,7 +20,16 @@ export function findReview(repair) {
   return JSON.parse(sessionStorage.getItem(getStorageKey(repair)) ?? "null");
 }
 
-/** Makes the next preview that the tab shows the reviewed one. @param {Api.Repair} repair */
-export function discardReview(repair) {
-  sessionStorage.removeItem(getStorageKey(repair));
+/** Returns null while the summary's requests are being counted, and after the commit. @param {Api.Summary} summary @returns {Review | null} */
+export function createReview({ as_of: asOf, requests, committed }) {
+  return requests && !committed
+    ? { asOf, requestCount: requests.total, defaultBound: requests.default_max_tainted_requests }
+    : null;
+}
+
+/** Makes the summary's preview the reviewed one, and returns whether it has one. @param {Api.Repair} repair @param {Api.Summary} summary */
+export function replaceReview(repair, summary) {
+  const review = createReview(summary);
+  if (review) sessionStorage.setItem(getStorageKey(repair), JSON.stringify(review));
+  return review !== null;
 }

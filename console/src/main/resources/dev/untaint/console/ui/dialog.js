@@ -7,11 +7,20 @@ import { createLoadingState, createToolbar, renderError } from "./layout.js";
 
 const CONFLICT_STATUS = 409;
 const RETRY_MILLIS = 2000;
+/** How long the button stays disabled after a reload, so that a click meant for the old figures confirms nothing. */
+const RECONFIRM_DELAY_MILLIS = 1000;
 
 /**
  * @typedef {{title: string, description: Content, confirmLabel: string, fields?: Field[],
  *   style?: import("./forms.js").ButtonStyle, onConfirm: (values: Record<string, string>) => Promise<unknown>}} Confirmation
  */
+
+/** @param {HTMLFormElement} form */
+function delaySubmission(form) {
+  const button = /** @type {HTMLButtonElement} */ (form.querySelector("button:not([type])"));
+  button.disabled = true;
+  setTimeout(() => (button.disabled = false), RECONFIRM_DELAY_MILLIS);
+}
 
 /** Confirms an action whose description does not depend on the cluster's state. @param {Confirmation} confirmation */
 export function openConfirmation(confirmation) {
@@ -62,7 +71,9 @@ export function openCurrentConfirmation(load) {
   async function showConfirmation(enteredValues, refusal) {
     showContent(createLoadingState("Reading the current state…"), createToolbar(backButton), refusal);
     try {
-      showContent(createConfirmationForm(await load(controller.signal), enteredValues), refusal);
+      const form = createConfirmationForm(await load(controller.signal), enteredValues);
+      if (refusal !== null) delaySubmission(form);
+      showContent(form, refusal);
     } catch (error) {
       showContent(renderError(error), createToolbar(backButton), refusal);
       if (!(error instanceof ApiError && error.isTransient)) return;
@@ -70,6 +81,10 @@ export function openCurrentConfirmation(load) {
     }
   }
 
+  // The second click of a double click can hit a button that appeared after the first. detail is the click count.
+  dialog.addEventListener("click", (event) => {
+    if (event.detail > 1) event.preventDefault();
+  });
   dialog.addEventListener("close", () => {
     controller.abort();
     dialog.remove();

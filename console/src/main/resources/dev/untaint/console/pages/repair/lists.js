@@ -1,7 +1,6 @@
 // The tabs that each show one list of a repair's report.
 
-import { getJson } from "../../lib/api.js";
-import { discardReview, recordReview } from "../../lib/review.js";
+import { recordReview, replaceReview } from "../../lib/review.js";
 import { createAsyncView, createSlot } from "../../ui/async-view.js";
 import { createBadge, createCard } from "../../ui/layout.js";
 import { createChoiceFilter, createFilteredList } from "../../ui/list.js";
@@ -15,7 +14,7 @@ import {
   TIME_COLUMN,
 } from "../../ui/table.js";
 import { createLink, renderValue } from "../../ui/text.js";
-import { createPreviewToolbar } from "./report.js";
+import { createPreviewToolbar, waitForSummary } from "./report.js";
 
 const SERVICE_FILTER = { name: "service", label: "Service" };
 const PLANNED_EFFECT_STATUSES = ["pending", "compensable", "irreversible", "unknown", "not_evaluated"];
@@ -36,15 +35,17 @@ function createReportList(context, filters, options) {
   if (repair.epoch !== null) return createFilteredList(context, filters, options);
   const changes = new EventTarget();
   const refreshStatus = createSlot(context.signal);
-  function showNewPreview() {
-    discardReview(repair);
+  /** @param {AbortSignal} signal */
+  const computePreview = (signal) =>
+    waitForSummary(path, { refresh: "true" }, signal, ({ requests, committed }) => committed || requests !== null);
+  /** @param {Api.Summary} summary */
+  function showNewPreview(summary) {
+    replaceReview(repair, summary);
     changes.dispatchEvent(new Event("change"));
     return null;
   }
   const refreshPreview = () =>
-    refreshStatus.show((signal) =>
-      createAsyncView(signal, () => getJson(`${path}/summary`, { refresh: "true" }, signal), showNewPreview),
-    );
+    refreshStatus.show((signal) => createAsyncView(signal, () => computePreview(signal), showNewPreview));
   /** @param {Api.Page<Row>} page */
   function renderPageHeader({ as_of: asOf, total, default_max_tainted_requests: defaultBound }) {
     // Only the list of requests has a default bound.

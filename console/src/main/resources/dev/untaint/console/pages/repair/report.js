@@ -2,7 +2,7 @@
 
 import { getJson } from "../../lib/api.js";
 import { waitMillis } from "../../lib/delay.js";
-import { discardReview, findReview, recordReview } from "../../lib/review.js";
+import { createReview, findReview, recordReview, replaceReview } from "../../lib/review.js";
 import { createAsyncView, createSlot } from "../../ui/async-view.js";
 import { createButton } from "../../ui/forms.js";
 import { createDescriptionList, createNotice, createToolbar, renderGaps } from "../../ui/layout.js";
@@ -79,22 +79,14 @@ function renderMetrics({ requests, changes, exposed, committed }, path) {
 export function createReportView({ signal, path, repair }, render) {
   const slot = createSlot(signal);
   /** @param {Api.Summary} summary */
-  const recordPreview = ({ as_of: asOf, requests, committed }) =>
-    requests && !committed
-      ? recordReview(repair, {
-          asOf,
-          requestCount: requests.total,
-          defaultBound: requests.default_max_tainted_requests,
-        })
-      : null;
-  function refreshPreview() {
-    discardReview(repair);
-    showReport(true);
+  function recordPreview(summary) {
+    const shown = createReview(summary);
+    return shown && recordReview(repair, shown);
   }
+  const refreshPreview = () => showReport(true);
   /** @param {Api.Summary} summary */
   function acceptPreview(summary) {
-    discardReview(repair);
-    recordPreview(summary);
+    replaceReview(repair, summary);
     showReport(false);
   }
   /** Computes and shows the plan's current preview. One of another size still needs a review. @param {AbortSignal} previewSignal */
@@ -138,10 +130,12 @@ export function createReportView({ signal, path, repair }, render) {
   ];
   /** @param {boolean} needsRefresh */
   function showReport(needsRefresh) {
+    let needsNewReview = needsRefresh;
     slot.show((reportSignal) => {
       const loadSummary = async () => {
         const summary = await getJson(`${path}/summary`, { refresh: needsRefresh ? "true" : null }, reportSignal);
         needsRefresh = false;
+        if (needsNewReview && replaceReview(repair, summary)) needsNewReview = false;
         return summary;
       };
       return createAsyncView(reportSignal, loadSummary, renderReport, (summary) => !summary.ready);

@@ -1,0 +1,119 @@
+// A confirmation is bound to the figures that the operator has seen.
+
+import assert from "node:assert/strict";
+import { after, before, describe, it } from "node:test";
+import {
+  cluster,
+  createEmit,
+  openFragment,
+  runCommand,
+  startFixture,
+  stopFixture,
+  tab,
+  waitForAdmin,
+  waitForHeldCount,
+} from "./script-fixture.js";
+
+/** On a busy machine, the next trace can precede the preview of a single sample. */
+const DIALOG_SAMPLE_COUNT = 20;
+
+/** Plans the repair of one write by a new principal. @param {string} principal also the key of the write */
+async function createPlan(principal) {
+  await runCommand(principal, "s0", principal, { op: "set", field: "value", value: 1 });
+  const { id } = await cluster.callAdmin("/repairs", { selector: { principal }, apply: false });
+  const path = `/repairs/${id}`;
+  await waitForAdmin(path, (repair) => repair.state === "planned");
+  return {
+    path,
+    taintRequest: () => runCommand("reader", "s0", principal, { op: "get", field: "value" }, createEmit(principal)),
+    /** @param {number} count */
+    waitForTrace: (count) => waitForAdmin(path, (repair) => repair.tainted_requests === count),
+  };
+}
+
+describe("the console's reviews", () => {
+  before(startFixture);
+  after(stopFixture);
+
+  it("does not confirm the reloaded figures with the second click of a double click", async () => {
+    await runCommand("clicker", "s0", "click", { op: "set", field: "value", value: 1 });
+    await cluster.callAdmin("/containments", { principal: "clicker" });
+    await waitForHeldCount(0);
+    await openFragment("/contain");
+    await tab.clickButton("Lift clicker");
+    await tab.waitForDialogText("0 effects and 0 child requests held.");
+    await runCommand("reader", "s0", "click", { op: "get", field: "value" }, createEmit("unseen"));
+    await waitForHeldCount(1);
+    // Counts submissions, and clicks the reloaded button as soon as it exists, before any timer can run.
+    const submissions = await tab.page.getByRole("dialog").evaluateHandle((dialog) => {
+      const counter = { count: 0 };
+      dialog.addEventListener("submit", () => counter.count++);
+      const observer = new MutationObserver(() => {
+        if (!dialog.textContent?.includes("1 effect and 0 child requests held.")) return;
+        observer.disconnect();
+        dialog.querySelector("button")?.click();
+      });
+      observer.observe(dialog, { childList: true });
+      return counter;
+    });
+    await tab.clickButton("Lift and release effects");
+    await tab.waitForText(/nothing was released|No principal is contained/);
+    await tab.waitForText(/1 effect and 0 child requests held\.|No principal is contained/);
+    assert.deepEqual(await submissions.jsonValue(), { count: 1 });
+    await tab.getButton("Lift and release effects").click({ trial: true });
+    await tab.getButton("Lift and release effects").hover();
+    await tab.page.mouse.down({ clickCount: 2 });
+    await tab.page.mouse.up({ clickCount: 2 });
+    assert.deepEqual(await submissions.jsonValue(), { count: 1 });
+    await tab.clickButton("Lift and release effects");
+    await tab.waitForText("No principal is contained.");
+  });
+
+  it("keeps the review of a refresh on a list tab when someone else refreshes", async () => {
+    const { path, taintRequest, waitForTrace } = await createPlan("refresher");
+    await openFragment(`${path}/apply`);
+    await tab.waitForText("You reviewed 1 request");
+    await tab.openPage("Effects");
+    await tab.waitForText("The requests emitted no effect as of this preview.");
+    await taintRequest();
+    await waitForTrace(2);
+    await tab.waitForText("The plan has grown by 1 request");
+    await tab.clickButton("Refresh preview");
+    await tab.waitForText("1–1 of 1 row");
+    await taintRequest();
+    await waitForTrace(3);
+    await cluster.callAdmin(`${path}/summary?refresh=true`);
+    await tab.openPage("Apply");
+    assert.equal(await tab.getField("Maximum number of requests to undo").inputValue(), "102");
+    await tab.waitForText("The plan has grown by 1 request");
+    await cluster.callAdmin(`${path}/cancel`, {});
+  });
+
+  it("known issue: the Apply dialog omits requests that were tainted after the plan's last trace", async () => {
+    const { path, taintRequest, waitForTrace } = await createPlan("recent");
+    await openFragment(`${path}/apply`);
+    let requestCount = 1;
+    // Taints a request just after a trace, and before the server gets the dialog's call.
+    await tab.page.route("**/summary?refresh=true", async (route) => {
+      await taintRequest();
+      await waitForTrace(++requestCount);
+      await taintRequest();
+      requestCount++;
+      await route.continue();
+    });
+    async function checkDialogCounts() {
+      for (let sample = 0; sample < DIALOG_SAMPLE_COUNT; sample++) {
+        await tab.clickButton("Apply…");
+        const description = await tab.page.getByText(/This undoes \d+/).innerText();
+        await tab.clickButton("Go back");
+        const shownCount = Number(/This undoes (\d+)/.exec(description)?.[1]);
+        assert.equal(shownCount, requestCount, `the dialog omits ${requestCount - shownCount} of the requests`);
+      }
+    }
+    await assert.rejects(checkDialogCounts, /the dialog omits 1 of the requests/);
+    await tab.page.unrouteAll({ behavior: "wait" });
+    await cluster.callAdmin(`${path}/cancel`, {});
+  });
+
+  it("had no script error", () => assert.deepEqual(tab.problems, []));
+});
