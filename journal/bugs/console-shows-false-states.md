@@ -24,7 +24,7 @@
 | A blank request id started an export, and a lift of no containment was audited with the held counts. | The console refuses the id, and the entry says that nothing changed. |
 | A file of ids with the title "Request IDs", or with more commas than semicolons in its header, was refused. | A header with several names precedes a single name, and each delimiter of a line is tried. |
 
-Not fixed: a repair's counts fall for 1-2 s when its trace restarts.
+Not fixed: a repair's counts fall for 1-2 s when its trace restarts (`plan-shows-counts-of-first-trace.md`).
 
 **Cost.** An open Worklist makes one call per second. An open Overview or Placement probes each log node once per second.
 

@@ -17,8 +17,9 @@ The first version also gave a changed list element the members of the element at
 now refused, or deferred, unless `@JsonIgnoreProperties` names the member. A second test of the fix added elements that differ only in unknown members, and types with `ignoreUnknown`.
 
 **What remains.** An object that replaces another at the same path gets the member too, as a row keeps a column. A value that travels through another call or field loses it, and so does a changed list element
-in an operation that a repair runs again.
+in an operation that a repair runs again. That operation was acknowledged, so it cannot be refused, and its element has no identity. No fix was attempted.
 
 **Cost.** One more decoding and encoding per operation on a JSON value, and per `set` after a read. It was not measured by itself.
 
 **Tests.** `UnknownMembersTest`, `DeploymentTest.keepsAnUnknownMemberOfAValueThatTheCallHasRead`, `DeploymentTest.keepsAnUnknownMemberInAnOperation`.
+`DeploymentTest.keepsAnUnknownMemberOfAChangedListElementInAReappliedOperation` is an expected failure.

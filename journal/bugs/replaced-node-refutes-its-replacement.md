@@ -7,5 +7,6 @@
   Two current replicas with the same records still refute any other.
 - **Rejected:** comparing the times of the last steps. They are equal if nobody wrote after the pause.
 - **Left:** a log keeps the ids of 256 terms, so a node that stays paused for more elections than that counts as one of another history.
+  Its restarted peers then drop the replacement. A fix needs an id of the history that is never pruned, or the pruned term in the report. Neither was attempted.
 - **Cost:** a probe's response has up to 256 more numbers.
-- **Test:** `ReplacementVerifierTest`.
+- **Test:** `ReplacementVerifierTest`. `PrunedLineageTest.peerKeepsTheReplacementAfterTheReplacedNodesTermIsPruned` is an expected failure.

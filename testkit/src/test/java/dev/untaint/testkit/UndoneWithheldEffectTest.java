@@ -10,6 +10,7 @@ import dev.untaint.api.HandlerOption;
 import dev.untaint.api.Service;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.Selector;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.launcher.ClusterSpec;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -61,15 +62,9 @@ class UndoneWithheldEffectTest {
 
     @Test
     void worklistFlagsTheEffectsThatNoSurvivingRequestRepeats() throws Exception {
-        try (TestCluster cluster = TestCluster.start(
-                directory, new Shop(), ClusterSpec.builder("shop").service("shop", 1))) {
+        try (TestCluster cluster = startCluster()) {
             AdminClient admin = cluster.getAdminClient();
-            cluster.call("inflater", SET_RATE, "shop", 9L);
-            cluster.call("blocker", SET_RATE, "shop", 0L);
-            cluster.call("buyer", ORDER, "shop", 80L);
-            String firstId = runRepair(cluster, "blocker");
-            runResubmission(admin, firstId);
-            waitForPayouts(admin, firstId, "7", "720");
+            String firstId = runFirstIncident(cluster);
 
             String secondId = runRepair(cluster, "inflater");
             waitForPayouts(admin, firstId, "7 undone by " + secondId, "720 undone by " + secondId);
@@ -78,6 +73,54 @@ class UndoneWithheldEffectTest {
             waitForPayouts(admin, firstId, "7", "720 undone by " + secondId);
             waitForPayouts(admin, secondId, "80");
         }
+    }
+
+    @Test
+    @ExpectedFailure(message = "the open effects of the undone order")
+    void undoneEffectDoesNotCountAsOpen() throws Exception {
+        try (TestCluster cluster = startCluster()) {
+            AdminClient admin = cluster.getAdminClient();
+            String firstId = runFirstIncident(cluster);
+
+            String secondId = runRepair(cluster, "inflater");
+            waitForPayouts(admin, firstId, "7 undone by " + secondId, "720 undone by " + secondId);
+
+            assertThat(admin.getWorklistSummary(firstId).path("open").asInt())
+                    .as("the open effects of the undone order")
+                    .isZero();
+        }
+    }
+
+    @Test
+    @ExpectedFailure(message = "the payouts on the second repair's worklist")
+    void repairListsTheWithheldEffectsOfTheRequestsThatItUndoes() throws Exception {
+        try (TestCluster cluster = startCluster()) {
+            runFirstIncident(cluster);
+
+            String secondId = runRepair(cluster, "inflater");
+
+            assertThat(cluster.getAdminClient().getList(AdminClient.getRepairPath(secondId) + "/worklist"))
+                    .map(row -> row.path("payload").asLong())
+                    .as("the payouts on the second repair's worklist")
+                    .contains(720L);
+        }
+    }
+
+    private TestCluster startCluster() throws Exception {
+        return TestCluster.start(
+                directory, new Shop(), ClusterSpec.builder("shop").service("shop", 1));
+    }
+
+    /** Returns the id of the repair whose resubmission has withheld both payouts. */
+    private String runFirstIncident(TestCluster cluster) throws Exception {
+        AdminClient admin = cluster.getAdminClient();
+        cluster.call("inflater", SET_RATE, "shop", 9L);
+        cluster.call("blocker", SET_RATE, "shop", 0L);
+        cluster.call("buyer", ORDER, "shop", 80L);
+        String repairId = runRepair(cluster, "blocker");
+        runResubmission(admin, repairId);
+        waitForPayouts(admin, repairId, "7", "720");
+        return repairId;
     }
 
     private String runRepair(TestCluster cluster, String principal) throws Exception {

@@ -11,6 +11,7 @@ import dev.untaint.core.record.Value;
 import dev.untaint.core.step.Execution;
 import dev.untaint.core.step.Invocation;
 import dev.untaint.core.step.StepResult;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.transport.NodeEventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 /** Each child reads one value and sleeps. The budget of all calls is 24 values, so one handler's children get 6. */
 class ChildDeferralTest {
     private static final int VALUE_BYTES = 1 << 20;
+    private static final int BUDGET_VALUE_COUNT = 24;
     private static final Field<String> DOCUMENT = Field.string("document");
 
     private final NodeEventLoop loop = new NodeEventLoop("test");
@@ -47,7 +49,7 @@ class ChildDeferralTest {
             new DefaultScheduler(),
             new ContextTickets(0, loop, null, _ -> null),
             false,
-            24L * VALUE_BYTES);
+            (long) BUDGET_VALUE_COUNT * VALUE_BYTES);
 
     @AfterEach
     void closeLoop() {
@@ -69,6 +71,22 @@ class ChildDeferralTest {
     void stepThatNoOtherAttemptCouldRepeatIsNotDeferred() {
         fillBudget();
         assertThat(startChild(false)).isInstanceOf(StepResult.Sleep.class);
+    }
+
+    /** The step that follows {@code callOverHttp} is unrepeatable. */
+    @Test
+    @ExpectedFailure(message = "the sleeping children that each hold one value")
+    void unrepeatableStepsStayWithinTheBudget() {
+        int sleepingCount = 0;
+        for (int index = 0; index < 2 * BUDGET_VALUE_COUNT; index++) {
+            if (startChild(false) instanceof StepResult.Sleep) {
+                sleepingCount++;
+            }
+        }
+
+        assertThat(sleepingCount)
+                .as("the sleeping children that each hold one value")
+                .isLessThanOrEqualTo(BUDGET_VALUE_COUNT);
     }
 
     @Test

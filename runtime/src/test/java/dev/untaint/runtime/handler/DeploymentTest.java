@@ -20,6 +20,7 @@ import dev.untaint.core.step.Digests;
 import dev.untaint.core.step.Execution;
 import dev.untaint.core.step.Invocation;
 import dev.untaint.core.step.StepResult;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.transport.NodeEventLoop;
 import java.sql.Timestamp;
 import java.time.Instant;
@@ -202,6 +203,22 @@ class DeploymentTest {
                     .isInstanceOf(isChild ? StepResult.Defer.class : StepResult.Fail.class);
         }
         assertThat(fields).containsEntry("sellers", stored);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the list after the reapplied operation")
+    void keepsAnUnknownMemberOfAChangedListElementInAReappliedOperation() {
+        ServiceHost host = createHost(Service.named("shop")
+                .operation(new Operation<>("raise", ValueType.json(Seller[].class), ValueType.INT64, (sellers, _) ->
+                        new Seller[] {raiseRate(sellers[0])})));
+        Value stored = createJson("[{'tier':'BASIC','rate':1,'iban':'NO93'}]");
+
+        var result = (Value.Bytes) host.reapplyOperation("raise", stored, new Value.Int(0));
+
+        assertThat(new String(result.value(), UTF_8))
+                .contains("\"rate\":2")
+                .as("the list after the reapplied operation")
+                .contains("\"iban\":\"NO93\"");
     }
 
     @Test
