@@ -186,6 +186,52 @@ class FailoverTest {
         scenario.assertPromisesHold();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void countsCallersOfKeyedCommandsAndChildRequests(boolean sendsChild) {
+        ShardNode.Instance cutOffCaller = scenario.getShard(A).getNewestInstance();
+        ShardNode otherNode = cluster.getShardNodes("s0").stream()
+                .filter(node -> node.getNodeId() != cutOffCaller.nodeId())
+                .findFirst()
+                .orElseThrow();
+        ServiceKey otherKey = IntStream.range(0, 100)
+                .mapToObj(index -> new ServiceKey("s0", "k" + index))
+                .filter(key -> scenario.getShard(key).getNodeId() == otherNode.getNodeId())
+                .findFirst()
+                .orElseThrow();
+        Program callee = Program.createCommand(B, add(1));
+        Runnable heal = cutOffFrom(cutOffCaller.nodeId());
+        for (int round = 0; round < 40; round++) {
+            Program program =
+                    Program.createCommand(otherKey, sendsChild ? new Instruction.Send(callee, 0) : call(callee));
+            scenario.getSimulation().getClients().submit(otherNode.getNewestInstance(), USER, program, "key" + round);
+            sendCommands(200);
+        }
+
+        assertThat(listMoves()).isEmpty();
+        heal.run();
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void returnsAShardToACutOffProcessOnlyAfterThePartition() {
+        Runnable heal = cutOffFrom(scenario.getShard(A).getNodeId());
+        sendCommands(6_000);
+        scenario.runFor(60_000);
+
+        assertThat(listMoves()).extracting(Move::fromNodeId).containsExactly(home.getNodeId());
+        heal.run();
+        scenario.waitUntil("the shard is back home", () -> getOwnerId() == home.getNodeId());
+        scenario.assertPromisesHold();
+    }
+
+    private Runnable cutOffFrom(int callerNodeId) {
+        int nodeId = home.getNodeId();
+        return cluster.getNetwork()
+                .addPartition((sender, receiver) -> (sender == nodeId && receiver == callerNodeId)
+                        || (sender == callerNodeId && receiver == nodeId));
+    }
+
     private Runnable cutOffFromServices() {
         int nodeId = home.getNodeId();
         return cluster.getNetwork()

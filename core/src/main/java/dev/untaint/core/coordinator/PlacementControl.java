@@ -223,6 +223,10 @@ final class PlacementControl {
     }
 
     private boolean isStable(int nodeId) {
+        MemberReport report = monitor.findReport(nodeId);
+        if (report != null && report.shards().stream().anyMatch(ShardReport::cutOff)) {
+            return false;
+        }
         long sinceMillis = term.getClusterMillis() - RECENT_FAILOVER_MILLIS;
         int failoverCount = 0;
         for (Move move : state.getMoves()) {

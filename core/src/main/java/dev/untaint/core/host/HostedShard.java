@@ -262,7 +262,8 @@ final class HostedShard {
                 writerEpoch,
                 writerEpoch == handedOverEpoch,
                 Math.round(callsPerSecond),
-                shard.isStoreFailing());
+                shard.isStoreFailing(),
+                reachability.isCutOff());
     }
 
     private void send(int receiverId, Message message) {

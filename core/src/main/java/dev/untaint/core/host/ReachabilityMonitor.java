@@ -1,12 +1,15 @@
 package dev.untaint.core.host;
 
 import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.message.ShardMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.shard.Shard;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +20,9 @@ import org.slf4j.LoggerFactory;
  * <p>Such callers report to the standby, whose count reaches the owner through the log group. If the reports persist,
  * and outnumber the processes whose calls still arrive, the owner releases the stream. An owner that was only paused
  * responds to its callers before that, which ends the reports.
+ *
+ * <p>The former owner does not know which callers were cut off. So it probes the owners of all shards, and reports
+ * itself as cut off until each has replied.
  */
 final class ReachabilityMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(ReachabilityMonitor.class);
@@ -25,6 +31,7 @@ final class ReachabilityMonitor {
     private static final long WINDOW_MILLIS = 350;
 
     private static final long CONFIRMATION_MILLIS = 1_000;
+    private static final long PROBE_INTERVAL_MILLIS = 1_000;
     private static final long QUIESCE_TIMEOUT_MILLIS = 200;
 
     /** A process that has taken the shard for cut-off callers keeps it this long, whoever cannot reach it in turn. */
@@ -40,6 +47,10 @@ final class ReachabilityMonitor {
     /** The processes whose calls have arrived since {@link #firstCutOffMillis}. This one stands for its clients. */
     private final Set<Integer> callerNodeIds = new HashSet<>();
 
+    /** The shards that have not replied to a probe since this process gave its shard up. */
+    private final Set<Integer> unreachedShardIds = new TreeSet<>();
+
+    private long probeMillis = NEVER;
     private long claimMillis = NEVER;
     private long firstCutOffMillis;
     private long lastCutOffMillis = NEVER;
@@ -49,6 +60,25 @@ final class ReachabilityMonitor {
         this.host = host;
         this.info = info;
         this.shard = shard;
+    }
+
+    /** Returns whether the sender of {@code message} is a caller: it starts a call, or waits for one. */
+    static boolean isCall(ShardMessage message) {
+        return message instanceof CallMessage.Invoke
+                || message instanceof CallMessage.Forward
+                || message instanceof CallMessage.RedirectedInvoke
+                || message instanceof CallMessage.RedirectedForward
+                || message instanceof CallMessage.ResumableInvoke
+                || message instanceof CallMessage.PollCalls
+                || message instanceof CallMessage.Deliver;
+    }
+
+    boolean isCutOff() {
+        return !unreachedShardIds.isEmpty();
+    }
+
+    void onProbeReply(int shardId) {
+        unreachedShardIds.remove(shardId);
     }
 
     int getCutOffCallerCount() {
@@ -85,12 +115,19 @@ final class ReachabilityMonitor {
                     report.callerCount());
             releaseDeadlineMillis = now + QUIESCE_TIMEOUT_MILLIS;
             shard.setQuiescing(true);
+            host.topology.getShards().forEach(other -> unreachedShardIds.add(other.id()));
         }
         firstCutOffMillis = now;
         callerNodeIds.clear();
     }
 
     void onTick(long nowMillis) {
+        if (isCutOff() && nowMillis - probeMillis >= PROBE_INTERVAL_MILLIS) {
+            probeMillis = nowMillis;
+            unreachedShardIds.removeIf(shardId ->
+                    host.topology.findShard(shardId) == null || host.router.getNodeId(shardId) == host.self.nodeId());
+            unreachedShardIds.forEach(host.router::probeOwner);
+        }
         if (!reportMillisByNode.isEmpty()) {
             claimMillis = shard.isStandby() ? claimMillis : nowMillis;
             reportMillisByNode.values().removeIf(millis -> nowMillis - millis > WINDOW_MILLIS);

@@ -174,7 +174,9 @@ public final class ShardHost {
                 if (NodeIds.isShard(routed.senderId())) {
                     host.router.onMessage(senderNodeId, routed);
                 }
-                if ((routed.body() instanceof CallMessage.Invoke || routed.body() instanceof CallMessage.Forward)
+                if (routed.body() instanceof CallMessage.ProbeReply) {
+                    shards.values().forEach(hosted -> hosted.reachability.onProbeReply(routed.senderId()));
+                } else if (ReachabilityMonitor.isCall(routed.body())
                         && senderNodeId != host.self.nodeId()
                         && shards.containsKey(routed.receiverId())) {
                     shards.get(routed.receiverId()).reachability.onCall(senderNodeId);

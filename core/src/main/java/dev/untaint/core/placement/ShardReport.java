@@ -6,9 +6,16 @@ package dev.untaint.core.placement;
  * @param writerEpoch 0 unless the process has opened the stream
  * @param handedOver the previous owner asked this process to take over
  * @param storeFailing the store keeps failing, so the process should get no shard
+ * @param cutOff the process gave the shard up for callers that could not reach it, and has not reached all shards since
  */
 public record ShardReport(
-        int shardId, Role role, long writerEpoch, boolean handedOver, long callsPerSecond, boolean storeFailing) {
+        int shardId,
+        Role role,
+        long writerEpoch,
+        boolean handedOver,
+        long callsPerSecond,
+        boolean storeFailing,
+        boolean cutOff) {
     /** What the process does for the shard. */
     public enum Role {
         /** It follows the stream, and its store is far behind. */

@@ -58,7 +58,7 @@ class PlacementPlannerTest {
         members.add(new Member(nodeId, "node-" + nodeId, "service", host, 1, "", host, 1, Member.State.ACTIVE));
         List<ShardReport> shards = new ArrayList<>();
         for (long rate : callsPerSecond) {
-            shards.add(new ShardReport(assignments.size(), ShardReport.Role.SERVING, 1, false, rate, false));
+            shards.add(new ShardReport(assignments.size(), ShardReport.Role.SERVING, 1, false, rate, false, false));
             assignments.add(Assignment.createInitial(assignments.size()).withOwner(nodeId, 1));
         }
         monitor.addReport(new MemberReport(members.getLast(), 1, false, shards));
