@@ -12,4 +12,8 @@ proves nothing, so the tracer then asks for the value. The next evaluation start
 
 **Cost.** `Evaluation.Result` has two more components. A reader of a large value that is equal still costs a round trip, and the tracer holds one value for each field that it is folding.
 
-**Test.** `LargeValueEvaluationTest`.
+**Still open.** The shard executes each operation twice, for the trace and for staging. The first repair now succeeds, with a plan of 12 s. The second, at up to 200 appends per second, finished in one run
+with the optimizing compiler, but not within 60 s in two runs with C1 only on a busy machine, where unrelated commands waited up to 2 s. Not evaluating large values would
+end that, but would undo their honest readers again, which is worse.
+
+**Test.** `LargeValueEvaluationTest`, whose `executesEachSurvivingOperationOnce` is expected to fail.

@@ -10,6 +10,7 @@ import dev.untaint.core.step.Execution;
 import dev.untaint.core.step.HandlerInfo;
 import dev.untaint.core.step.Invocation;
 import dev.untaint.core.step.ServiceCode;
+import dev.untaint.faults.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -57,6 +58,24 @@ class LargeValueEvaluationTest {
 
         assertThat(run.getMemberIds()).hasSize(101);
         assertThat(operationCount).isLessThan(200);
+    }
+
+    /** A repair can keep up with a busy field only if it executes operations no more often than live traffic does. */
+    @Test
+    @ExpectedFailure(message = "executions by the trace and by staging")
+    void executesEachSurvivingOperationOnce() {
+        runRequest(USER, step -> step.put("list", new Value.Bytes(new byte[LIST_BYTES])));
+        runRequest(ATTACKER, step -> step.put("list", new Value.Bytes(new byte[1])));
+        for (int index = 0; index < 10; index++) {
+            appendByte(0);
+            runRequest(USER, step -> step.get("list"));
+        }
+
+        TestRun run = traceAttacker();
+
+        assertThat(operationCount + run.getFeed(0).operationCount)
+                .as("executions by the trace and by staging")
+                .isLessThanOrEqualTo(10);
     }
 
     @Test
