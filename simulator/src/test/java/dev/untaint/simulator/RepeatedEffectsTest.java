@@ -189,6 +189,49 @@ class RepeatedEffectsTest {
         assertThat(incidents.listWorklistPayloads()).containsExactlyInAnyOrder("voucher", "80");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void changedChargeIsListedIfTheCancelledInstalmentHasAnotherPayload(boolean runsAnew) {
+        assertChangedChargeIsListed(runsAnew, "41");
+    }
+
+    @Test
+    @ExpectedFailure(message = "the charges before the second instalment is due.*\"88\", \"40\"")
+    void resubmissionListsAChangedChargeThatEqualsACancelledInstalment() {
+        assertChangedChargeIsListed(false, "40");
+    }
+
+    @Test
+    @ExpectedFailure(message = "the charges before the second instalment is due.*\"88\", \"40\"")
+    void newRunListsAChangedChargeThatEqualsACancelledInstalment() {
+        assertChangedChargeIsListed(true, "40");
+    }
+
+    /** The forgery raises the immediate instalment from 40 to 88. The second instalment is due after an hour. */
+    private void assertChangedChargeIsListed(boolean runsAnew, String delayedPayload) {
+        scenario.runCommand(USER, B, setFlag("honest", true));
+        scenario.runCommand(FIRST, B, setFlag("honest", false));
+        Program program = Program.createCommand(
+                A,
+                callKey(B, requireFlag(FIRST), emitPayout("88", 0)),
+                callKey(B, requireFlag("honest"), emitPayout("40", 0)),
+                callKey(B, emitPayout(delayedPayload, 3_600_000)),
+                SLEEP);
+        if (runsAnew) {
+            abortRun(program, FIRST);
+            completeRun(program);
+        } else {
+            completeRun(program);
+            incidents.runResubmission(incidents.runRepair(FIRST));
+        }
+        scenario.runFor(DELAY_MILLIS);
+
+        assertThat(incidents.listExecutedPayloads())
+                .as("the charges before the second instalment is due")
+                .containsExactly("88");
+        assertThat(incidents.listWorklistPayloads()).contains("40");
+    }
+
     @Test
     void newRunWaitsOnlyOnceForAShardThatDoesNotAnswer() {
         Program program = Program.createCommand(
