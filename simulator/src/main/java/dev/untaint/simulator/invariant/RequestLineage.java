@@ -8,6 +8,7 @@ import dev.untaint.core.repair.Closure;
 import dev.untaint.simulator.cluster.DurableRecord;
 import dev.untaint.simulator.workload.ServiceKey;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,13 +18,20 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
-/** The requests of a run, with their steps, descendants and originals. It checks what a {@link Rerun} claims. */
+/** The requests of a run, with their steps, descendants and originals. Of a {@link Rerun}, it trusts two ids only. */
 final class RequestLineage {
+    private record Target(ServiceKey key, String handler) {}
+
+    /** The {@code index}th send of a call to {@code target}. */
+    private record SendSite(Target caller, String callPath, Target target, int index) {}
+
+    private record SentChild(SendSite site, Op.Send send, long sendMillis) {}
+
     private final Map<Long, RequestInfo> requests = new LinkedHashMap<>();
     private final Map<Long, Integer> creationEpochs = new HashMap<>();
     private final Map<Long, List<DurableRecord>> steps = new HashMap<>();
     private final Map<Long, List<Long>> childIds = new HashMap<>();
-    private final Map<Long, ServiceKey> targets = new HashMap<>();
+    private final Map<Long, SentChild> sentChildren = new HashMap<>();
     private final Set<Long> senderIds = new HashSet<>();
     private final List<Closure> closures;
 
@@ -43,12 +51,27 @@ final class RequestLineage {
             for (Op op : step.ops()) {
                 if (op instanceof Op.Send send) {
                     addRequest(request.createChild(send.childId()), step);
-                    targets.put(send.childId(), new ServiceKey(send.service(), send.key()));
+                    addSend(durable, step, send);
                     childIds.computeIfAbsent(request.id(), _ -> new ArrayList<>())
                             .add(send.childId());
                 }
             }
         });
+    }
+
+    private void addSend(DurableRecord durable, StreamRecord.Step step, Op.Send send) {
+        var caller = new Target(new ServiceKey(durable.shard().service(), step.key()), step.handler());
+        var target = new Target(new ServiceKey(send.service(), send.key()), send.handler());
+        long index = childIds.getOrDefault(step.request().id(), List.of()).stream()
+                .map(id -> getSentChild(id).site)
+                .filter(site -> site.equals(new SendSite(caller, step.callPath(), target, site.index)))
+                .count();
+        var site = new SendSite(caller, step.callPath(), target, (int) index);
+        sentChildren.put(send.childId(), new SentChild(site, send, step.timeMillis()));
+    }
+
+    private SentChild getSentChild(long requestId) {
+        return Objects.requireNonNull(sentChildren.get(requestId));
     }
 
     private void addRequest(RequestInfo request, StreamRecord.Step step) {
@@ -118,21 +141,111 @@ final class RequestLineage {
             current = getRequest(Objects.requireNonNull(current.rerun()).originalId());
             ids.add(current.id());
         }
-        Rerun rerun = current.rerun();
-        if (rerun != null) {
-            // The rerun may narrow them down, but not omit the only one that had the descendant's key.
-            ServiceKey target = targets.get(current.id());
-            List<Long> claimedIds = current.listReplacedIds();
-            for (long rootId : listOriginals(rerun.originalId())) {
-                List<Long> priorIds = listTree(rootId).stream().skip(1).toList();
-                List<Long> sameKeyIds = priorIds.stream()
-                        .filter(id -> Objects.equals(targets.get(id), target))
-                        .toList();
-                priorIds.stream()
-                        .filter(id -> claimedIds.contains(id) || sameKeyIds.equals(List.of(id)))
-                        .forEach(ids::add);
-            }
+        if (current.rerun() != null) {
+            ids.addAll(listReplacedDescendants(current.id()));
         }
         return ids;
+    }
+
+    /** Without a counterpart that had its input, a descendant stands for each earlier one that it may repeat. */
+    private List<Long> listReplacedDescendants(long requestId) {
+        List<Long> counterpartIds = listCounterparts(requestId);
+        if (counterpartIds.isEmpty()) {
+            return listPriorDescendants(requestId);
+        }
+        SentChild own = getSentChild(requestId);
+        if (counterpartIds.stream()
+                .allMatch(id -> Arrays.equals(getSentChild(id).send.input(), own.send.input()))) {
+            return counterpartIds;
+        }
+        return listPriorDescendants(requestId).stream()
+                .filter(id -> getSentChild(id).site.target.equals(own.site.target) && isPairable(id))
+                .toList();
+    }
+
+    /** Returns the descendants of all earlier runs of the tree of {@code requestId}, which must have a rerun. */
+    private List<Long> listPriorDescendants(long requestId) {
+        long originalId = Objects.requireNonNull(getRequest(requestId).rerun()).originalId();
+        return listOriginals(originalId).stream()
+                .flatMap(rootId -> listTree(rootId).stream().skip(1))
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the prior descendants to which the same sends lead as to {@code requestId}. */
+    private List<Long> listCounterparts(long requestId) {
+        List<SendSite> path = listSendSites(requestId);
+        List<Long> ids = listPriorDescendants(requestId).stream()
+                .filter(id -> listSendSites(id).equals(path))
+                .toList();
+        // Only a send of the first run has an identity.
+        return ids.stream().anyMatch(id -> getRequest(id).rerun() == null) ? ids : List.of();
+    }
+
+    private boolean isPairable(long requestId) {
+        RequestInfo request = getRequest(requestId);
+        return request.rerun() == null
+                || request.isResubmitted()
+                || !listCounterparts(requestId).isEmpty();
+    }
+
+    /** Returns the sends that lead to the request. A resubmitted request has those of its original. */
+    private List<SendSite> listSendSites(long requestId) {
+        RequestInfo request = getRequest(requestId);
+        if (request.isResubmitted()) {
+            return listSendSites(Objects.requireNonNull(request.rerun()).originalId());
+        }
+        SentChild sent = sentChildren.get(requestId);
+        if (sent == null) {
+            return new ArrayList<>();
+        }
+        List<SendSite> sites = listSendSites(request.parentId());
+        sites.add(sent.site);
+        return sites;
+    }
+
+    /**
+     * Returns when {@code requestId}, which must have a rerun, would have started without any repair. That is 0 unless
+     * it follows a delay, and no earlier run of it has started.
+     */
+    long findUnstartedDueMillis(long requestId) {
+        return getRequest(requestId).isResubmitted()
+                        || !followsDelay(requestId)
+                        || listCounterparts(requestId).stream().anyMatch(steps::containsKey)
+                ? 0
+                : computeOriginalStartMillis(requestId);
+    }
+
+    private boolean followsDelay(long requestId) {
+        RequestInfo request = getRequest(requestId);
+        Rerun rerun = request.rerun();
+        if (rerun == null) {
+            return false;
+        }
+        return request.isResubmitted()
+                ? followsDelay(rerun.originalId())
+                : getSentChild(requestId).send.delayMillis() > 0 || followsDelay(request.parentId());
+    }
+
+    /** Returns the time of the request's first step in the first run, or else the time at which it was due there. */
+    private long computeOriginalStartMillis(long requestId) {
+        RequestInfo request = getRequest(requestId);
+        Rerun rerun = request.rerun();
+        if (rerun == null && steps.containsKey(requestId)) {
+            return ((StreamRecord.Step) listSteps(List.of(requestId)).getFirst().record()).timeMillis();
+        }
+        SentChild sent = getSentChild(requestId);
+        if (rerun == null) {
+            return sent.sendMillis + sent.send.delayMillis();
+        }
+        if (request.isResubmitted()) {
+            return computeOriginalStartMillis(rerun.originalId());
+        }
+        return listCounterparts(requestId).stream()
+                .filter(id -> getRequest(id).rerun() == null
+                        && getSentChild(id).send.delayMillis() == sent.send.delayMillis())
+                .mapToLong(this::computeOriginalStartMillis)
+                .min()
+                .orElseGet(() -> computeOriginalStartMillis(request.parentId()) + sent.send.delayMillis());
     }
 }

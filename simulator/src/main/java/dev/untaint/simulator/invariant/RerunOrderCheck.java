@@ -10,12 +10,13 @@ import dev.untaint.simulator.cluster.DurableRecord;
 import dev.untaint.simulator.workload.ServiceKey;
 import dev.untaint.simulator.workload.ServiceOperation;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -119,31 +120,29 @@ final class RerunOrderCheck {
         return lineage.isMarked(id, epoch) ? Ids.NONE : id;
     }
 
+    /** A delayed child that never started may overwrite what was written before it was due. */
     void checkWrites() {
         for (KeyOp own : opsByKey.values().stream().flatMap(List::stream).toList()) {
-            Rerun rerun = own.step.request().rerun();
-            if (own.op instanceof Op.Write && rerun != null) {
-                long ownPosition = findOriginalPosition(own).orElse(Long.MAX_VALUE);
+            if (own.op instanceof Op.Write && own.step.request().rerun() != null) {
+                long ownPosition = findOriginalWrite(own).map(KeyOp::position).orElse(Long.MAX_VALUE);
+                long dueMillis = lineage.findUnstartedDueMillis(own.getRequestId());
                 listEarlierOps(own).stream()
                         .filter(other -> other.op instanceof Op.Write && conflicts(own.op, other.op))
                         .filter(other -> model.getRemovalEpoch(other.getRequestId()) > own.step.epoch())
-                        .filter(other -> findOriginalPosition(other).orElse(0) > ownPosition)
-                        .filter(other -> getOriginalMillis(other) >= rerun.findUnstartedDueMillis())
+                        .filter(other -> findOriginalWrite(other)
+                                .filter(original ->
+                                        original.position > ownPosition && original.step.timeMillis() >= dueMillis)
+                                .isPresent())
                         .forEach(other -> report.accept(own + " lands after the later write " + other));
             }
         }
     }
 
-    private static long getOriginalMillis(KeyOp write) {
-        Rerun rerun = write.step.request().rerun();
-        return rerun == null ? write.step.timeMillis() : rerun.originalMillis() - 1;
-    }
-
-    /** Returns the position at which the first original wrote the field, if one did. */
-    private OptionalLong findOriginalPosition(KeyOp write) {
+    /** Returns the first write of an original to the field, if there is one. */
+    private Optional<KeyOp> findOriginalWrite(KeyOp write) {
         Rerun rerun = write.step.request().rerun();
         if (rerun == null) {
-            return OptionalLong.of(write.position);
+            return Optional.of(write);
         }
         String field = ((Op.Write) write.op).field();
         return lineage.listOriginals(rerun.originalId()).stream()
@@ -151,8 +150,7 @@ final class RerunOrderCheck {
                 .filter(prior -> prior.key.equals(write.key)
                         && prior.op instanceof Op.Write op
                         && op.field().equals(field))
-                .mapToLong(KeyOp::position)
-                .min();
+                .min(Comparator.comparingLong(KeyOp::position));
     }
 
     /** Whether an add can change an {@code at_least} depends on the field's values, so that pair is not checked. */

@@ -2,6 +2,7 @@ package dev.untaint.simulator.invariant;
 
 import dev.untaint.core.coordinator.Resubmission;
 import dev.untaint.core.record.Op;
+import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.ResubmissionProgress;
@@ -57,12 +58,33 @@ final class ResubmissionInvariant implements Invariant {
             }
         });
         order.checkWrites();
+        checkWithdrawals(run, lineage, report);
         run.forEachRecord(StreamRecord.Withheld.class, (durable, withheld) -> {
             if (withheld.kind() == WithheldKind.SUPERSEDED_WRITE) {
                 report.accept("a single write was dropped: " + durable);
             }
         });
         run.getDurableState().getResubmissions().forEach(resubmission -> checkResults(run, resubmission, report));
+    }
+
+    /** A shard may learn of a lift late, but it got the order to resubmit together with the containments. */
+    private static void checkWithdrawals(RunRecord run, RequestLineage lineage, Consumer<String> report) {
+        run.forEachRecord(StreamRecord.SendCompleted.class, (durable, completed) -> {
+            if (completed.outcome() != Outcome.PRINCIPAL_CONTAINED) {
+                return;
+            }
+            RequestInfo request = lineage.getRequest(completed.childId());
+            Rerun rerun = request.rerun();
+            if (rerun == null || !request.isResubmitted()) {
+                report.accept("a request that is not resubmitted was withdrawn: " + durable);
+            } else if (!run.responder()
+                    .wasContained(
+                            request.principal(),
+                            run.getDurableState().getCommitTimestamp(rerun.epoch()),
+                            durable.timestamp())) {
+                report.accept("a request was withdrawn without a containment of its principal: " + durable);
+            }
+        });
     }
 
     private static boolean mayRunAgain(RunRecord run, RequestLineage lineage, Rerun rerun, int shardEpoch) {

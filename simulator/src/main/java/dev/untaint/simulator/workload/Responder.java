@@ -33,6 +33,9 @@ public final class Responder {
             long startTimestamp,
             long endTimestamp) {}
 
+    /** From the submission of a containment until its lift was durable, in logical time. */
+    private record OrderedPeriod(String principal, long startTimestamp, long endTimestamp) {}
+
     private final Cluster cluster;
     private final EventQueue events;
     private final Administrator administrator;
@@ -41,6 +44,7 @@ public final class Responder {
     private final Map<String, Long> confirmedFromMillis = new TreeMap<>();
 
     private final List<ContainedPeriod> periods = new ArrayList<>();
+    private final List<OrderedPeriod> orderedPeriods = new ArrayList<>();
     private int pendingCount;
 
     public Responder(Cluster cluster, Administrator administrator) {
@@ -52,6 +56,7 @@ public final class Responder {
     /** Contains {@code principal}, which must not be contained, and calls back once that is durable. */
     public void containPrincipal(String principal, Runnable onDurable) {
         pendingCount++;
+        orderedPeriods.add(new OrderedPeriod(principal, events.createTimestamp(), DurableState.NEVER));
         confirmContainment(principal, 0, onDurable);
     }
 
@@ -73,7 +78,23 @@ public final class Responder {
 
     public void liftContainment(String principal) {
         endPeriod(principal);
-        administrator.submit(new MetadataCommand.Lift(principal), _ -> pendingCount--);
+        long liftTimestamp = events.createTimestamp();
+        administrator.submit(new MetadataCommand.Lift(principal), _ -> {
+            pendingCount--;
+            orderedPeriods.replaceAll(period -> period.principal.equals(principal)
+                            && period.startTimestamp < liftTimestamp
+                            && period.endTimestamp == DurableState.NEVER
+                    ? new OrderedPeriod(principal, period.startTimestamp, events.createTimestamp())
+                    : period);
+        });
+    }
+
+    /** Returns whether the metadata may have had a containment of {@code principal} between the two timestamps. */
+    public boolean wasContained(String principal, long fromTimestamp, long toTimestamp) {
+        return orderedPeriods.stream()
+                .anyMatch(period -> period.principal.equals(principal)
+                        && period.startTimestamp < toTimestamp
+                        && period.endTimestamp > fromTimestamp);
     }
 
     public boolean isInForce(String principal) {
