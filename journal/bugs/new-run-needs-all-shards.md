@@ -10,4 +10,8 @@
 
 **Cost.** A stalled group still delays a new run by those 2 s. Asking only at an emit would avoid that, but a step cannot wait once it has begun.
 
-**Test.** `RepeatedEffectsTest.newRunWaitsOnlyOnceForAShardThatDoesNotAnswer`. `newRunWithoutEmitsDoesNotWaitForAShardThatDoesNotAnswer` is an expected failure.
+**Left open.** That listing also applies to a delayed child of the new run, and if the aborted run emitted nothing. So a short outage of an unrelated shard puts an honest effect on the worklist
+instead of executing it. A child could be deferred until the shard answers; that was not attempted.
+
+**Test.** `RepeatedEffectsTest.newRunWaitsOnlyOnceForAShardThatDoesNotAnswer`. `newRunWithoutEmitsDoesNotWaitForAShardThatDoesNotAnswer` and
+`delayedChildOfANewRunExecutesItsEffectDespiteAnOutageOfAnotherShard` are expected failures.

@@ -196,9 +196,9 @@ class RepeatedEffectsTest {
     }
 
     @Test
-    @ExpectedFailure(message = "the charges before the second instalment is due.*\"88\", \"40\"")
     void resubmissionListsAChangedChargeThatEqualsACancelledInstalment() {
         assertChangedChargeIsListed(false, "40");
+        assertThat(incidents.listWorklistPayloads()).containsExactly("40");
     }
 
     @Test
@@ -261,6 +261,35 @@ class RepeatedEffectsTest {
         scenario.runFor(3_000);
 
         assertThat(request.isAcknowledged()).as("the new run has ended").isTrue();
+    }
+
+    @Test
+    void delayedChildOfANewRunExecutesItsEffect() {
+        completeNewRunWithDelayedChild();
+        scenario.runFor(4 * DELAY_MILLIS);
+
+        assertEffects(List.of("pay"), List.of());
+    }
+
+    @Test
+    @ExpectedFailure(message = "the effects executed after the outage")
+    void delayedChildOfANewRunExecutesItsEffectDespiteAnOutageOfAnotherShard() {
+        completeNewRunWithDelayedChild();
+        Scenario.Hold answers = holdAnswersOfOtherShard();
+        scenario.runFor(DELAY_MILLIS + 5_000);
+        answers.release();
+        scenario.runFor(3 * DELAY_MILLIS);
+
+        assertThat(incidents.listExecutedPayloads())
+                .as("the effects executed after the outage")
+                .containsExactly("pay");
+    }
+
+    /** The aborted run has neither emitted nor sent anything. */
+    private void completeNewRunWithDelayedChild() {
+        Program program = Program.createCommand(A, READ_FIRST, SLEEP, sendChild(A, DELAY_MILLIS, emitPayout("pay", 0)));
+        abortRun(program, FIRST);
+        completeRun(program);
     }
 
     @Test
@@ -402,9 +431,9 @@ class RepeatedEffectsTest {
                 .getWorklistVersion(1);
     }
 
-    private void holdAnswersOfOtherShard() {
+    private Scenario.Hold holdAnswersOfOtherShard() {
         int nodeId = scenario.getShard(incidents.findKeyOnOtherShard(A)).getNodeId();
-        scenario.holdMessages(
+        return scenario.holdMessages(
                 envelope -> envelope.sender() == nodeId && envelope.message() instanceof CallMessage.UnpairedEffects);
     }
 

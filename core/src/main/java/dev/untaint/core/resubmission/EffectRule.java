@@ -42,6 +42,9 @@ public final class EffectRule {
     /** Of all effects that are not cancelled, including the consumed ones. */
     private final Set<Content> attemptedContents = new HashSet<>();
 
+    /** Of all effects, including the consumed ones. */
+    private final Set<Long> sites = new HashSet<>();
+
     /** Unconsumed; those that may have reached the outside world come first. */
     private final Map<Content, SequencedSet<PriorEffect>> effectsByContent = new HashMap<>();
 
@@ -52,6 +55,7 @@ public final class EffectRule {
     /** {@code consumedById} has the effects that earlier steps of the run have paired: true if consumed. */
     public EffectRule(List<PriorEffect> effects, Map<Long, Boolean> consumedById) {
         for (PriorEffect effect : effects) {
+            sites.add(effect.site());
             if (effect.status() != EffectStatus.CANCELLED) {
                 attemptedContents.add(new Content(effect));
             }
@@ -79,10 +83,14 @@ public final class EffectRule {
         PriorEffect equal = findFirst(
                 getEqualEffects(emit),
                 effect -> effect.site() == emit.site() || (emit.scope() != 0 && effect.scope() == emit.scope()));
+        if (equal != null && equal.status() != EffectStatus.CANCELLED) {
+            return pairByPayload(equal);
+        }
         if (equal != null) {
-            return equal.status() == EffectStatus.CANCELLED
-                    ? replaceCancelledEffect(emit, equal)
-                    : pairByPayload(equal);
+            // An emit at a new site may be an attempted effect with a changed payload, and with another delay.
+            return !sites.contains(emit.site()) && hasAttemptedEffects(emit.typeDigest())
+                    ? listEmit(WithheldKind.CHANGED_EFFECT, null)
+                    : replaceCancelledEffect(emit, equal);
         }
         Set<PriorEffect> equalEffects = getEqualEffects(emit);
         if (!equalEffects.isEmpty() && equalEffects.stream().allMatch(EffectRule::isAttemptWithoutId)) {
