@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.WithheldKind;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.fault.FaultInjector;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.EffectType;
@@ -162,20 +163,8 @@ class RandomIncidentsTest {
         Set<WithheldKind> kinds = EnumSet.noneOf(WithheldKind.class);
         int maxRunCount = 0;
         for (long seed = 0; seed < SEED_COUNT; seed++) {
-            var run = new Run(seed);
-            run.runIncidents();
-
-            assertThat(run.scenario.getSimulation().finish())
-                    .as("seed %d", seed)
-                    .isEmpty();
-            List<String> payloads = new ArrayList<>(run.incidents.listExecutedPayloads());
-            payloads.addAll(run.incidents.listWorklistPayloads());
+            Run run = runAndCheck(seed);
             for (Command command : run.commands) {
-                for (String payload : command.payloads) {
-                    assertThat(Collections.frequency(payloads, payload))
-                            .as("seed %d: executed or listed effects %s of %s", seed, payload, command.instructions)
-                            .isLessThanOrEqualTo(Collections.frequency(command.payloads, payload));
-                }
                 maxRunCount = Math.max(maxRunCount, command.attempts.size());
             }
             run.incidents.streamRecords(StreamRecord.Withheld.class).forEach(withheld -> kinds.add(withheld.kind()));
@@ -187,5 +176,31 @@ class RandomIncidentsTest {
                         WithheldKind.CHANGED_EFFECT,
                         WithheldKind.COMPENSATED_EFFECT,
                         WithheldKind.NEW_EFFECT);
+    }
+
+    @Test
+    @ExpectedFailure(message = "seed 256: executed or listed effects")
+    void listsNoEffectBeyondTheEmitsOfItsCommand() {
+        runAndCheck(256);
+    }
+
+    private static Run runAndCheck(long seed) {
+        var run = new Run(seed);
+        run.runIncidents();
+
+        assertThat(run.scenario.getSimulation().finish()).as("seed %d", seed).isEmpty();
+        List<String> executed = run.incidents.listExecutedPayloads();
+        List<String> listed = run.incidents.listWorklistPayloads();
+        for (Command command : run.commands) {
+            for (String payload : command.payloads) {
+                int executedCount = Collections.frequency(executed, payload);
+                assertThat(executedCount + Collections.frequency(listed, payload))
+                        .as(
+                                "seed %d: executed or listed effects %s, %d executed, of %s",
+                                seed, payload, executedCount, command.instructions)
+                        .isLessThanOrEqualTo(Collections.frequency(command.payloads, payload));
+            }
+        }
+        return run;
     }
 }
