@@ -124,8 +124,9 @@ final class RerunOrderCheck {
     void checkWrites() {
         for (KeyOp own : opsByKey.values().stream().flatMap(List::stream).toList()) {
             if (own.op instanceof Op.Write && own.step.request().rerun() != null) {
-                long ownPosition = findOriginalWrite(own).map(KeyOp::position).orElse(Long.MAX_VALUE);
                 long dueMillis = lineage.findUnstartedDueMillis(own.getRequestId());
+                long defaultPosition = dueMillis > 0 ? 0 : Long.MAX_VALUE;
+                long ownPosition = findOriginalWrite(own).map(KeyOp::position).orElse(defaultPosition);
                 listEarlierOps(own).stream()
                         .filter(other -> other.op instanceof Op.Write && conflicts(own.op, other.op))
                         .filter(other -> model.getRemovalEpoch(other.getRequestId()) > own.step.epoch())
