@@ -1,0 +1,12 @@
+# A long timer conflicts with an earlier restored timer of a later request
+
+**Found by** a model-written test of the fixes. `346f68fe` has it too.
+
+**Symptom.** One request sends a long timer, and a later request a short one. A repair drops the short timer, and its resubmission restores it before the long one runs.
+A second repair undoes the first request. Its resubmission skips it as `write_conflict`, although its write was the later one.
+
+**Cause** (from reading). `FieldWrites.isAfter` compares the times of the two roots, without the delays.
+
+**Not fixed.** No fix was attempted.
+
+**Test.** `RestoredTimerOrderTest.closingTimerFollowsTheRestoredTimerOfALaterRequest` is an expected failure.
