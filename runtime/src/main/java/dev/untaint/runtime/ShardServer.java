@@ -232,10 +232,11 @@ public final class ShardServer implements AutoCloseable {
                 settings.maxCallDepth());
         ShardOptions defaults = ShardOptions.DEFAULTS;
         return new ShardOptions(
-                limits,
-                settings.trackingEnabled(),
-                defaults.cacheBytes(),
-                defaults.timeoutMillis(),
-                Runtime.getRuntime().maxMemory() / FEED_HEAP_DIVISOR);
+                        limits,
+                        settings.trackingEnabled(),
+                        defaults.cacheBytes(),
+                        defaults.timeoutMillis(),
+                        Runtime.getRuntime().maxMemory() / FEED_HEAP_DIVISOR)
+                .withBacklogForHeap(Runtime.getRuntime().maxMemory());
     }
 }

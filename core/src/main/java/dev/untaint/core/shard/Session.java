@@ -31,10 +31,6 @@ final class Session extends SessionScope {
     private static final long DEADLINE_CHECK_MILLIS = 250;
     /** Calls wait out a shorter outage, such as a restart or a log failover. After this long they fail at once. */
     private static final long OUTAGE_MILLIS = 5_000;
-    /** Beyond this backlog of the log or the store, ingress refuses commands. */
-    private static final long SATURATED_BACKLOG_BYTES = 32 << 20;
-    /** Beyond this one, command steps wait. */
-    private static final long FULL_BACKLOG_BYTES = 48 << 20;
 
     final Recovery recovery;
     final KeyCache cache;
@@ -136,14 +132,14 @@ final class Session extends SessionScope {
 
     @Override
     public boolean isBacklogFull() {
-        return Math.max(stream.getBacklogBytes(), storeWriter.getBacklogBytes()) >= FULL_BACKLOG_BYTES;
+        return Math.max(stream.getBacklogBytes(), storeWriter.getBacklogBytes()) >= context.options.maxBacklogBytes();
     }
 
     @Override
     public @Nullable String findSaturation() {
-        if (stream.getBacklogBytes() >= SATURATED_BACKLOG_BYTES) {
+        if (stream.getBacklogBytes() >= context.options.getSaturatedBacklogBytes()) {
             return "a backlog of records for its log";
-        } else if (storeWriter.getBacklogBytes() >= SATURATED_BACKLOG_BYTES) {
+        } else if (storeWriter.getBacklogBytes() >= context.options.getSaturatedBacklogBytes()) {
             return "a backlog of writes for its disk, which may be full";
         } else if (outbox.isSaturated() || outbox.hasSaturatedReceiver(context.getMonotonicMillis())) {
             return "a backlog of child requests";

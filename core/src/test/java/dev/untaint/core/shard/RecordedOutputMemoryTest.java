@@ -21,6 +21,28 @@ class RecordedOutputMemoryTest extends ShardFixture {
     private static final long CALL_BUDGET_BYTES = (256 << 20) / 3;
 
     @Test
+    void logBacklogScalesWithTheHeap() {
+        options = options.withBacklogForHeap(256 << 20);
+        crashAndRestart();
+        service.define("export", step -> {
+            step.add("n", 1);
+            return new StepResult.Return(new byte[OUTPUT_BYTES]);
+        });
+        assertThat(getOutcome(submit("k", "increment"))).isEqualTo(Outcome.OK);
+        group.stalled = true;
+        for (int index = 0; index < 30; index++) {
+            submit("k" + index, "export", "alice", NO_INPUT, "order" + index);
+        }
+
+        assertThat(shard.getMetrics().logBacklogBytes()).isBetween(8L << 20, 16L << 20);
+    }
+
+    private void submit(String key, String handler, String principal, byte[] input, String idempotencyKey) {
+        shard.submit(new IngressRequest(key, handler, principal, TraceId.NONE, input, idempotencyKey), _ -> {});
+        settle();
+    }
+
+    @Test
     @ExpectedFailure(message = "the bytes that concurrent repetitions hold")
     void concurrentRepetitionsStayWithinTheCallBudget() {
         service.define("export", step -> {
