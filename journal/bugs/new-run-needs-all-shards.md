@@ -10,8 +10,7 @@
 
 **Cost.** A stalled group still delays a new run by those 2 s. Asking only at an emit would avoid that, but a step cannot wait once it has begun.
 
-**Left open.** That listing also applies to a delayed child of the new run, and if the aborted run emitted nothing. So a short outage of an unrelated shard puts an honest effect on the worklist
-instead of executing it. A child could be deferred until the shard answers; that was not attempted.
+**Failed attempt.** The timeout first applied to the new run's children too. A second test of the fix saw a short outage put a delayed child's payout on the worklist. A child now waits for the answers.
 
-**Test.** `RepeatedEffectsTest.newRunWaitsOnlyOnceForAShardThatDoesNotAnswer`. `newRunWithoutEmitsDoesNotWaitForAShardThatDoesNotAnswer` and
-`delayedChildOfANewRunExecutesItsEffectDespiteAnOutageOfAnotherShard` are expected failures.
+**Tests.** `RepeatedEffectsTest.newRunWaitsOnlyOnceForAShardThatDoesNotAnswer`, `delayedChildOfANewRunExecutesItsEffectDespiteAnOutageOfAnotherShard`.
+`newRunWithoutEmitsDoesNotWaitForAShardThatDoesNotAnswer` is an expected failure.

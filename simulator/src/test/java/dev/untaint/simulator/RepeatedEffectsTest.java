@@ -272,7 +272,6 @@ class RepeatedEffectsTest {
     }
 
     @Test
-    @ExpectedFailure(message = "the effects executed after the outage")
     void delayedChildOfANewRunExecutesItsEffectDespiteAnOutageOfAnotherShard() {
         completeNewRunWithDelayedChild();
         Scenario.Hold answers = holdAnswersOfOtherShard();

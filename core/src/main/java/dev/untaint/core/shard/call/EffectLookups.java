@@ -17,8 +17,8 @@ import java.util.TreeSet;
 /**
  * Holds a step back until {@link EmitPairing} can know all earlier effects of its request. A command that runs anew may
  * emit on other keys than its aborted runs did, so each of its steps first asks all shards of the service for the
- * effects on those. If a shard does not answer in time, the step runs, and assumes that the shard has such effects of
- * every type. Owner thread only.
+ * effects on those. If a shard does not answer in time, a client's step runs, and assumes that the shard has such
+ * effects of every type. A child request waits. Owner thread only.
  */
 public final class EffectLookups {
     private static final long RESEND_MILLIS = 100;
@@ -144,6 +144,9 @@ public final class EffectLookups {
             for (int shardId : lookup.pendingShardIds) {
                 session.send(shardId, lookup.message);
             }
+        }
+        if (call.isInChildRequest()) {
+            return lookup.pendingShardIds.isEmpty();
         }
         if (nowMillis >= lookup.deadlineMillis) {
             for (int shardId : lookup.pendingShardIds) {
