@@ -207,6 +207,19 @@ class RepeatedEffectsTest {
         assertChangedChargeIsListed(true, "40");
     }
 
+    @Test
+    @ExpectedFailure(message = "on a worklist")
+    void resubmissionListsACancelledInstalmentThatEqualsAForgedCharge() {
+        completeRun(Program.createCommand(
+                A,
+                callKey(B, requireFlag(FIRST), emitPayout("40", 0)),
+                callKey(B, emitPayout("40", 3 * DELAY_MILLIS)),
+                SLEEP));
+        incidents.runResubmission(incidents.runRepair(FIRST));
+
+        assertEffects(List.of("40"), List.of("40"));
+    }
+
     /** The forgery raises the immediate instalment from 40 to 88. The second instalment is due after an hour. */
     private void assertChangedChargeIsListed(boolean runsAnew, String delayedPayload) {
         scenario.runCommand(USER, B, setFlag("honest", true));
