@@ -80,9 +80,15 @@ public final class EffectRule {
      * the scope 0 if the pairings of the request's earlier steps may have expired.
      */
     public Verdict classifyResubmittedEmit(PriorEffect emit) {
-        PriorEffect equal = findFirst(
-                getEqualEffects(emit),
-                effect -> effect.site() == emit.site() || (emit.scope() != 0 && effect.scope() == emit.scope()));
+        Predicate<PriorEffect> isCandidate =
+                effect -> effect.site() == emit.site() || (emit.scope() != 0 && effect.scope() == emit.scope());
+        PriorEffect cancelled =
+                findFirst(getEqualEffects(emit), isCandidate.and(effect -> effect.status() == EffectStatus.CANCELLED));
+        if (cancelled != null && attemptedContents.contains(new Content(emit))) {
+            // If no second emit follows, this one may stand for the cancelled effect, so it is the one to list.
+            return consumeEffect(WithheldKind.CHANGED_EFFECT, cancelled);
+        }
+        PriorEffect equal = findFirst(getEqualEffects(emit), isCandidate);
         if (equal != null && equal.status() != EffectStatus.CANCELLED) {
             return pairByPayload(equal);
         }

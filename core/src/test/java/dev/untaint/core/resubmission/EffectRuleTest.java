@@ -60,8 +60,8 @@ class EffectRuleTest {
     @Test
     void executesNoEmitThatEqualsBothACancelledAndAnAttemptedEffect() {
         EffectRule rule = createRule(createPayout(1, 5, CANCELLED), createPayout(2, 5, IRREVERSIBLE));
-        assertThat(classifyPayout(rule, 1, 5)).isEqualTo(UNCHANGED_EFFECT);
-        assertThat(classifyPayout(rule, 2, 5)).isEqualTo(CHANGED_EFFECT);
+        assertThat(classifyPayout(rule, 1, 5)).isEqualTo(CHANGED_EFFECT);
+        assertThat(classifyPayout(rule, 2, 5)).isEqualTo(UNCHANGED_EFFECT);
 
         PriorEffect ofSibling = createPayout(2, 5, IRREVERSIBLE).withSite(2, SCOPE + 1);
         assertThat(classifyPayout(createRule(createPayout(1, 5, CANCELLED), ofSibling), 1, 5))
