@@ -1,9 +1,12 @@
-# A cancelled instalment is dropped if an equal forged charge was executed
+# A cancelled instalment was dropped after an equal forged charge
 
-**Found by** a model-written test of the fixes. It is a regression since `346f68fe`.
+**Found by** a model-written test of the fixes. It was a regression. A forgery added an immediate charge to an order with an equal, delayed one. The resubmission emitted only the delayed one, which was neither
+scheduled nor on the worklist.
 
-**Symptom.** A forgery adds an immediate charge that equals an order's delayed one. The repair cancels the delayed charge. The resubmission neither schedules it again nor puts it on the worklist.
+**Cause.** `EffectRule` paired an emit with an attempted effect before a cancelled one, and listed only a second equal emit.
 
-**Cause.** `EffectRule.classifyResubmittedEmit` takes the first equal effect of the scope, and attempted effects come first, even if the cancelled one has the emit's site.
+**Fix.** The first emit that equals both is listed, as in `346f68fe`, and a second one is the executed effect. Preferring the effect at the same site was also built, but sites can shift.
 
-**Test.** `RepeatedEffectsTest.resubmissionListsACancelledInstalmentThatEqualsAForgedCharge`.
+**Cost.** If the executed effect was the honest one, a person reviews one row needlessly.
+
+**Tests.** `RepeatedEffectsTest.resubmissionListsACancelledInstalmentThatEqualsAForgedCharge`, `EffectRuleTest.executesNoEmitThatEqualsBothACancelledAndAnAttemptedEffect`.

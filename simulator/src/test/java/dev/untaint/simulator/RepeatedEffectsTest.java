@@ -208,7 +208,6 @@ class RepeatedEffectsTest {
     }
 
     @Test
-    @ExpectedFailure(message = "on a worklist")
     void resubmissionListsACancelledInstalmentThatEqualsAForgedCharge() {
         completeRun(Program.createCommand(
                 A,
