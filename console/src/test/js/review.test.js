@@ -115,5 +115,23 @@ describe("the console's reviews", () => {
     await cluster.callAdmin(`${path}/cancel`, {});
   });
 
+  it("gives a button whose label changes its new action", async () => {
+    const clickedLabel = await tab.page.evaluate(async () => {
+      const { src } = /** @type {HTMLScriptElement} */ (document.querySelector("script[type=module]"));
+      const { patchContent } = await import(new URL("ui/dom.js", src).href);
+      const { createButton } = await import(new URL("ui/forms.js", src).href);
+      const container = document.createElement("div");
+      let clicked = "";
+      for (const label of ["Resubmit requests", "Retry skipped requests"])
+        patchContent(
+          container,
+          createButton(label, () => (clicked = label)),
+        );
+      container.querySelector("button")?.click();
+      return clicked;
+    });
+    assert.equal(clickedLabel, "Retry skipped requests");
+  });
+
   it("had no script error", () => assert.deepEqual(tab.problems, []));
 });

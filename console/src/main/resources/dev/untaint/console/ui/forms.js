@@ -22,7 +22,8 @@ export const TIME_RANGE_FIELDS = [
 export function createButton(label, onClick, { style = "secondary", subject } = {}) {
   const button = createElement(
     "button",
-    { type: "button", class: style, "aria-label": subject && `${label} ${subject}` },
+    // With another label it has another action, so patchContent must replace it.
+    { type: "button", class: style, "data-label": label, "aria-label": subject && `${label} ${subject}` },
     label,
   );
   button.addEventListener("click", onClick);
