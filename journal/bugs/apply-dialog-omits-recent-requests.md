@@ -1,4 +1,4 @@
-# The Apply dialog omits the most recent requests (open)
+# The Apply dialog omits the most recent requests
 
 **Found by** a model-written test of the fixes.
 
@@ -7,6 +7,9 @@ The apply still enforces its maximum.
 
 **Cause.** A refreshed report reads the closure as last traced, and a plan is traced every 2 s. `CoordinatorLeader.requestClosure` accepts any complete round.
 
-**Not fixed, and not attempted.** A refresh must start a round, and its sections must wait for a complete round that began after it. That changes the coordinator's `RunControl`.
+**Fix.** A refresh starts a round at once, and its sections wait for a complete round that began after it. A refresh does not replace a report that is still being computed,
+so the dialog waits for that one first.
 
-**Test.** `review.test.js`, "known issue: the Apply dialog omits requests that were tainted after the plan's last trace". It asserts that the check fails.
+**Cost.** A refreshed preview takes one more round, and waits while the plan's trace cannot complete one.
+
+**Tests.** `review.test.js`: "counts in the Apply dialog the requests that were tainted after the plan's last trace", and "refreshes the Apply dialog's preview only after a running computation has ended".

@@ -6,4 +6,4 @@
 - **Fix:** A committed repair's pages of effects are computed from the shards' records alone.
 - **Cost:** One more scan of those records, and one more file of rows, at the first page.
 - **Test:** `MemoryBudgetTest`, and `ReportLimitsTest.streamsTheEffectsWithoutAnyMemory`.
-- **Open:** The worklist keeps the ids of its effects in the budget, and is refused if they do not fit. Spilling them was not attempted. `WorklistViewTest.worklistBeyondTheMemoryBudgetHasAllItsEffects` is expected to fail.
+- **The worklist** kept the ids of its effects in the budget, and was refused too. It now takes at most half of the free budget, and puts the rest in a spill file (`EffectIdStorage`), which is freed by the garbage collector. Test: `WorklistViewTest.worklistBeyondTheMemoryBudgetHasAllItsEffects`.

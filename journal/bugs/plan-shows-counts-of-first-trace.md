@@ -7,6 +7,8 @@
 **Cause.** Only the first complete trace is recorded, in `Repair.Plan`. Later counts are in the coordinator's `RunControl`, which both events discard.
 `ProgressMonitor.createStatus` uses the recorded counts until the new run completes a round.
 
-**Not fixed.** A new coordinator would need the latest counts in the metadata log, which changes a stored format. No fix was attempted.
+**Fix.** The coordinator records a plan's counts whenever a round changes them, and before it stops an apply. The status shows only recorded counts. `planned_requests` stays the first count.
 
-**Tests.** Both cases of `PlanCountsTest` are expected failures.
+**Cost.** One optional component in `Repair.Plan`. At most one entry in the metadata log for each round of a growing plan.
+
+**Tests.** `PlanCountsTest`.

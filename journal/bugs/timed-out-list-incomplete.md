@@ -6,4 +6,4 @@
 - **Fix:** A record with 1,000 ids makes the list incomplete, with the name of the shard. That also covers stored records.
 - **Cost:** A list with exactly 1,000 ids of one shard is flagged too.
 - **Test:** `ReportLimitsTest.flagsTheTimedOutListOfAShardThatHasReachedItsBound`.
-- **Open:** The ids are only in memory until the shard finishes the repair, so a crash before that loses them, without a flag. Their clients got an error. A fix needs a new record, and was not attempted. `CutoverTest.commandThatTheFenceHoldsTooLongIsListedAfterACrash` is expected to fail.
+- **After a crash or a move** the ids were lost too, since they were only in memory until the shard finished the repair. Each is now a record of its own (`CommandTimedOut`), without a bound. The error does not wait for that record, because a long fence often means that the log is unavailable. So a crash since the selector's end also flags the list, even one long after the repair. Tests: `CutoverTest.commandThatTheFenceHoldsTooLongIsListedAfterACrash`, `ReportLimitsTest.namesACrashedShardOnWhichNoMemberHasWritten`.

@@ -9,9 +9,10 @@
 **Fix.** Such a row has `undone_by_repair`, unless a surviving request has repeated the effect. New runs now record their repetitions too, and the cached
 worklist changes with those and with each finished repair. The row stays, since a person may have executed it.
 
-**Left open.** The row counts as open until it is signed off, and the later repair's own lists do not name it. The two belong together: while only this row
-tells a person to reverse an executed payout, it must not close by itself. No fix was attempted.
+The flagged row no longer counts as open, and no sign-off by category covers it. The later repair's worklist has it as an open `undone_effect`, which tells a person to
+reverse it. While a surviving request repeats the effect, the two swap. Neither row is removed, so that an equal `reviewed_total` still means an equal list.
 
-**Cost.** A record for each repeated emit of a new run. A worklist with an undone row also reads the records of all later repairs.
+**Cost.** A record for each repeated emit of a new run. A worklist reads the retained records of all earlier repairs, and with an undone row those of the later ones too.
+A new status, and the member `open` in each row.
 
-**Test.** `UndoneWithheldEffectTest`. Its `undoneEffectDoesNotCountAsOpen` and `repairListsTheWithheldEffectsOfTheRequestsThatItUndoes` are expected failures.
+**Tests.** `UndoneWithheldEffectTest`, `WorklistViewTest.signOffOfACategoryOmitsASuspendedEffect`.

@@ -196,6 +196,8 @@ declare namespace Api {
     note: string;
   }
   interface WorklistItem extends Effect {
+    open: boolean;
+    undone_by_repair?: string | null;
     sign_off: SignOff | null;
     later_sign_offs?: SignOff[];
   }

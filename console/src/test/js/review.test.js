@@ -14,8 +14,8 @@ import {
   waitForHeldCount,
 } from "./script-fixture.js";
 
-/** On a busy machine, the next trace can precede the preview of a single sample. */
-const DIALOG_SAMPLE_COUNT = 20;
+/** Each sample must be right. There are several, since a periodic trace can hide a stale preview in one of them. */
+const DIALOG_SAMPLE_COUNT = 3;
 
 /** Plans the repair of one write by a new principal. @param {string} principal also the key of the write */
 async function createPlan(principal) {
@@ -89,7 +89,7 @@ describe("the console's reviews", () => {
     await cluster.callAdmin(`${path}/cancel`, {});
   });
 
-  it("known issue: the Apply dialog omits requests that were tainted after the plan's last trace", async () => {
+  it("counts in the Apply dialog the requests that were tainted after the plan's last trace", async () => {
     const { path, taintRequest, waitForTrace } = await createPlan("recent");
     await openFragment(`${path}/apply`);
     let requestCount = 1;
@@ -101,17 +101,37 @@ describe("the console's reviews", () => {
       requestCount++;
       await route.continue();
     });
-    async function checkDialogCounts() {
-      for (let sample = 0; sample < DIALOG_SAMPLE_COUNT; sample++) {
-        await tab.clickButton("Apply…");
-        const description = await tab.page.getByText(/This undoes \d+/).innerText();
-        await tab.clickButton("Go back");
-        const shownCount = Number(/This undoes (\d+)/.exec(description)?.[1]);
-        assert.equal(shownCount, requestCount, `the dialog omits ${requestCount - shownCount} of the requests`);
-      }
+    for (let sample = 0; sample < DIALOG_SAMPLE_COUNT; sample++) {
+      await tab.clickButton("Apply…");
+      const description = await tab.page.getByText(/This undoes \d+/).innerText();
+      await tab.clickButton("Go back");
+      const shownCount = Number(/This undoes (\d+)/.exec(description)?.[1]);
+      assert.equal(shownCount, requestCount, `the dialog omits ${requestCount - shownCount} of the requests`);
     }
-    await assert.rejects(checkDialogCounts, /the dialog omits 1 of the requests/);
     await tab.page.unrouteAll({ behavior: "wait" });
+    await cluster.callAdmin(`${path}/cancel`, {});
+  });
+
+  it("refreshes the Apply dialog's preview only after a running computation has ended", async () => {
+    const { path } = await createPlan("running");
+    await openFragment(`${path}/apply`);
+    await tab.page.getByRole("button", { name: "Apply…" }).waitFor();
+    let isRunning = true;
+    /** @type {boolean[]} */
+    const refreshesWhileRunning = [];
+    await tab.page.route("**/summary*", async (route) => {
+      const isRefresh = route.request().url().endsWith("refresh=true");
+      if (isRefresh) refreshesWhileRunning.push(isRunning);
+      if (isRefresh || !isRunning) return route.continue();
+      const summary = await cluster.callAdmin(`${path}/summary`);
+      isRunning = false;
+      return route.fulfill({ json: { ...summary, ready: false, changes: null } });
+    });
+    await tab.clickButton("Apply…");
+    await tab.waitForDialogText("This undoes 1 request");
+    await tab.clickButton("Go back");
+    await tab.page.unrouteAll({ behavior: "wait" });
+    assert.deepEqual(refreshesWhileRunning, [false]);
     await cluster.callAdmin(`${path}/cancel`, {});
   });
 

@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.coordinator.RepairStatus;
 import dev.untaint.core.repair.Selector;
-import dev.untaint.faults.ExpectedFailure;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -36,7 +35,6 @@ class PlanCountsTest {
     }
 
     @Test
-    @ExpectedFailure(message = "the sizes of the plan.*\\[1L, 2L\\]")
     void planKeepsItsCountsAfterAnApplyStopsAtItsMaximum() {
         scenario.getSimulation().getAdministrator().submitAfter(0, new MetadataCommand.Apply(1, 1));
 
@@ -44,7 +42,6 @@ class PlanCountsTest {
     }
 
     @Test
-    @ExpectedFailure(message = "the sizes of the plan.*\\[1L, 2L\\]")
     void planKeepsItsCountsAfterTheCoordinatorChanges() {
         scenario.getCluster().getMetadataLog().electLeader();
 

@@ -10,7 +10,6 @@ import dev.untaint.api.HandlerOption;
 import dev.untaint.api.Service;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.Selector;
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.launcher.ClusterSpec;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -71,12 +70,14 @@ class UndoneWithheldEffectTest {
 
             runResubmission(admin, secondId);
             waitForPayouts(admin, firstId, "7", "720 undone by " + secondId);
-            waitForPayouts(admin, secondId, "80");
+            waitForPayouts(admin, secondId, "7", "720 undone by " + secondId, "80");
+            assertThat(listOpenEffects(admin, firstId)).containsExactly("new_effect 7");
+            assertThat(listOpenEffects(admin, secondId))
+                    .containsExactlyInAnyOrder("undone_effect 720", "changed_effect 80");
         }
     }
 
     @Test
-    @ExpectedFailure(message = "the open effects of the undone order")
     void undoneEffectDoesNotCountAsOpen() throws Exception {
         try (TestCluster cluster = startCluster()) {
             AdminClient admin = cluster.getAdminClient();
@@ -92,18 +93,23 @@ class UndoneWithheldEffectTest {
     }
 
     @Test
-    @ExpectedFailure(message = "the payouts on the second repair's worklist")
     void repairListsTheWithheldEffectsOfTheRequestsThatItUndoes() throws Exception {
         try (TestCluster cluster = startCluster()) {
             runFirstIncident(cluster);
 
             String secondId = runRepair(cluster, "inflater");
 
-            assertThat(cluster.getAdminClient().getList(AdminClient.getRepairPath(secondId) + "/worklist"))
-                    .map(row -> row.path("payload").asLong())
+            assertThat(listOpenEffects(cluster.getAdminClient(), secondId))
                     .as("the payouts on the second repair's worklist")
-                    .contains(720L);
+                    .containsExactlyInAnyOrder("undone_effect 7", "undone_effect 720");
         }
+    }
+
+    private static List<String> listOpenEffects(AdminClient admin, String repairId) throws Exception {
+        return admin.getList(AdminClient.getRepairPath(repairId) + "/worklist?open=true").stream()
+                .map(row -> row.path("status").asString() + " "
+                        + row.path("payload").asLong())
+                .toList();
     }
 
     private TestCluster startCluster() throws Exception {

@@ -11,7 +11,17 @@ const STATUSES_BY_SEVERITY = [
   ["info", ["tracing", "planned", "staging", "fencing", "applying", "running", "compensable", "read"]],
   [
     "warning",
-    ["tainted", "unknown", "write", "open", "changed_effect", "compensated_effect", "new_effect", "conflicting_write"],
+    [
+      "tainted",
+      "unknown",
+      "write",
+      "open",
+      "changed_effect",
+      "compensated_effect",
+      "new_effect",
+      "undone_effect",
+      "conflicting_write",
+    ],
   ],
   ["danger", ["marked", "blocked", "irreversible", "compensation_failed", "failed", "effect", "down"]],
   ["warning", ["failover", "not_ready", "draining", "stopping"]],

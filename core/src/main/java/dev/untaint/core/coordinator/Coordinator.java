@@ -251,7 +251,12 @@ public final class Coordinator implements ReplicatedStateMachine {
 
     /** Returns whether the groups' leaders hold the closure of an uncommitted repair, and has it traced if not. */
     public boolean requestClosure(long repairId) {
-        return leader != null && leader.requestClosure(repairId);
+        return requestClosure(repairId, Long.MIN_VALUE);
+    }
+
+    /** Likewise for a closure with all that was durable at {@code afterMillis}, on this node's monotonic clock. */
+    public boolean requestClosure(long repairId, long afterMillis) {
+        return leader != null && leader.requestClosure(repairId, afterMillis);
     }
 
     /** A follower knows only the durable part of the status. */

@@ -110,10 +110,10 @@ final class CoordinatorLeader {
         return layoutControl.createStatus();
     }
 
-    boolean requestClosure(long repairId) {
+    boolean requestClosure(long repairId, long afterMillis) {
         scheduler.keepPlanTraced(repairId);
         RunControl run = scheduler.findRun(repairId);
-        return run != null && run.getCompleteCounts() != null;
+        return run != null && run.requestRoundAfter(afterMillis);
     }
 
     boolean isIdle() {

@@ -118,7 +118,7 @@ final class MetadataResumption {
                 "",
                 0,
                 commit.selectorEndMillis(),
-                new Repair.Plan(counts, 0),
+                new Repair.Plan(counts, 0, null),
                 new Repair.Committed(commit.epoch(), found.attempt(), counts),
                 0,
                 null);

@@ -9,7 +9,6 @@ import dev.untaint.core.repair.TraceCounts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -103,9 +102,7 @@ final class ProgressMonitor {
                         case STAGE -> Phase.STAGING;
                         case FENCE, PREPARE -> Phase.FENCING;
                     };
-            TraceCounts counts = phase == Phase.PLANNED
-                    ? Objects.requireNonNullElse(run.getCompleteCounts(), status.counts())
-                    : run.getCounts();
+            TraceCounts counts = phase == Phase.PLANNED ? status.counts() : run.getCounts();
             status = new RepairStatus(repair, phase, List.of(), counts, counts.dirtyFields(), 0);
         }
         RepairProgress progress = progressByRepair.get(repair.id());

@@ -33,8 +33,23 @@ public record Repair(
 
     private static final int MAX_RETAINED_IDS = 100;
 
-    /** {@code durationMillis} counts from the creation of the repair to its first complete closure. */
-    public record Plan(TraceCounts counts, long durationMillis) {}
+    /**
+     * @param counts those of the first complete closure
+     * @param durationMillis from the creation of the repair to that closure
+     * @param laterCounts those of the last recorded round, or null if no round has differed from the first
+     */
+    public record Plan(
+            TraceCounts counts,
+            long durationMillis,
+            @Since(6) @Nullable TraceCounts laterCounts) {
+        TraceCounts getLatestCounts() {
+            return laterCounts == null ? counts : laterCounts;
+        }
+
+        Plan withLaterCounts(TraceCounts next) {
+            return new Plan(counts, durationMillis, next);
+        }
+    }
 
     /**
      * The legal transitions:

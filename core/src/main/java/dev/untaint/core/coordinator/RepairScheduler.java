@@ -192,16 +192,20 @@ final class RepairScheduler {
         if (counts == null) {
             return;
         }
-        if (repair.plan() == null) {
+        Repair.Plan plan = repair.plan();
+        if (plan == null) {
             if (!applying) {
                 keepPlanTraced(repair.id());
             }
             // The creation time is that of the later of two clocks, so it can be ahead of the cluster time.
             long durationMillis = Math.max(0, term.getClusterMillis() - repair.createdMillis());
-            proposeCommand(new MetadataCommand.RecordPlan(repair.id(), new Repair.Plan(counts, durationMillis)));
+            proposeCommand(new MetadataCommand.RecordPlan(repair.id(), new Repair.Plan(counts, durationMillis, null)));
+        } else if (repair.state() instanceof Repair.Unapplied && !counts.equals(plan.getLatestCounts())) {
+            proposeCommand(new MetadataCommand.RecordPlan(repair.id(), plan.withLaterCounts(counts)));
         } else if (repair.state() instanceof Repair.Queued queued
                 && run.isCountedAfterApply()
                 && counts.taintedRequests() > queued.maxTaintedRequests()) {
+            term.propose(new MetadataCommand.RecordPlan(repair.id(), plan.withLaterCounts(counts)), _ -> {});
             proposeCommand(new MetadataCommand.Suspend(
                     repair.id(),
                     "stopped before the commit: the closure has " + counts.taintedRequests() + " requests, and at most "

@@ -34,7 +34,8 @@ public record RepairStatus(
     static RepairStatus of(Repair repair) {
         Repair.Plan plan = repair.plan();
         Repair.Committed commit = repair.findCommit();
-        TraceCounts counts = commit != null ? commit.counts() : plan != null ? plan.counts() : TraceCounts.ZERO;
+        TraceCounts counts =
+                commit != null ? commit.counts() : plan != null ? plan.getLatestCounts() : TraceCounts.ZERO;
         if (repair.state() instanceof Repair.Done done) {
             return new RepairStatus(repair, Phase.DONE, List.of(), counts, done.changedFields(), done.changedFields());
         }

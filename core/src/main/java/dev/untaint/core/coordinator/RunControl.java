@@ -56,6 +56,11 @@ final class RunControl {
     private @Nullable Stamp attempt;
     private long round = 1;
     private long roundStartMillis;
+    private long completeRoundStartMillis = Long.MIN_VALUE;
+
+    /** A reader waits for a complete round that has started after this time. */
+    private long requestedMillis = Long.MIN_VALUE;
+
     private long refreshMillis = PLAN_REFRESH_MILLIS;
     private long previousRoundMillis = Long.MAX_VALUE;
     private long convergenceMillis;
@@ -89,6 +94,12 @@ final class RunControl {
     /** Returns the counts of the last complete round, or null if there is none. */
     @Nullable TraceCounts getCompleteCounts() {
         return completeCounts;
+    }
+
+    /** Returns whether a round is complete that started after {@code timeMillis}, and has one started if not. */
+    boolean requestRoundAfter(long timeMillis) {
+        requestedMillis = Math.max(requestedMillis, timeMillis);
+        return completeRoundStartMillis > timeMillis;
     }
 
     /** Returns whether the last complete round began after the apply. The counts of a plan's round can be stale. */
@@ -143,6 +154,7 @@ final class RunControl {
             return;
         }
         completeCounts = getCounts();
+        completeRoundStartMillis = roundStartMillis;
         countedAfterApply = phase != RunPhase.TRACE;
         if (applying) {
             LOG.info(
@@ -162,7 +174,7 @@ final class RunControl {
                     || convergenceMillis >= MAX_CONVERGENCE_MILLIS;
             previousRoundMillis = elapsedMillis;
             startRound(converged ? RunPhase.FENCE : RunPhase.STAGE, converged ? createStamp.get() : null, nowMillis);
-        } else if (applying || elapsedMillis >= refreshMillis) {
+        } else if (applying || elapsedMillis >= refreshMillis || roundStartMillis <= requestedMillis) {
             startRound(applying ? RunPhase.STAGE : RunPhase.TRACE, null, nowMillis);
         }
     }

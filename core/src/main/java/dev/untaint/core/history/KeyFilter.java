@@ -29,7 +29,10 @@ public record KeyFilter(Predicate<String> isSelected) {
         return switch (record) {
             // The source keeps its lines in the reports of earlier repairs.
             case StreamRecord.EffectResolved resolved -> StoreLayout.createEffectRemoval(resolved);
-            case StreamRecord.Resubmitted _, StreamRecord.Withheld _, StreamRecord.IrreversibleEffects _ -> null;
+            case StreamRecord.Resubmitted _,
+                    StreamRecord.Withheld _,
+                    StreamRecord.IrreversibleEffects _,
+                    StreamRecord.CommandTimedOut _ -> null;
             case StreamRecord.RepairFinished finished -> new StreamRecord.RepairFinished(finished.epoch(), new long[0]);
             case StreamRecord.BaseEntries entries -> filterEntries(entries);
             default -> filterRecord(record);

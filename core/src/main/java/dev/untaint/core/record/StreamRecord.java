@@ -111,7 +111,7 @@ public sealed interface StreamRecord {
     /**
      * The shard has applied every compensation, resolved every effect, and dropped the pending sends of members.
      *
-     * @param timedOutRequestIds commands that failed because the fence held them too long; at most
+     * @param timedOutRequestIds what earlier releases wrote in place of {@link CommandTimedOut}; at most
      *     {@link #MAX_TIMED_OUT_IDS}
      */
     @Tag(9)
@@ -163,6 +163,14 @@ public sealed interface StreamRecord {
      */
     @Tag(40)
     record QueryDiscarded(int epoch, long requestId) implements RepairRecord {}
+
+    /**
+     * A command has failed because a fence held it too long.
+     *
+     * @param epoch that of the next repair that the shard finishes
+     */
+    @Tag(45)
+    record CommandTimedOut(int epoch, long requestId) implements RepairRecord {}
 
     /** Follows the last step of a child request that has several, and adds the outcome to its marker. */
     @Tag(50)

@@ -1,6 +1,12 @@
 package dev.untaint.core.report;
 
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.group.StreamState;
+import dev.untaint.core.history.History;
+import dev.untaint.core.history.Index;
+import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.report.block.PartOutput;
 import dev.untaint.core.report.block.ReportBlock;
@@ -73,7 +79,7 @@ public enum ReportPart {
                             "records of the oldest requests have expired in log group " + source.group()));
                 }
             }
-            case TIMED_OUT -> listTimedOut(source, output);
+            case TIMED_OUT -> listTimedOut(source, shards, output);
             case CHANGES -> new ChangeScan(source, scan, shards, Set.of(RowBlock.Kind.CHANGE), output).run();
             case EFFECTS -> new ChangeScan(source, scan, shards, Set.of(RowBlock.Kind.EFFECT), output).run();
             case VIOLATIONS -> new ChangeScan(source, scan, shards, Set.of(RowBlock.Kind.VIOLATION), output).run();
@@ -93,18 +99,39 @@ public enum ReportPart {
         writer.flush();
     }
 
-    private static void listTimedOut(GroupClosure source, PartOutput output) {
+    private static void listTimedOut(GroupClosure source, ShardAccess shards, PartOutput output) {
+        if (!source.committed()) {
+            return;
+        }
         RowBlockWriter writer = output.createWriter();
-        source.forEachRecord(StreamRecord.RepairFinished.class, (shard, record) -> {
-            for (long requestId : record.timedOutRequestIds()) {
+        History history = source.history();
+        // A command can time out in an aborted attempt, before the closure's first offset.
+        history.find(Index.REPAIR, Terms.ofRepair(source.closure().epoch()), 0, history.getEndOffset(), stored -> {
+            long[] requestIds = switch (stored.record()) {
+                case StreamRecord.CommandTimedOut command -> new long[] {command.requestId()};
+                case StreamRecord.RepairFinished finished -> finished.timedOutRequestIds();
+                default -> new long[0];
+            };
+            ShardInfo shard = source.topology().getShard(stored.shardId());
+            for (long requestId : requestIds) {
                 writer.addRow(
                         RowBlock.Category.of(RowBlock.Kind.PLAIN), new ReportRow.TimedOut(requestId, shard.service()));
             }
-            if (record.timedOutRequestIds().length >= StreamRecord.RepairFinished.MAX_TIMED_OUT_IDS) {
+            if (requestIds.length >= StreamRecord.RepairFinished.MAX_TIMED_OUT_IDS) {
                 output.addBlock(new ReportBlock.Gap("shard " + shard.getName() + " has recorded only its first "
-                        + record.timedOutRequestIds().length + " timed-out commands"));
+                        + requestIds.length + " timed-out commands"));
             }
+            return true;
         });
         writer.flush();
+        // A command gets its error before the record is durable. Only the time of the last crash is known.
+        Closure closure = source.closure();
+        long fromMillis = Math.min(closure.selector().toMillis(), closure.cutoverMillis());
+        for (StreamState stream : shards.listStreams()) {
+            if (stream.lastCrashMillis() > fromMillis) {
+                String name = source.topology().getShard(stream.shardId()).getName();
+                output.addBlock(new ReportBlock.Gap("shard " + name + " may have lost timed-out commands in a crash"));
+            }
+        }
     }
 }

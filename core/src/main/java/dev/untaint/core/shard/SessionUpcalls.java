@@ -102,11 +102,6 @@ final class SessionUpcalls implements OutboxHost, RepairHost {
     }
 
     @Override
-    public long[] takeTimedOutRequestIds() {
-        return session.calls.holds.takeTimedOutRequestIds();
-    }
-
-    @Override
     public void onKeyDrain(StreamMessage.@Nullable KeyDrain drain) {
         session.calls.handover.onDirective(drain);
     }

@@ -61,6 +61,7 @@ public final class StoreLayout {
             }
             case StreamRecord.QueryBatch _,
                     StreamRecord.QueryDiscarded _,
+                    StreamRecord.CommandTimedOut _,
                     StreamRecord.Withheld _,
                     StreamRecord.Resubmitted _,
                     StreamRecord.IrreversibleEffects _ -> {}

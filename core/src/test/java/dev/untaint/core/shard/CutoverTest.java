@@ -13,7 +13,6 @@ import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
-import dev.untaint.faults.ExpectedFailure;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -293,14 +292,11 @@ class CutoverTest extends ShardFixture {
 
         group.commit();
         advance(400);
-        assertThat(group.getRecords(StreamRecord.RepairFinished.class)
-                        .getFirst()
-                        .timedOutRequestIds())
-                .containsExactly(request.id());
+        assertThat(group.getRecords(StreamRecord.CommandTimedOut.class))
+                .containsExactly(new StreamRecord.CommandTimedOut(1, request.id()));
     }
 
     @Test
-    @ExpectedFailure(message = "the timed-out commands")
     void commandThatTheFenceHoldsTooLongIsListedAfterACrash() {
         RequestInfo request = createRemoteRequest(false);
         group.fence();
@@ -311,9 +307,9 @@ class CutoverTest extends ShardFixture {
         crashAfterNextAppend();
         fenceAndCommit();
         advance(400);
-        long[] requestIds =
-                group.getRecords(StreamRecord.RepairFinished.class).getFirst().timedOutRequestIds();
-        assertThat(requestIds).as("the timed-out commands").containsExactly(request.id());
+        assertThat(group.getRecords(StreamRecord.RepairFinished.class)).hasSize(1);
+        assertThat(group.getRecords(StreamRecord.CommandTimedOut.class))
+                .containsExactly(new StreamRecord.CommandTimedOut(1, request.id()));
     }
 
     private static FeedItem.OperationCall createMax(long argument) {

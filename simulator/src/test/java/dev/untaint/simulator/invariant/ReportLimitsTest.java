@@ -12,6 +12,7 @@ import dev.untaint.core.repair.Selector;
 import dev.untaint.core.report.ReportPart;
 import dev.untaint.core.report.block.PartOutput;
 import dev.untaint.core.report.block.ReportBlock;
+import dev.untaint.core.report.block.ReportGaps;
 import dev.untaint.core.report.scan.GroupClosure;
 import dev.untaint.core.report.scan.ReportMemory;
 import dev.untaint.core.report.scan.ScanTasks;
@@ -19,6 +20,7 @@ import dev.untaint.core.shard.stream.ShardOptions;
 import dev.untaint.simulator.Simulation;
 import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.environment.EventQueue;
+import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.EffectType;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
@@ -69,20 +71,50 @@ class ReportLimitsTest {
         assertThat(blocks).filteredOn(ReportBlock.Gap.class::isInstance).hasSize(expectedGapCount);
     }
 
-    /** Repairs a command with a write and an executed payout, and reads its effects with a memory budget of 0. */
-    private List<byte[]> listEffectsWithoutMemory() throws Exception {
+    @ParameterizedTest
+    @CsvSource({
+        "TIMED_OUT, may have lost timed-out commands in a crash",
+        "EXPOSED, 'has crashed, so a listed query may have got no response'"
+    })
+    void namesACrashedShardOnWhichNoMemberHasWritten(ReportPart part, String expectedReason) throws Exception {
+        var cluster = new Simulation(
+                events, new ClusterOptions(2, 2, 1, ClusterOptions.LONG_RETENTION_MILLIS, 0, ShardOptions.DEFAULTS));
+        repairForgery(cluster);
+        assertThat(listGapReasons(cluster, part)).isEmpty();
+
+        var shard = cluster.getCluster().getOwner("s1", "b");
+        shard.getProcess().crash();
+        shard.restart(SimulatedStore.Recovery.INTACT);
+        events.runFor(10_000);
+
+        assertThat(listGapReasons(cluster, part)).singleElement().asString().endsWith(expectedReason);
+    }
+
+    private static List<String> listGapReasons(Simulation cluster, ReportPart part) throws Exception {
+        var gaps = new ReportGaps();
+        gaps.extractFrom(new SimulatedReports(cluster.getCluster().getDurableState())
+                        .readPart(part, 1, true, SimulatedReports::createMemory))
+                .forEachBlock(_ -> {});
+        return gaps.listReasons();
+    }
+
+    /** Repairs a command with a write and an executed payout. */
+    private void repairForgery(Simulation cluster) {
         events.runFor(5_000);
-        simulation.submit(
+        cluster.submit(
                 "forger",
                 Program.createCommand(
                         new ServiceKey("s0", "a"),
                         new Instruction.Add("balance", 1),
                         new Instruction.Emit(EffectType.PAYOUT, 0)));
         events.runFor(2_000);
-        simulation.getAdministrator().createRepair(now -> new Selector("forger", 0, now, null, null), true, _ -> {});
+        cluster.getAdministrator().createRepair(now -> new Selector("forger", 0, now, null, null), true, _ -> {});
         events.runFor(5_000);
-        assertThat(simulation.getCluster().getDurableState().getDoneEpoch()).isOne();
+        assertThat(cluster.getCluster().getDurableState().getDoneEpoch()).isOne();
+    }
 
+    private List<byte[]> listEffectsWithoutMemory() throws Exception {
+        repairForgery(simulation);
         List<byte[]> lines = new ArrayList<>();
         reports.readPart(ReportPart.EFFECTS, 1, true, () -> new ReportMemory(new MemoryBudget(0)))
                 .forEachRowBlock(block -> block.forEachLine(lines::add));

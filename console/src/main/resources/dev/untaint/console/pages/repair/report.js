@@ -15,6 +15,11 @@ export function countEffects({ effects }, ...statuses) {
   return effects.filter(({ status }) => statuses.includes(status)).reduce((sum, { count }) => sum + count, 0);
 }
 
+/** @param {Api.Summary} summary */
+function hasPreview({ requests, changes, committed }) {
+  return committed || (requests !== null && changes !== null);
+}
+
 /**
  * Polls the summary, whose sections are null while they are being computed, until isSufficient holds.
  * @param {string} path @param {Query} query of the first call @param {AbortSignal} signal
@@ -91,12 +96,9 @@ export function createReportView({ signal, path, repair }, render) {
   }
   /** Computes and shows the plan's current preview. One of another size still needs a review. @param {AbortSignal} previewSignal */
   async function computePreview(previewSignal) {
-    const summary = await waitForSummary(
-      path,
-      { refresh: "true" },
-      previewSignal,
-      ({ requests, changes, committed }) => committed || (requests !== null && changes !== null),
-    );
+    // A refresh does not replace a preview that is still being computed, which may be older than this call.
+    await waitForSummary(path, {}, previewSignal, hasPreview);
+    const summary = await waitForSummary(path, { refresh: "true" }, previewSignal, hasPreview);
     if (summary.requests?.total === findReview(repair)?.requestCount) acceptPreview(summary);
     else showReport(false);
     return summary;

@@ -24,6 +24,7 @@ const MEANINGS_BY_STATUS = new Map([
   ["changed_effect", "Withheld, not executed: it differs from an effect that an earlier run may have executed."],
   ["compensated_effect", "Withheld, not executed again: the repair compensated it."],
   ["new_effect", "Withheld, not executed: the original request did not emit it."],
+  ["undone_effect", "Withheld on an earlier worklist, and now undone: do not execute it, and reverse it if you have."],
 ]);
 
 /** @type {Field[]} */
@@ -107,8 +108,14 @@ export function renderWorklistTab(context) {
   }
 
   /** @param {Api.WorklistItem} item */
-  function createItemButton({ effect_id: effectId, sign_off: signOff }) {
-    if (!context.isOperator) return signOff === null && createBadge("open");
+  function createItemButton({ effect_id: effectId, sign_off: signOff, open, undone_by_repair: undoingRepairId }) {
+    if (!open && signOff === null)
+      return renderMuted(
+        undoingRepairId
+          ? `Do not execute it: repair ${undoingRepairId} has undone its request.`
+          : "A later run has repeated it: see its earlier worklist.",
+      );
+    if (!context.isOperator) return open && createBadge("open");
     const subject = `effect ${effectId}`;
     /** @param {string} title @param {string} confirmLabel */
     const confirmNote = (title, confirmLabel) =>

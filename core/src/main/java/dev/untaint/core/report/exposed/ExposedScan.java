@@ -38,6 +38,7 @@ public final class ExposedScan {
         } else if (!complete) {
             output.addBlock(new ReportBlock.Gap("a shard of " + groupName + " dropped query records"));
         }
+        reportCrashes();
         RowBlockWriter writer = output.createWriter();
         ExposedQueries.findDiscarded(
                 scan,
@@ -54,6 +55,18 @@ public final class ExposedScan {
             if (shardIds.contains(stream.shardId()) && stream.lastCrashMillis() >= firstCorruptionMillis) {
                 String name = scan.topology().getShard(stream.shardId()).getName();
                 output.addBlock(new ReportBlock.Gap("shard " + name + " may have lost query records in a crash"));
+            }
+        }
+    }
+
+    /** The root call of a query can be on any shard, and a crash of that one discards no attempt. */
+    private void reportCrashes() {
+        long firstCorruptionMillis = ExposedQueries.getFirstCorruptionMillis(scan.closure());
+        for (StreamState stream : shards.listStreams()) {
+            if (stream.lastCrashMillis() >= firstCorruptionMillis) {
+                String name = scan.topology().getShard(stream.shardId()).getName();
+                output.addBlock(new ReportBlock.Gap(
+                        "shard " + name + " has crashed, so a listed query may have got no response"));
             }
         }
     }

@@ -1,7 +1,9 @@
 package dev.untaint.core.report.scan;
 
 import dev.untaint.core.cluster.MemoryBudget;
+import dev.untaint.core.cluster.SpillFile;
 import dev.untaint.core.trace.closure.Refusals;
+import org.jspecify.annotations.Nullable;
 
 /** One report's part of a node's {@link MemoryBudget}. Closing it releases all its allocations. Thread-safe. */
 public final class ReportMemory implements AutoCloseable {
@@ -18,6 +20,11 @@ public final class ReportMemory implements AutoCloseable {
 
     public Allocation createAllocation() {
         return new Allocation();
+    }
+
+    /** Returns null if the budget has no disk space. */
+    public @Nullable SpillFile createSpillFile() {
+        return reservation.getBudget().createSpillFile();
     }
 
     @Override

@@ -5,11 +5,8 @@ import dev.untaint.core.coordinator.SignOff.Category;
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.report.block.ReportRow;
-import dev.untaint.core.report.scan.BudgetedIdSet;
-import dev.untaint.core.report.scan.ReportMemory;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import dev.untaint.core.report.worklist.EffectIdStorage.IdSet;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,10 +22,18 @@ public final class Worklist {
             .thenComparing(Category::type)
             .thenComparing(Category::status);
 
-    public static final List<String> STATUSES = Stream.<Enum<?>>concat(
-                    Stream.of(EffectStatus.IRREVERSIBLE, EffectStatus.UNKNOWN, EffectStatus.COMPENSATION_FAILED),
-                    Stream.of(WithheldKind.values()).filter(WithheldKind::needsSignOff))
-            .map(ReportRow.Effect::formatStatus)
+    /** The status of an effect on an earlier worklist, whose request this repair has undone. */
+    public static final String UNDONE_STATUS = "undone_effect";
+
+    public static final List<String> STATUSES = Stream.concat(
+                    Stream.<Enum<?>>concat(
+                                    Stream.of(
+                                            EffectStatus.IRREVERSIBLE,
+                                            EffectStatus.UNKNOWN,
+                                            EffectStatus.COMPENSATION_FAILED),
+                                    Stream.of(WithheldKind.values()).filter(WithheldKind::needsSignOff))
+                            .map(ReportRow.Effect::formatStatus),
+                    Stream.of(UNDONE_STATUS))
             .toList();
 
     /** A resubmission can add effects to a category that {@code canGrow}. No category shrinks. */
@@ -40,18 +45,16 @@ public final class Worklist {
 
     public record Summary(long total, long open, List<CategoryCounts> categories) {}
 
-    private final ReportMemory memory;
-    private final Map<Category, BudgetedIdSet> idsByCategory = new TreeMap<>(CATEGORY_ORDER);
+    private final EffectIdStorage storage;
 
-    /** The ids of the categories that can grow, again, since a set cannot list them. */
-    private final Map<Category, LongArrayList> growingIdsByCategory = new HashMap<>();
+    /** The sets of the categories that can grow are listed. */
+    private final Map<Category, IdSet> idsByCategory = new TreeMap<>(CATEGORY_ORDER);
 
-    private final ReportMemory.Allocation growingAllocation;
-    private long growingCount;
+    private final IdSet suspendedIds;
 
-    public Worklist(ReportMemory memory) {
-        this.memory = memory;
-        growingAllocation = memory.createAllocation();
+    public Worklist(EffectIdStorage storage) {
+        this.storage = storage;
+        suspendedIds = storage.createSet(false);
     }
 
     /** Returns null if the effect is not on the worklist. */
@@ -64,26 +67,31 @@ public final class Worklist {
     }
 
     public WorklistView createView(List<SignOff> signOffs) {
-        return new WorklistView(idsByCategory, growingIdsByCategory, signOffs);
+        return new WorklistView(idsByCategory, suspendedIds, signOffs);
     }
 
     /** Returns false if the effect needs no person, or is listed already. */
     public boolean addEffect(Category category, long effectId) {
-        return STATUSES.contains(category.status())
-                && idsByCategory
-                        .computeIfAbsent(category, _ -> new BudgetedIdSet(memory))
-                        .add(effectId);
+        return addId(category, effectId, false);
     }
 
-    /** As {@link #addEffect}, for an effect that a resubmission has withheld. */
-    public boolean addResubmissionEffect(Category category, long effectId) {
-        boolean isNew = addEffect(category, effectId);
-        if (isNew) {
-            growingIdsByCategory
-                    .computeIfAbsent(category, _ -> new LongArrayList())
-                    .add(effectId);
-            growingAllocation.growTo(++growingCount * 2 * Long.BYTES);
+    /**
+     * As {@link #addEffect}, for an effect that a resubmission has withheld.
+     *
+     * @param isSuspended the effect needs no person at present, so it is not open, and no category's sign-off covers it
+     */
+    public boolean addResubmissionEffect(Category category, long effectId, boolean isSuspended) {
+        boolean isNew = addId(category, effectId, true);
+        if (isNew && isSuspended) {
+            suspendedIds.add(effectId);
         }
         return isNew;
+    }
+
+    private boolean addId(Category category, long effectId, boolean canGrow) {
+        return STATUSES.contains(category.status())
+                && idsByCategory
+                        .computeIfAbsent(category, _ -> storage.createSet(canGrow))
+                        .add(effectId);
     }
 }

@@ -3,20 +3,20 @@ package dev.untaint.core.report.worklist;
 import dev.untaint.core.coordinator.SignOff;
 import dev.untaint.core.coordinator.SignOff.Category;
 import dev.untaint.core.record.Ids;
-import dev.untaint.core.report.scan.BudgetedIdSet;
+import dev.untaint.core.report.worklist.EffectIdStorage.IdSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** A {@link Worklist} with its sign-offs, of which an effect may have several. Immutable. */
 public final class WorklistView {
-    private final Map<Category, BudgetedIdSet> idsByCategory;
-    private final Map<Category, LongArrayList> growingIdsByCategory;
+    private final Map<Category, IdSet> idsByCategory;
+    private final IdSet suspendedIds;
     private final Long2ObjectOpenHashMap<List<Entry>> entriesById = new Long2ObjectOpenHashMap<>();
 
     /** Only for the categories that cannot grow. */
@@ -25,24 +25,21 @@ public final class WorklistView {
     /** {@code index} is the order of the sign-offs in the log. */
     private record Entry(int index, SignOff signOff, boolean includesSigned) {}
 
-    WorklistView(
-            Map<Category, BudgetedIdSet> idsByCategory,
-            Map<Category, LongArrayList> growingIdsByCategory,
-            List<SignOff> signOffs) {
+    WorklistView(Map<Category, IdSet> idsByCategory, IdSet suspendedIds, List<SignOff> signOffs) {
         this.idsByCategory = idsByCategory;
-        this.growingIdsByCategory = growingIdsByCategory;
+        this.suspendedIds = suspendedIds;
         for (int index = 0; index < signOffs.size(); index++) {
             SignOff signOff = signOffs.get(index);
             addEntries(signOff.effectIds(), new Entry(index, signOff, true));
             for (SignOff.CategorySize signed : signOff.categories()) {
                 Entry entry = new Entry(index, signOff, signed.includesSigned());
-                LongArrayList growingIds = growingIdsByCategory.get(signed.category());
-                if (growingIds == null) {
+                IdSet ids = idsByCategory.get(signed.category());
+                if (signed.effectIds().length == 0 && (ids == null || !ids.isListed())) {
                     entriesByCategory
                             .computeIfAbsent(signed.category(), _ -> new ArrayList<>())
                             .add(entry);
-                } else {
-                    addEntries(listSignedIds(signed, signOff.timeMillis(), growingIds), entry);
+                } else if (ids != null) {
+                    addEntries(listSignedIds(signed, signOff.timeMillis(), ids), entry);
                 }
             }
         }
@@ -52,11 +49,11 @@ public final class WorklistView {
      * A sign-off of schema version 3 has only a count. It covers the effects from before its time if they are that
      * many, and otherwise none, so that a person sees them again.
      */
-    private static long[] listSignedIds(SignOff.CategorySize signed, long timeMillis, LongArrayList ids) {
+    private static long[] listSignedIds(SignOff.CategorySize signed, long timeMillis, IdSet ids) {
         if (signed.effectIds().length > 0) {
             return signed.effectIds();
         }
-        long[] earlierIds = ids.longStream()
+        long[] earlierIds = ids.streamIds()
                 .filter(id -> ids.size() == signed.effectCount() || Ids.getTimeMillis(id) <= timeMillis)
                 .toArray();
         return earlierIds.length == signed.effectCount() ? earlierIds : new long[0];
@@ -81,7 +78,7 @@ public final class WorklistView {
                 category.status(),
                 ids.size(),
                 countOpen(category, ids),
-                growingIdsByCategory.containsKey(category))));
+                ids.isListed())));
         return new Worklist.Summary(
                 categories.stream().mapToLong(Worklist.CategoryCounts::total).sum(),
                 categories.stream().mapToLong(Worklist.CategoryCounts::open).sum(),
@@ -90,13 +87,18 @@ public final class WorklistView {
 
     /** Returns what signs off the open effects of a category as it is now, or with {@code includesSigned} all. */
     public SignOff.CategorySize selectEffects(Worklist.CategoryCounts counts, boolean includesSigned) {
-        long[] effectIds = growingIdsByCategory
-                .getOrDefault(counts.toCategory(), new LongArrayList())
-                .longStream()
-                .filter(id -> includesSigned || !entriesById.containsKey(id))
+        long[] effectIds = Objects.requireNonNull(idsByCategory.get(counts.toCategory()))
+                .streamIds()
+                .filter(id -> entriesById.containsKey(id) ? includesSigned : !suspendedIds.contains(id))
                 .toArray();
-        return new SignOff.CategorySize(
-                counts.toCategory(), includesSigned ? counts.total() : counts.open(), effectIds, includesSigned);
+        int effectCount = counts.canGrow() ? effectIds.length : includesSigned ? counts.total() : counts.open();
+        return new SignOff.CategorySize(counts.toCategory(), effectCount, effectIds, includesSigned);
+    }
+
+    public boolean isOpen(long effectId, Category category) {
+        return !suspendedIds.contains(effectId)
+                && !entriesById.containsKey(effectId)
+                && !entriesByCategory.containsKey(category);
     }
 
     /** Returns the sign-offs of an effect, oldest first. */
@@ -113,7 +115,10 @@ public final class WorklistView {
         return signOffs;
     }
 
-    private int countOpen(Category category, BudgetedIdSet ids) {
+    private int countOpen(Category category, IdSet ids) {
+        if (ids.isListed()) {
+            return (int) ids.streamIds().filter(id -> isOpen(id, category)).count();
+        }
         return entriesByCategory.containsKey(category)
                 ? 0
                 : ids.size()

@@ -77,7 +77,7 @@ public final class CallComponents {
         cleaner = new JournalCleaner(this);
         keyExpiry = new KeyedCommandExpiry(this);
         stop = new GracefulStop(this);
-        holds = new HoldStatistics(context);
+        holds = new HoldStatistics(this);
         handover = new KeyHandover(this);
         policy = new PolicyFollower(this);
         endReporter = new RequestEndReporter(this);

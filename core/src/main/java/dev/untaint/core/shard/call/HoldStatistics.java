@@ -4,15 +4,14 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.shard.stream.Counter;
 import dev.untaint.core.shard.stream.ShardContext;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 
-/** Measures how long fences hold calls, and lists the commands that timed out behind one. A crash loses both. */
+/** Measures how long fences hold calls, which a crash loses, and records the commands that time out behind one. */
 public final class HoldStatistics {
     private static final long MAX_BACKLOG_MILLIS = 300;
     private static final long RECOVERY_MILLIS = 1_000;
 
     private final ShardContext context;
-    private final LongArrayList timedOutIds = new LongArrayList();
+    private final CallComponents parts;
     private int heldCallCount;
     private long recoveryEndMillis = Long.MIN_VALUE;
     private long longestMillis;
@@ -21,8 +20,9 @@ public final class HoldStatistics {
 
     private long activationMillis = Long.MIN_VALUE;
 
-    HoldStatistics(ShardContext context) {
-        this.context = context;
+    HoldStatistics(CallComponents parts) {
+        this.parts = parts;
+        context = parts.context;
     }
 
     /** Returns the longest hold of the last activated repair. */
@@ -80,17 +80,9 @@ public final class HoldStatistics {
     }
 
     void addTimeout(Call call) {
-        if (call.heldSinceMillis != Call.NOT_HELD
-                && !call.query
-                && call.request.id() != Ids.NONE
-                && timedOutIds.size() < StreamRecord.RepairFinished.MAX_TIMED_OUT_IDS) {
-            timedOutIds.add(call.request.id());
+        if (call.heldSinceMillis != Call.NOT_HELD && !call.query && call.request.id() != Ids.NONE) {
+            parts.session.stream.append(
+                    new StreamRecord.CommandTimedOut(parts.repair.getFinishedEpoch() + 1, call.request.id()));
         }
-    }
-
-    public long[] takeTimedOutRequestIds() {
-        long[] ids = timedOutIds.toLongArray();
-        timedOutIds.clear();
-        return ids;
     }
 }

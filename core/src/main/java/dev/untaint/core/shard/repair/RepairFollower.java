@@ -97,6 +97,10 @@ public final class RepairFollower {
         return epoch;
     }
 
+    public int getFinishedEpoch() {
+        return finishedEpoch;
+    }
+
     public boolean isCaughtUp() {
         return caughtUp;
     }

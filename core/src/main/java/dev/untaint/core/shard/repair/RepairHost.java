@@ -27,9 +27,6 @@ public interface RepairHost {
     /** Returns whether calls are held, or the released ones are presumably still running. */
     boolean hasHoldBacklog();
 
-    /** Returns the commands that have timed out behind a fence since the last call. */
-    long[] takeTimedOutRequestIds();
-
     void onKeyDrain(StreamMessage.@Nullable KeyDrain drain);
 
     void onPolicy(Policy policy);

@@ -76,7 +76,7 @@ final class RepairWork {
                     epoch,
                     context.getMonotonicMillis() - startMillis,
                     pacer.describeTimes());
-            session.stream.append(new StreamRecord.RepairFinished(epoch, repair.host.takeTimedOutRequestIds()));
+            session.stream.append(new StreamRecord.RepairFinished(epoch, new long[0]));
             session.stream.awaitDurable(session.stream.getLastPosition(), this::removeOverlayWhenStored);
             repair.onWorkFinished();
         }

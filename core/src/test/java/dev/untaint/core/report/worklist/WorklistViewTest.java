@@ -3,45 +3,78 @@ package dev.untaint.core.report.worklist;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.cluster.MemoryBudget;
+import dev.untaint.core.cluster.SpillFile;
 import dev.untaint.core.coordinator.SignOff;
 import dev.untaint.core.record.Ids;
-import dev.untaint.core.report.scan.BudgetedIdSet;
 import dev.untaint.core.report.scan.ReportMemory;
-import dev.untaint.faults.ExpectedFailure;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WorklistViewTest {
     private static final SignOff.Category CATEGORY = new SignOff.Category("ledger", "payout", "changed_effect");
 
     @Test
     void storedSignOffWithoutIdsKeepsItsEffectsWhenTheCategoryGrows() {
-        BudgetedIdSet idSet = new BudgetedIdSet(new ReportMemory(new MemoryBudget(1 << 20)));
-        LongArrayList ids = new LongArrayList();
+        Worklist worklist = createWorklist(new MemoryBudget(1 << 20));
         for (int index = 1; index <= 60; index++) {
-            ids.add(Ids.create(Ids.START_MILLIS + index, 0, false, 0));
-            idSet.add(ids.topLong());
+            worklist.addResubmissionEffect(CATEGORY, createId(index), false);
         }
         // At 20 ms, two more effects existed than the signer saw, and nothing says which.
         Map.of(18, 42L, 20, 60L).forEach((signedMillis, expectedOpenCount) -> {
             var signed = new SignOff.CategorySize(CATEGORY, 18, new long[0], false);
             var signOff =
                     new SignOff(1, "alice", Ids.START_MILLIS + signedMillis, "paid", new long[0], List.of(signed));
-            var view = new WorklistView(Map.of(CATEGORY, idSet), Map.of(CATEGORY, ids), List.of(signOff));
+            var view = worklist.createView(List.of(signOff));
             assertThat(view.createSummary().open()).isEqualTo(expectedOpenCount);
         });
     }
 
     @Test
-    @ExpectedFailure(message = "exceeds the tracer's memory budget")
     void worklistBeyondTheMemoryBudgetHasAllItsEffects() {
-        var worklist = new Worklist(new ReportMemory(new MemoryBudget(64 << 10)));
+        Worklist worklist = createWorklist(new MemoryBudget(64 << 10, HeapSpillFile::new));
+        var executed = new SignOff.Category("ledger", "payout", "irreversible");
         for (int index = 1; index <= 100_000; index++) {
-            worklist.addEffect(CATEGORY, Ids.create(Ids.START_MILLIS + index, 0, false, 0));
+            worklist.addEffect(executed, createId(2 * index));
+            worklist.addResubmissionEffect(CATEGORY, createId(2 * index + 1), false);
         }
 
-        assertThat(worklist.createView(List.of()).createSummary().open()).isEqualTo(100_000);
+        assertThat(worklist.createView(List.of()).createSummary().open()).isEqualTo(200_000);
+        assertThat(worklist.findCategory(createId(200_000))).isEqualTo(executed);
+        assertThat(worklist.findCategory(createId(200_001))).isEqualTo(CATEGORY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void signOffOfACategoryOmitsASuspendedEffect(boolean includesSigned) {
+        Worklist worklist = createWorklist(new MemoryBudget(1 << 20));
+        worklist.addResubmissionEffect(CATEGORY, createId(1), true);
+        worklist.addResubmissionEffect(CATEGORY, createId(2), false);
+        WorklistView view = worklist.createView(List.of());
+        Worklist.CategoryCounts counts = view.createSummary().categories().getFirst();
+
+        assertThat(counts).extracting("total", "open").containsExactly(2, 1);
+        assertThat(view.selectEffects(counts, includesSigned).effectIds()).containsExactly(createId(2));
+    }
+
+    private static Worklist createWorklist(MemoryBudget budget) {
+        return new Worklist(new EffectIdStorage(new ReportMemory(budget)));
+    }
+
+    private static long createId(int index) {
+        return Ids.create(Ids.START_MILLIS + index, 0, false, 0);
+    }
+
+    private static final class HeapSpillFile implements SpillFile {
+        @Override
+        public ByteBuffer allocate(int byteCount) {
+            return ByteBuffer.allocate(byteCount);
+        }
+
+        @Override
+        public void delete() {}
     }
 }

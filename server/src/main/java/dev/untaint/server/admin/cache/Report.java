@@ -39,6 +39,10 @@ public final class Report implements AutoCloseable {
 
     private final Subject subject;
     private final long createdMillis;
+
+    /** The monotonic time of the refresh that has created this report, or {@link Long#MIN_VALUE}. */
+    private final long refreshMillis;
+
     private final ReportSources sources;
     private final ReportSection<Result<RequestsSection>> requests;
     private final ReportSection<Result<ChangesSection>> changes;
@@ -51,9 +55,10 @@ public final class Report implements AutoCloseable {
     private final ReportSection<WorklistSection> worklist;
     private List<Object> worklistVersion = List.of();
 
-    Report(Subject subject, long createdMillis, ReportSources sources) {
+    Report(Subject subject, long createdMillis, long refreshMillis, ReportSources sources) {
         this.subject = subject;
         this.createdMillis = createdMillis;
+        this.refreshMillis = refreshMillis;
         this.sources = sources;
         requests = createSection(
                 ReportPart.MEMBERS,
@@ -182,7 +187,9 @@ public final class Report implements AutoCloseable {
     private <T> ReportSection<Result<T>> createSection(ReportPart part, SectionBuilder<T> builder) {
         return new ReportSection<>(sources.directory(), sources.budget(), (files, memory) -> {
             ReportGaps gaps = new ReportGaps();
-            return new Result<>(builder.build(gaps.extractFrom(sources.readPart(subject, part)), files, memory), gaps);
+            return new Result<>(
+                    builder.build(gaps.extractFrom(sources.readPart(subject, refreshMillis, part)), files, memory),
+                    gaps);
         });
     }
 

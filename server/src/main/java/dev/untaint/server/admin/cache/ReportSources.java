@@ -39,10 +39,12 @@ record ReportSources(LocalReplicas local, GroupCalls groups, Path directory, Mem
     /**
      * Returns the blocks of all groups. Reading them waits while the repair is being traced, and while its shards write
      * their records. It ends with 202 once {@code subject} is outdated, since the groups' parts may then disagree.
+     *
+     * @param refreshMillis the monotonic time after which the trace of a plan must have started its round
      */
-    ReportBlock.Source readPart(Report.Subject subject, ReportPart part) {
+    ReportBlock.Source readPart(Report.Subject subject, long refreshMillis, ReportPart part) {
         return sink -> {
-            while (!isReadable(subject)) {
+            while (!isReadable(subject, refreshMillis)) {
                 Thread.sleep(CLOSURE_POLL_INTERVAL);
             }
             long[] checkedNanos = {System.nanoTime()};
@@ -74,11 +76,11 @@ record ReportSources(LocalReplicas local, GroupCalls groups, Path directory, Mem
         }
     }
 
-    private boolean isReadable(Report.Subject subject) {
+    private boolean isReadable(Report.Subject subject, long refreshMillis) {
         requireCurrent(subject);
         return subject.committed()
                 ? local.getStatus(subject.repairId()).phase() == RepairStatus.Phase.DONE
-                : local.readCoordinator(coordinator -> coordinator.requestClosure(subject.repairId()));
+                : local.readCoordinator(coordinator -> coordinator.requestClosure(subject.repairId(), refreshMillis));
     }
 
     private void requireCurrent(Report.Subject subject) {

@@ -3,6 +3,7 @@ package dev.untaint.server.admin.cache;
 import dev.untaint.server.admin.routing.AdminServices;
 import dev.untaint.server.replica.NodeReplicas;
 import java.util.LinkedHashMap;
+import java.util.function.LongSupplier;
 
 /**
  * The coordinator's cache of the reports that were last used. It holds nothing that cannot be computed again, so a new
@@ -12,12 +13,14 @@ public final class Reports implements AutoCloseable {
     private static final int MAX_REPORTS = 4;
 
     private final ReportSources sources;
+    private final LongSupplier monotonicMillis;
 
     /** The least recently used report is first. */
     private final LinkedHashMap<Long, Report> reports = new LinkedHashMap<>();
 
     public Reports(AdminServices services) {
         NodeReplicas replicas = services.replicas();
+        monotonicMillis = replicas.getContext()::getMonotonicMillis;
         sources = new ReportSources(
                 services.local(),
                 services.groups(),
@@ -45,7 +48,7 @@ public final class Reports implements AutoCloseable {
             report = null;
         }
         if (report == null) {
-            report = new Report(subject, nowMillis, sources);
+            report = new Report(subject, nowMillis, refresh ? monotonicMillis.getAsLong() : Long.MIN_VALUE, sources);
         }
         reports.put(repairId, report);
         if (reports.size() > MAX_REPORTS) {

@@ -4,9 +4,10 @@ import dev.untaint.core.coordinator.SignOff;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.report.ReportPart;
 import dev.untaint.core.report.block.ReportGaps;
-import dev.untaint.core.report.scan.BudgetedIdSet;
 import dev.untaint.core.report.scan.ReportException;
 import dev.untaint.core.report.scan.ReportMemory;
+import dev.untaint.core.report.worklist.EffectIdStorage;
+import dev.untaint.core.report.worklist.EffectIdStorage.IdSet;
 import dev.untaint.core.report.worklist.Worklist;
 import dev.untaint.core.report.worklist.WorklistView;
 import dev.untaint.server.admin.format.ApiException;
@@ -19,6 +20,7 @@ import dev.untaint.server.admin.routing.GroupCalls;
 import dev.untaint.server.admin.scan.GroupReportEndpoints;
 import io.javalin.http.HttpStatus;
 import java.io.IOException;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -26,23 +28,29 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** A worklist, with the rows of its effects. */
 public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) {
-    /** Lists the withheld effects of an {@code epoch} that need a sign-off, as rows of the list {@code effects}. */
+    /**
+     * Lists the withheld effects that need a sign-off, of all epochs up to {@code epoch}. The rows are those of the
+     * list {@code effects}, with {@link #EPOCH_MEMBER}.
+     */
     public static final String RESUBMISSION_PART = "resubmission/worklist";
 
-    /** Likewise for the emits that have repeated an earlier effect, in that {@code epoch} or a later one. */
+    /** Likewise for the emits that have repeated an earlier effect, in any epoch. */
     public static final String REPEATED_PART = "resubmission/repeated";
+
+    public static final String EPOCH_MEMBER = "epoch";
 
     /** A delayed child can withhold an effect long after the repair, so such a row outlasts the repair's records. */
     static WorklistSection build(GroupCalls groups, Report.Subject subject, RowFile rows, ReportMemory memory)
             throws Exception {
-        Worklist worklist = new Worklist(memory);
+        EffectIdStorage storage = new EffectIdStorage(memory);
+        Worklist worklist = new Worklist(storage);
         ReportGaps gaps = new ReportGaps();
         boolean hasExpired = !addRepairEffects(groups, subject.repairId(), worklist, rows, gaps);
         if (hasExpired) {
             gaps.addReason("the records of repair " + subject.repairId()
                     + " have expired, so only the effects that were withheld within the retention are listed");
         }
-        addWithheldEffects(groups, subject, worklist, rows, memory);
+        addWithheldEffects(groups, subject, worklist, rows, storage);
         rows.finish();
         if (hasExpired && rows.getRowCount() == 0) {
             throw ReportException.createExpired(subject.repairId());
@@ -50,43 +58,64 @@ public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) 
         return new WorklistSection(worklist, rows, gaps.withoutUnresponsiveShards());
     }
 
-    /** The effect of an undone request is not flagged as undone while a surviving request repeats it. */
+    /**
+     * A withheld effect is undone while no surviving request has emitted or repeated it. It then needs a person on the
+     * worklist of the repair that has undone it, and otherwise on the worklist of its own epoch. It stays on both.
+     */
     private static void addWithheldEffects(
-            GroupCalls groups, Report.Subject subject, Worklist worklist, RowFile rows, ReportMemory memory)
+            GroupCalls groups, Report.Subject subject, Worklist worklist, RowFile rows, EffectIdStorage storage)
             throws Exception {
-        try (var undoneIds = new BudgetedIdSet(memory);
-                var repeatedIds = new BudgetedIdSet(memory)) {
-            mergePart(groups, subject, RESUBMISSION_PART).forEachRow(row -> {
-                if (row.hasNonNull(RequestRows.UNDOING_REPAIR_COLUMN)) {
-                    undoneIds.add(getEffectId(row));
-                } else {
-                    addWithheldEffect(worklist, rows, row);
-                }
-            });
-            if (undoneIds.size() == 0) {
-                return;
+        IdSet undoneIds = storage.createSet(false);
+        IdSet repeatedIds = storage.createSet(false);
+        IdSet idsUndoneBySubject = storage.createSet(false);
+        Consumer<ObjectNode> addUndoingRepair = row -> {
+            if (row.path(RequestRows.UNDOING_REPAIR_COLUMN).asString("").equals(Long.toString(subject.repairId()))) {
+                idsUndoneBySubject.add(getEffectId(row));
             }
-            mergePart(groups, subject, REPEATED_PART).forEachRow(row -> {
-                if (!row.hasNonNull(RequestRows.UNDOING_REPAIR_COLUMN) && undoneIds.contains(getEffectId(row))) {
+        };
+        mergePart(groups, subject, RESUBMISSION_PART).forEachRow(row -> {
+            if (row.hasNonNull(RequestRows.UNDOING_REPAIR_COLUMN)) {
+                undoneIds.add(getEffectId(row));
+                addUndoingRepair.accept(row);
+            } else if (isOfSubject(row, subject)) {
+                addWithheldEffect(worklist, rows, row, false);
+            }
+        });
+        if (undoneIds.size() == 0) {
+            return;
+        }
+        mergePart(groups, subject, REPEATED_PART).forEachRow(row -> {
+            if (undoneIds.contains(getEffectId(row))) {
+                addUndoingRepair.accept(row);
+                if (!row.hasNonNull(RequestRows.UNDOING_REPAIR_COLUMN)) {
                     repeatedIds.add(getEffectId(row));
                 }
-            });
-            mergePart(groups, subject, RESUBMISSION_PART).forEachRow(row -> {
-                if (repeatedIds.contains(getEffectId(row))) {
-                    row.putNull(RequestRows.UNDOING_REPAIR_COLUMN);
-                }
-                addWithheldEffect(worklist, rows, row);
-            });
-        }
+            }
+        });
+        mergePart(groups, subject, RESUBMISSION_PART).forEachRow(row -> {
+            boolean isRepeated = repeatedIds.contains(getEffectId(row));
+            if (isRepeated) {
+                row.putNull(RequestRows.UNDOING_REPAIR_COLUMN);
+            }
+            if (isOfSubject(row, subject)) {
+                addWithheldEffect(worklist, rows, row, row.hasNonNull(RequestRows.UNDOING_REPAIR_COLUMN));
+            } else if (idsUndoneBySubject.contains(getEffectId(row))) {
+                addWithheldEffect(worklist, rows, row.put("status", Worklist.UNDONE_STATUS), isRepeated);
+            }
+        });
+    }
+
+    private static boolean isOfSubject(ObjectNode row, Report.Subject subject) {
+        return row.path(EPOCH_MEMBER).asInt() == subject.epoch();
     }
 
     private static Lists.RowSource mergePart(GroupCalls groups, Report.Subject subject, String part) {
         return groups.merge(GroupReportEndpoints.getPath(subject.repairId(), part) + "?epoch=" + subject.epoch());
     }
 
-    private static void addWithheldEffect(Worklist worklist, RowFile rows, ObjectNode row) {
-        if (worklist.addResubmissionEffect(getCategory(row), getEffectId(row))) {
-            rows.addLine(Json.MAPPER.writeValueAsBytes(row));
+    private static void addWithheldEffect(Worklist worklist, RowFile rows, ObjectNode row, boolean isSuspended) {
+        if (worklist.addResubmissionEffect(getCategory(row), getEffectId(row), isSuspended)) {
+            rows.addLine(Json.MAPPER.writeValueAsBytes(row.without(EPOCH_MEMBER)));
         }
     }
 
@@ -119,14 +148,14 @@ public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) 
         return gaps.isEmpty() ? Json.MAPPER.valueToTree(value) : RowJson.addGaps(value, gaps);
     }
 
-    /** Returns a page whose rows have the members {@code sign_off}, which is the first, and {@code later_sign_offs}. */
+    /** Returns a page whose rows have {@code open}, the first {@code sign_off}, and {@code later_sign_offs}. */
     public Lists.Page readPage(WorklistView view, @Nullable String cursor, int limit, Predicate<JsonNode> filter)
             throws IOException {
         return rows.readPage(cursor, limit, row -> filter.test(addSignOffs(view, row)));
     }
 
     private static ObjectNode addSignOffs(WorklistView view, ObjectNode row) {
-        row.putNull("sign_off");
+        row.put("open", view.isOpen(getEffectId(row), getCategory(row))).putNull("sign_off");
         for (SignOff signOff : view.listSignOffs(getEffectId(row), getCategory(row))) {
             ObjectNode json = row.hasNonNull("sign_off")
                     ? row.withArrayProperty("later_sign_offs").addObject()

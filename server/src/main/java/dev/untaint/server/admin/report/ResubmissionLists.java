@@ -99,16 +99,16 @@ public final class ResubmissionLists {
         routes.get(
                 AccessControl.INTERNAL_PATH + "repairs/{id}/" + name,
                 services.routing().asGroupList(context -> {
-                    int firstEpoch =
+                    int ownEpoch =
                             context.queryParamAsClass("epoch", Integer.class).get();
                     int lastEpoch = services.local().readGroup(LogGroup::getSavedClosures).stream()
                             .filter(_ -> includesLaterEpochs)
                             .mapToInt(Closure::epoch)
-                            .reduce(firstEpoch, Math::max);
+                            .reduce(ownEpoch, Math::max);
                     History history = services.local().readGroup(LogGroup::getHistory);
                     Topology topology = services.local().readGroup(LogGroup::getTopology);
                     GroupHistory repairs = services.openHistory();
-                    return json -> IntStream.rangeClosed(firstEpoch, lastEpoch)
+                    return json -> IntStream.rangeClosed(1, lastEpoch)
                             .forEach(epoch -> history.find(
                                     Index.REPAIR, Terms.ofRepair(epoch), 0, history.getEndOffset(), stored -> {
                                         if (stored.record() instanceof StreamRecord.Withheld record
@@ -116,7 +116,8 @@ public final class ResubmissionLists {
                                                 && kindFilter.test(record.kind())) {
                                             ObjectNode row = convertWithheld(
                                                             topology.getShard(stored.shardId()), record)
-                                                    .put("status", Json.formatConstant(record.kind()));
+                                                    .put("status", Json.formatConstant(record.kind()))
+                                                    .put(WorklistSection.EPOCH_MEMBER, epoch);
                                             Json.writeLine(
                                                     json,
                                                     RequestRows.addUndoingRepair(

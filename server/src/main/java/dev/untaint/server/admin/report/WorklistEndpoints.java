@@ -117,7 +117,7 @@ public final class WorklistEndpoints {
         boolean open = Parameters.isTrue(context, "open");
         boolean anyState = context.queryParam("open") == null;
         Predicate<JsonNode> filter = services.createFilter(context, RepairList.EFFECTS.getFilters())
-                .and(row -> anyState || open != row.hasNonNull("sign_off"));
+                .and(row -> anyState || open == row.path("open").asBoolean());
         if (!Lists.isPaged(context)) {
             local.submit(
                     context,
@@ -270,6 +270,7 @@ public final class WorklistEndpoints {
         return matches.stream()
                 .filter(counts -> open == 0 || counts.open() > 0)
                 .map(counts -> view.selectEffects(counts, open == 0))
+                .filter(selected -> selected.effectCount() > 0)
                 .toList();
     }
 

@@ -1,0 +1,76 @@
+package dev.untaint.core.report.worklist;
+
+import dev.untaint.core.cluster.SpillFile;
+import dev.untaint.core.report.scan.ReportMemory;
+import dev.untaint.core.trace.collection.PageAllocator;
+import dev.untaint.core.trace.collection.PagedLongs;
+import dev.untaint.core.trace.collection.RequestSet;
+import java.util.stream.LongStream;
+
+/**
+ * Holds the sets of effect ids of one worklist: on the heap up to half of the free budget, and beyond that in a spill
+ * file. Calls may still read a worklist that has been replaced, so the file ends only once it is unreachable.
+ */
+public final class EffectIdStorage {
+    private final PageAllocator allocator;
+    private final ReportMemory.Allocation allocation;
+    private final long maxHeapBytes;
+    private long totalBytes;
+
+    public EffectIdStorage(ReportMemory memory) {
+        SpillFile file = memory.createSpillFile();
+        allocator = new PageAllocator(file);
+        allocation = memory.createAllocation();
+        maxHeapBytes = file == null ? Long.MAX_VALUE : memory.getFreeBytes() / 2;
+        allocator.setHeapAllowance(maxHeapBytes);
+    }
+
+    /** Only a set that {@code isListed} supports {@link IdSet#streamIds}. */
+    public IdSet createSet(boolean isListed) {
+        return new IdSet(isListed);
+    }
+
+    /** Threads may read while none writes. */
+    public final class IdSet {
+        private final RequestSet ids = new RequestSet(allocator);
+        private final PagedLongs listedIds = new PagedLongs(allocator);
+        private final boolean isListed;
+        private int size;
+
+        private IdSet(boolean isListed) {
+            this.isListed = isListed;
+        }
+
+        /** Returns false if the set already has {@code id}. */
+        public boolean add(long id) {
+            if (!ids.add(id)) {
+                return false;
+            }
+            if (isListed) {
+                listedIds.ensureCapacity(size + 1L);
+                listedIds.set(size, id);
+            }
+            size++;
+            totalBytes += RequestSet.BYTES_PER_ID + (isListed ? Long.BYTES : 0);
+            allocation.growTo(Math.min(totalBytes, maxHeapBytes));
+            return true;
+        }
+
+        public boolean contains(long id) {
+            return ids.contains(id);
+        }
+
+        public int size() {
+            return size;
+        }
+
+        boolean isListed() {
+            return isListed;
+        }
+
+        /** Returns no id unless the set {@link #isListed}. */
+        LongStream streamIds() {
+            return LongStream.range(0, isListed ? size : 0).map(listedIds::get);
+        }
+    }
+}
