@@ -64,6 +64,9 @@ class ResumedRequestsTest {
     private static final CommandRef<Void, Long> CREDIT_SLOWLY =
             CommandRef.of("vault", "credit", Void.class, Long.class);
     private static final CommandRef<Void, Long> DEPOSIT = CommandRef.of("orders", "deposit", Void.class, Long.class);
+    private static final CommandRef<Void, Void> START_REFUND = CommandRef.of("orders", "start_refund", Void.class);
+    private static final CommandRef<Void, Void> REFUND = CommandRef.of("orders", "refund", Void.class);
+    private static final CountDownLatch REFUND_STEPS = new CountDownLatch(2);
     private static final AtomicBoolean IS_LEDGER_REACHABLE = new AtomicBoolean();
     private static final CountDownLatch VAULT_STARTED = new CountDownLatch(1);
     private static final QueryRef<Void, Long> GET_BALANCE = QueryRef.of("orders", "get_balance", Long.class);
@@ -136,6 +139,9 @@ class ResumedRequestsTest {
                                     PUBLIC)
                             .voidCommand(
                                     START_REVIEW, (context, _) -> context.send(REVIEW, context.key(), null), PUBLIC)
+                            .voidCommand(
+                                    START_REFUND, (context, _) -> context.send(REFUND, context.key(), null), PUBLIC)
+                            .voidCommand(REFUND, (context, _) -> refund(context))
                             .voidCommand(REVIEW, (context, _) -> review(context))
                             .query(GET_BALANCE, context -> context.getOrDefault(BALANCE, 0L), PUBLIC)
                             .build());
@@ -151,6 +157,16 @@ class ResumedRequestsTest {
                 return Objects.requireNonNull(
                         ledger.call(caller, CREDIT, "bought", 3L).output());
             });
+        }
+
+        /** The step after the HTTP call times out in its first attempt. */
+        private static void refund(CommandContext context) {
+            long balance = context.callOverHttp(headers -> Objects.requireNonNull(
+                    ledger.call(new Caller("", null, headers.get(EmbeddedShard.CONTEXT_HEADER)), CREDIT, "refund", 9L)
+                            .output()));
+            REFUND_STEPS.countDown();
+            await().atMost(TIMEOUT).until(() -> REFUND_STEPS.getCount() == 0);
+            context.add(BALANCE, balance);
         }
 
         /** Leaves a balance of 1 before its call of "gate", and of 7 if it resumes with the same results. */
@@ -250,6 +266,14 @@ class ResumedRequestsTest {
         cluster.awaitQuiescence();
 
         assertThat(cluster.call("ada", GET_BALANCE, "review", null)).isEqualTo(7);
+    }
+
+    @Test
+    void stepThatTimesOutAfterAnHttpCallGetsItsResultAgain() throws InterruptedException {
+        cluster.call("ada", START_REFUND, "refund", null);
+        cluster.awaitQuiescence();
+
+        assertThat(cluster.call("ada", GET_BALANCE, "refund", null)).isEqualTo(9);
     }
 
     @Test

@@ -24,6 +24,11 @@ public interface Execution {
     /** Tells whether another attempt of the call could repeat the next step, if that ends with a deferral. */
     default void setRepeatable(boolean repeatable) {}
 
+    /** Counts {@code bytes} of replies until the next step starts. Returns false if the host lacks the memory. */
+    default boolean reserveReply(int bytes) {
+        return true;
+    }
+
     /** The call has ended in any way, and its output no longer waits for the log. */
     default void release() {}
 }

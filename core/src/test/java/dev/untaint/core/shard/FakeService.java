@@ -39,6 +39,7 @@ public final class FakeService implements ServiceCode {
     String version = "";
     int abortCount;
     int releaseCount;
+    boolean hasReplyMemory = true;
 
     private final Map<String, List<StepBody>> handlers = new HashMap<>();
 
@@ -98,6 +99,11 @@ public final class FakeService implements ServiceCode {
             @Override
             public void abort() {
                 abortCount++;
+            }
+
+            @Override
+            public boolean reserveReply(int bytes) {
+                return hasReplyMemory;
             }
 
             @Override

@@ -4,21 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.TraceId;
+import dev.untaint.core.step.CallOutput;
 import dev.untaint.core.step.StepResult;
-import dev.untaint.faults.ExpectedFailure;
-import java.util.Collections;
-import java.util.IdentityHashMap;
-import java.util.List;
-import java.util.Set;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The heap that the recorded outputs of commands with an idempotency key take. */
 class RecordedOutputMemoryTest extends ShardFixture {
     private static final int OUTPUT_BYTES = 1 << 20;
-    private static final int REPETITION_COUNT = 100;
-    /** A third of a heap of 256 MiB. */
-    private static final long CALL_BUDGET_BYTES = (256 << 20) / 3;
 
     @Test
     void logBacklogScalesWithTheHeap() {
@@ -43,25 +35,40 @@ class RecordedOutputMemoryTest extends ShardFixture {
     }
 
     @Test
-    @ExpectedFailure(message = "the bytes that concurrent repetitions hold")
-    void concurrentRepetitionsStayWithinTheCallBudget() {
-        service.define("export", step -> {
+    void keyedCommandWithoutMemoryForAReplyContinuesWhenItIsRepeated() {
+        defineExportThroughACallee();
+        service.hasReplyMemory = false;
+        PendingResponse first = submitExport();
+        advance(2_000);
+        assertThat(getOutcome(first)).isEqualTo(Outcome.OUTCOME_UNKNOWN);
+
+        service.hasReplyMemory = true;
+        PendingResponse second = submitExport();
+        advance(2_000);
+
+        assertThat(getResponse(second).output().body()).hasSize(OUTPUT_BYTES);
+        assertValue("source", 1);
+    }
+
+    @Test
+    void otherCommandWithoutMemoryForAReplyGetsAFailureInItsPlace() {
+        defineExportThroughACallee();
+        service.hasReplyMemory = false;
+
+        assertThat(getOutcome(submit("k", "export"))).isEqualTo(Outcome.OUTCOME_UNKNOWN);
+    }
+
+    private void defineExportThroughACallee() {
+        service.define("read", step -> {
             step.add("n", 1);
             return new StepResult.Return(new byte[OUTPUT_BYTES]);
         });
-        PendingResponse first = submitExport();
-        advance(2_000);
-        assertThat(getOutcome(first)).isEqualTo(Outcome.OK);
-
-        List<PendingResponse> responses =
-                Stream.generate(this::submitExport).limit(REPETITION_COUNT).toList();
-        advance(100);
-
-        Set<byte[]> bodies = Collections.newSetFromMap(new IdentityHashMap<>());
-        responses.forEach(response -> bodies.add(getResponse(response).output().body()));
-        assertThat(bodies.stream().mapToLong(body -> body.length).sum())
-                .as("the bytes that concurrent repetitions hold")
-                .isLessThan(CALL_BUDGET_BYTES);
+        service.define("export", _ -> FakeService.createCall("local", "source", "read"), step -> {
+            CallOutput reply = step.getCallOutputs().getFirst();
+            return reply.outcome() == Outcome.OK
+                    ? new StepResult.Return(reply.body())
+                    : new StepResult.Fail(reply.outcome(), reply.getMessage());
+        });
     }
 
     private PendingResponse submitExport() {

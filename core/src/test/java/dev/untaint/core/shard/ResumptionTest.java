@@ -16,7 +16,6 @@ import dev.untaint.core.record.Value;
 import dev.untaint.core.step.CallOutput;
 import dev.untaint.core.step.CallTarget;
 import dev.untaint.core.step.StepResult;
-import dev.untaint.faults.ExpectedFailure;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -329,25 +328,6 @@ class ResumptionTest extends ShardFixture {
         waits.get(1).accept(new CallOutput(Outcome.OK, NO_INPUT));
         settle();
         assertValue("k", 1);
-    }
-
-    @Test
-    @ExpectedFailure(message = "the outcomes of the exchange")
-    void stepThatTimesOutAfterAnExchangeGetsItsResultAgain() {
-        List<Consumer<CallOutput>> waits = new ArrayList<>();
-        List<Outcome> outcomes = new ArrayList<>();
-        service.define("child", _ -> new StepResult.Await(waits::add, true), step -> {
-            outcomes.add(step.getCallOutputs().getFirst().outcome());
-            return outcomes.size() == 1 ? null : DONE;
-        });
-        receiveFromRemote(delivery);
-        waits.getFirst().accept(new CallOutput(Outcome.OK, NO_INPUT));
-        advance(options.timeoutMillis() + 500);
-        receiveFromRemote(delivery);
-        advance(500);
-
-        assertThat(waits).hasSize(1);
-        assertThat(outcomes).as("the outcomes of the exchange").containsExactly(Outcome.OK, Outcome.OK);
     }
 
     private RequestInfo createChild() {

@@ -4,7 +4,6 @@ import dev.untaint.api.ErrorCode;
 import dev.untaint.api.InvalidRequestException;
 import dev.untaint.api.UntaintException;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +22,12 @@ final class CallMemory {
 
     /** A call may hold this multiple of what it leaves free, so large calls are refused before small ones. */
     private static final int MAX_HELD_PER_FREE_BYTE = 3;
+
+    /** Throws to end a call that should not grow. If it returns, a child request's call grows, and a client's fails. */
+    interface ShortageHandler {
+        /** {@code exhausted} means that the other calls hold the whole budget, and the call is a child request's. */
+        void onShortage(String reason, boolean exhausted);
+    }
 
     private final AtomicLong freeBytes;
     private final long maxCallBytes;
@@ -54,21 +59,18 @@ final class CallMemory {
         /** Null for a call of a client's request. */
         private final ChildMemory.@Nullable Category category;
 
-        private Consumer<String> shortageHandler = _ -> {};
+        private ShortageHandler shortageHandler = (_, _) -> {};
         private long heldBytes;
         private long countedBytes;
+        private long replyBytes;
         private boolean closed;
 
         private Account(ChildMemory.@Nullable Category category) {
             this.category = category;
         }
 
-        /**
-         * {@code handler} gets the reason why the call should wait instead of growing. It throws to end the attempt. If
-         * it returns, a child request's call grows, and a client's fails.
-         * The handler's thread must call this.
-         */
-        void setShortageHandler(Consumer<String> handler) {
+        /** The handler's thread must call this. */
+        void setShortageHandler(ShortageHandler handler) {
             shortageHandler = handler;
         }
 
@@ -84,12 +86,29 @@ final class CallMemory {
                         "the call's data exceeds the limit max_call_bytes: " + newHeldBytes + " > " + maxCallBytes);
             }
             if (category != null && mustWait(category, newHeldBytes)) {
-                shortageHandler.accept(describeShortage(newHeldBytes));
+                shortageHandler.onShortage(describeShortage(newHeldBytes), freeBytes.get() <= 0);
             }
             if (!trySetHeldBytes(newHeldBytes)) {
-                shortageHandler.accept(describeShortage(newHeldBytes));
+                shortageHandler.onShortage(describeShortage(newHeldBytes), false);
                 throw new UntaintException(ErrorCode.UNAVAILABLE, describeShortage(newHeldBytes));
             }
+        }
+
+        /** Counts a reply while the handler is suspended, unless it should not grow. */
+        synchronized boolean tryReserveReply(long bytes) {
+            long newHeldBytes = heldBytes + bytes;
+            if (newHeldBytes > maxCallBytes) {
+                return true; // The handler gets the failure that names the limit.
+            }
+            boolean reserved = (category == null || !mustWait(category, newHeldBytes)) && trySetHeldBytes(newHeldBytes);
+            replyBytes += reserved ? bytes : 0;
+            return reserved;
+        }
+
+        /** The handler reserves its replies itself when it resumes. */
+        synchronized void releaseReplies() {
+            trySetHeldBytes(heldBytes - replyBytes);
+            replyBytes = 0;
         }
 
         private synchronized long getHeldBytes() {

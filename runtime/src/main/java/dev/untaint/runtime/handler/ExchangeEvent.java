@@ -92,4 +92,11 @@ public sealed interface ExchangeEvent {
     /** The HTTP call of a command with an idempotency key has run no command, since its server was unavailable. */
     @Tag(6)
     record Unavailable(String message) implements ExchangeEvent {}
+
+    /**
+     * The exchange has ended with the encoded {@code event}, which gets a step of its own. The handler's next step
+     * can then be repeated. Earlier releases recorded the last event with that step.
+     */
+    @Tag(7)
+    record Completed(byte[] event) implements ExchangeEvent {}
 }

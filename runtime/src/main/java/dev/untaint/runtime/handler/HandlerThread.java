@@ -1,5 +1,6 @@
 package dev.untaint.runtime.handler;
 
+import dev.untaint.core.record.Outcome;
 import dev.untaint.core.step.Execution;
 import dev.untaint.core.step.StepContext;
 import dev.untaint.core.step.StepResult;
@@ -33,10 +34,11 @@ final class HandlerThread implements Execution {
     private final HandlerScheduler scheduler;
     private final Executor loop;
     private final Function<HandlerThread, StepResult> body;
-    private final Runnable onRelease;
+    private final CallMemory.Account memory;
     private @Nullable Thread thread;
     private StepResult.@Nullable Defer deferral;
     private int inlineStepCount;
+    private boolean hasReservedReplies;
     /** Null between steps. */
     private volatile @Nullable StepContext step;
 
@@ -47,8 +49,11 @@ final class HandlerThread implements Execution {
 
     /** Creates an execution; {@code body} runs the handler, returns how its last step ends, and never throws. */
     HandlerThread(
-            HandlerScheduler scheduler, Executor loop, Function<HandlerThread, StepResult> body, Runnable onRelease) {
-        this.onRelease = onRelease;
+            HandlerScheduler scheduler,
+            Executor loop,
+            Function<HandlerThread, StepResult> body,
+            CallMemory.Account memory) {
+        this.memory = memory;
         this.scheduler = scheduler;
         this.loop = loop;
         this.body = body;
@@ -56,6 +61,10 @@ final class HandlerThread implements Execution {
 
     @Override
     public void resume(StepContext next) {
+        if (hasReservedReplies) {
+            hasReservedReplies = false;
+            memory.releaseReplies();
+        }
         if (inlineStepCount < MAX_INLINE_STEP_COUNT) {
             inlineStepCount++;
             inlineResult.setRelease(RESUMING);
@@ -80,7 +89,13 @@ final class HandlerThread implements Execution {
 
     @Override
     public void release() {
-        onRelease.run();
+        memory.close();
+    }
+
+    @Override
+    public boolean reserveReply(int bytes) {
+        hasReservedReplies = true;
+        return memory.tryReserveReply(bytes);
     }
 
     @Override
@@ -98,10 +113,13 @@ final class HandlerThread implements Execution {
         this.repeatable = repeatable;
     }
 
-    /** Ends this attempt of the call, unless no later one could continue it. */
-    void deferIfRepeatable(String reason) {
+    /** Ends this attempt of the call. If no later one could continue it, only {@code exhausted} ends the call. */
+    void onMemoryShortage(String reason, boolean exhausted) {
         if (resumable && repeatable) {
             suspend(new StepResult.Defer(reason));
+        } else if (exhausted) {
+            // An exception could be caught, which would hide that the request is incomplete.
+            suspend(new StepResult.Fail(Outcome.OUTCOME_UNKNOWN, reason));
         }
     }
 

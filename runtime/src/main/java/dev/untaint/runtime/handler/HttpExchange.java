@@ -109,6 +109,10 @@ final class HttpExchange<T> {
                     .getFirst();
             event = waitForEvent(thread, false, () -> replyToJoin(output));
         }
+        if (event instanceof ExchangeEvent.Completed(byte[] lastEvent)) {
+            thread.suspend(new StepResult.Sleep(0));
+            event = EVENT_CODEC.decode(lastEvent);
+        }
         if (event instanceof ExchangeEvent.Unavailable(String message)) {
             throw new RepeatableException(message, false);
         } else if (!sent) {
@@ -236,13 +240,15 @@ final class HttpExchange<T> {
             return new ExchangeEvent.Joined(running.target);
         }
         RuntimeException failure = findFailure();
-        if (resumable
-                && !inChildRequest
-                && failure instanceof UntaintException outage
-                && outage.code() == ErrorCode.UNAVAILABLE) {
-            return new ExchangeEvent.Unavailable(String.valueOf(outage.getMessage()));
+        ExchangeEvent event = failure == null ? resultEvent : ExchangeEvent.createFailure(failure);
+        if (!resumable) {
+            return event;
+        } else if (failure instanceof UntaintException outage && outage.code() == ErrorCode.UNAVAILABLE) {
+            return inChildRequest ? event : new ExchangeEvent.Unavailable(String.valueOf(outage.getMessage()));
         }
-        return failure == null ? resultEvent : ExchangeEvent.createFailure(failure);
+        return event instanceof ExchangeEvent.Unrecorded
+                ? event
+                : new ExchangeEvent.Completed(EVENT_CODEC.encode(event));
     }
 
     private void awaitEvent(Consumer<CallOutput> next) {

@@ -138,7 +138,7 @@ public final class ServiceHost implements ServiceCode {
                     long startNanos = System.nanoTime();
                     if (invocation.resumable()) {
                         // A handler that caught a refusal would diverge from its record in the next attempt.
-                        memory.setShortageHandler(thread::deferIfRepeatable);
+                        memory.setShortageHandler(thread::onMemoryShortage);
                     }
                     HandlerContext context = new HandlerContext(service, invocation, thread, tickets, memory);
                     StepResult result = runInScope(
@@ -146,7 +146,7 @@ public final class ServiceHost implements ServiceCode {
                     metrics.recordCall(System.nanoTime() - startNanos, result instanceof StepResult.Fail);
                     return result;
                 },
-                memory::close);
+                memory);
     }
 
     /** A resumable call that meets a stored value of a later version waits for the deployment. */

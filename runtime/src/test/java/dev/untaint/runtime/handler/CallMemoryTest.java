@@ -46,7 +46,7 @@ class CallMemoryTest {
     private static long countAdmittedCalls(CallMemory memory, String handler, String callPath) {
         for (int count = 0; count < 100; count++) {
             CallMemory.Account account = memory.openChildAccount(handler, callPath);
-            account.setShortageHandler(_ -> {
+            account.setShortageHandler((_, _) -> {
                 throw new CallAbortedError();
             });
             try {

@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.api.CommandRef;
 import dev.untaint.api.Field;
 import dev.untaint.api.Service;
+import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.step.Execution;
 import dev.untaint.core.step.Invocation;
 import dev.untaint.core.step.StepResult;
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.transport.NodeEventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -73,20 +73,32 @@ class ChildDeferralTest {
         assertThat(startChild(false)).isInstanceOf(StepResult.Sleep.class);
     }
 
-    /** The step that follows {@code callOverHttp} is unrepeatable. */
     @Test
-    @ExpectedFailure(message = "the sleeping children that each hold one value")
     void unrepeatableStepsStayWithinTheBudget() {
-        int sleepingCount = 0;
-        for (int index = 0; index < 2 * BUDGET_VALUE_COUNT; index++) {
-            if (startChild(false) instanceof StepResult.Sleep) {
-                sleepingCount++;
-            }
+        for (int index = 0; index < BUDGET_VALUE_COUNT; index++) {
+            assertThat(startChild(false)).isInstanceOf(StepResult.Sleep.class);
         }
 
-        assertThat(sleepingCount)
-                .as("the sleeping children that each hold one value")
-                .isLessThanOrEqualTo(BUDGET_VALUE_COUNT);
+        assertThat(startChild(false))
+                .isInstanceOfSatisfying(
+                        StepResult.Fail.class,
+                        fail -> assertThat(fail.outcome()).isEqualTo(Outcome.OUTCOME_UNKNOWN));
+    }
+
+    @Test
+    void repliesOfASuspendedChildCountAgainstTheBudget() {
+        startChild(true);
+        assertThat(executions.getFirst().reserveReply(5 * VALUE_BYTES)).isTrue();
+
+        assertThat(startChild(true)).isInstanceOf(StepResult.Defer.class);
+    }
+
+    @Test
+    void replyBeyondTheBudgetIsRefused() {
+        fillBudget();
+        assertThat(executions.getFirst().reserveReply(VALUE_BYTES)).isTrue();
+
+        assertThat(executions.getLast().reserveReply(VALUE_BYTES)).isFalse();
     }
 
     @Test

@@ -9,6 +9,7 @@ import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.step.CallOutput;
 import dev.untaint.core.step.CallTarget;
+import dev.untaint.core.step.Execution;
 import dev.untaint.core.step.Limits;
 import dev.untaint.core.step.StepException;
 import java.util.Arrays;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 /** Sends a step's calls, each of which runs at most once, and resumes the caller when all have ended. */
 public final class OutgoingCalls {
     private static final long MAX_JOIN_BYTES = 64 << 20;
+    /** The replies of one step up to this size are counted only once the handler has them. */
+    private static final long UNRESERVED_JOIN_BYTES = 2 << 10;
 
     /** The calls of one step. */
     private final class Join {
@@ -325,7 +328,7 @@ public final class OutgoingCalls {
         join.caller.mayHaveOrphans |= output.outcome().isInterruption();
         join.outputBytes += output.body().length;
         if (join.outputBytes <= MAX_JOIN_BYTES) {
-            join.outputs[index] = output;
+            join.outputs[index] = join.outputBytes > UNRESERVED_JOIN_BYTES ? reserveReply(join.caller, output) : output;
         } else if (join.pendingCount == 1) {
             // All fail, so that the result does not depend on the order of the replies.
             Arrays.fill(
@@ -338,6 +341,24 @@ public final class OutgoingCalls {
         if (--join.pendingCount == 0) {
             resumeCaller(join);
         }
+    }
+
+    /**
+     * Returns what {@code caller} keeps of {@code output} while it waits for other replies, its key or the log. Without
+     * the memory, a resumable call is deferred if another attempt can continue it, and any other gets a failure.
+     */
+    private CallOutput reserveReply(Call caller, CallOutput output) {
+        Execution execution = caller.execution;
+        if (execution == null || output.outcome() != Outcome.OK || execution.reserveReply(output.body().length)) {
+            return output;
+        }
+        String reason = "other calls hold the memory that a reply of " + output.body().length + " bytes needs";
+        if (caller.attempt == null) {
+            return CallOutput.createFailure(Outcome.ofInterruption(caller.mayHaveOutputs()), reason);
+        } else if (!caller.attempt.hasIncompleteRecord && execution.canResume() && !caller.isInExchange()) {
+            parts.runner.abort(caller, Outcome.UNAVAILABLE, reason);
+        }
+        return output;
     }
 
     private void resumeCaller(Join join) {
