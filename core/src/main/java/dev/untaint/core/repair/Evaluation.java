@@ -13,7 +13,8 @@ public record Evaluation(Value base, List<FeedItem.OperationCall> operations, in
     /**
      * @param values may end early. It is empty only if an operation up to the first result has failed.
      * @param checksums those of some of the next values, all of which are {@link Value.Bytes}
-     * @param lastValue the value with the last checksum, if there are many; a later evaluation can start from it
+     * @param lastValue the value with the last checksum, unless it is too large; the feed and the next evaluation start
+     *     from it
      * @param missingOperation unless it is empty, there is no result until a deployment brings that operation back
      */
     public record Result(

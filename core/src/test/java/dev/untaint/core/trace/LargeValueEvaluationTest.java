@@ -10,7 +10,6 @@ import dev.untaint.core.step.Execution;
 import dev.untaint.core.step.HandlerInfo;
 import dev.untaint.core.step.Invocation;
 import dev.untaint.core.step.ServiceCode;
-import dev.untaint.faults.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -62,7 +61,6 @@ class LargeValueEvaluationTest {
 
     /** A repair can keep up with a busy field only if it executes operations no more often than live traffic does. */
     @Test
-    @ExpectedFailure(message = "executions by the trace and by staging")
     void executesEachSurvivingOperationOnce() {
         runRequest(USER, step -> step.put("list", new Value.Bytes(new byte[LIST_BYTES])));
         runRequest(ATTACKER, step -> step.put("list", new Value.Bytes(new byte[1])));
@@ -76,6 +74,28 @@ class LargeValueEvaluationTest {
         assertThat(operationCount + run.getFeed(0).operationCount)
                 .as("executions by the trace and by staging")
                 .isLessThanOrEqualTo(10);
+    }
+
+    @Test
+    void executesEachOperationOnceInRoundsOfSeveralReaders() {
+        runRequest(USER, step -> step.put("list", new Value.Bytes(new byte[LIST_BYTES])));
+        runRequest(ATTACKER, step -> step.put("list", new Value.Bytes(new byte[1])));
+        TestRun run = traceAttacker();
+        for (int round = 0; round < 40; round++) {
+            for (int index = 0; index < 4; index++) {
+                runRequest(USER, step -> step.get("list"));
+                appendByte(0);
+            }
+            run.runRound();
+        }
+
+        // Only an operation that ends a block has no reader in that block.
+        assertThat(operationCount + run.getFeed(0).operationCount).isBetween(160, 175);
+        assertThat(run.getFeed(0).getCompensations())
+                .singleElement()
+                .satisfies(compensation -> assertThat(CleanValues.evaluate(new ListService(), compensation)
+                                .base())
+                        .isEqualTo(new Value.Bytes(new byte[LIST_BYTES + 160])));
     }
 
     @Test

@@ -15,7 +15,6 @@ import dev.untaint.core.repair.TraceCounts;
 import dev.untaint.core.report.change.ClosurePreview;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -165,8 +164,9 @@ class TracerPropertyTest {
 
     private static void assertSameFeeds(TestCluster cluster, TestRun live, TestRun frozen) {
         for (ShardInfo shard : cluster.topology.getShards()) {
-            assertThat(frozen.getFeed(shard.id()).compensationsByKey)
-                    .isEqualTo(live.getFeed(shard.id()).compensationsByKey);
+            assertSameCompensations(
+                    frozen.getFeed(shard.id()).getCompensations(),
+                    live.getFeed(shard.id()).getCompensations());
             assertThat(frozen.getFeed(shard.id()).effects).isEqualTo(live.getFeed(shard.id()).effects);
         }
     }
@@ -182,10 +182,11 @@ class TracerPropertyTest {
                     compensations.add(field.compensation());
                 }
             }
-            assertThat(new HashSet<>(compensations))
-                    .isEqualTo(run.groups.get(group).shardIds.stream()
+            assertSameCompensations(
+                    compensations,
+                    run.groups.get(group).shardIds.stream()
                             .flatMap(shardId -> run.getFeed(shardId).getCompensations().stream())
-                            .collect(Collectors.toSet()));
+                            .toList());
         }
     }
 
@@ -195,6 +196,40 @@ class TracerPropertyTest {
                 .toList();
         restarted.groups.forEach(group -> group.repairEndOffset = group.history.getEndOffset());
         restarted.restartFeed(0);
-        assertThat(restarted.settle().getFeed(0).getCompensations()).isEqualTo(expected);
+        assertSameCompensations(restarted.settle().getFeed(0).getCompensations(), expected);
+    }
+
+    /** A compensation may have the result of its first operations as its base, if the trace has evaluated them. */
+    private static void assertSameCompensations(
+            List<FeedItem.Compensation> actual, List<FeedItem.Compensation> expected) {
+        Map<List<?>, Integer> operationCounts = Stream.concat(actual.stream(), expected.stream())
+                .collect(Collectors.toMap(
+                        TracerPropertyTest::getFieldVersion,
+                        compensation -> compensation.operations().size(),
+                        Math::min));
+        assertThat(evaluatePrefixes(actual, operationCounts)).isEqualTo(evaluatePrefixes(expected, operationCounts));
+    }
+
+    private static List<?> getFieldVersion(FeedItem.Compensation compensation) {
+        return List.of(compensation.key(), compensation.field(), compensation.expectedVersion());
+    }
+
+    /** Evaluates all but the last {@code operationCounts} operations. Returns the count of each result. */
+    private static Map<FeedItem.Compensation, Long> evaluatePrefixes(
+            List<FeedItem.Compensation> compensations, Map<List<?>, Integer> operationCounts) {
+        return compensations.stream()
+                .map(compensation -> {
+                    List<FeedItem.OperationCall> operations = compensation.operations();
+                    int index = operations.size() - operationCounts.getOrDefault(getFieldVersion(compensation), 0);
+                    return new FeedItem.Compensation(
+                            compensation.key(),
+                            compensation.field(),
+                            compensation.expectedVersion(),
+                            TestCluster.evaluate(new FeedItem.Compensation(
+                                    "", "", 0, compensation.base(), operations.subList(0, index))),
+                            operations.subList(index, operations.size()),
+                            compensation.realBytes());
+                })
+                .collect(Collectors.groupingBy(compensation -> compensation, Collectors.counting()));
     }
 }

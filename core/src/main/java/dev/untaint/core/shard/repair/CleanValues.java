@@ -20,9 +20,6 @@ public final class CleanValues {
     /** The checksums of one evaluation end after values of this many bytes, which bounds its time. */
     private static final long MAX_CHECKSUMMED_BYTES = 256 << 20;
 
-    /** Fewer operations are repeated by the next evaluation, which saves the tracer the memory for a second value. */
-    private static final int MIN_CHECKSUMS_FOR_LAST_VALUE = 16;
-
     private static final int MAX_RESPONSE_BYTES = 1 << 20;
     private static final int VALUE_OVERHEAD_BYTES = 16;
 
@@ -117,8 +114,11 @@ public final class CleanValues {
             }
             byteCount += getResultBytes(value);
         }
-        return new Evaluation.Result(
-                values, checksums, checksums.size() < MIN_CHECKSUMS_FOR_LAST_VALUE ? null : lastValue, "");
+        // One message must hold the result.
+        boolean hasLastValue = lastValue != null
+                && values.stream().mapToLong(CleanValues::getResultBytes).sum() + getResultBytes(lastValue)
+                        <= MAX_EVALUATED_BYTES;
+        return new Evaluation.Result(values, checksums, hasLastValue ? lastValue : null, "");
     }
 
     private static long getResultBytes(Value value) {

@@ -117,11 +117,14 @@ public final class Compensations {
         } else {
             timeline.sentEndOffset = 0;
             List<FeedItem.OperationCall> operations = new ArrayList<>();
+            Value base = state.getClean();
             if (state.isSymbolic()) {
+                FoldState.Evaluated evaluated = state.getEvaluatedPrefix();
+                base = evaluated.value();
                 timeline.collectOperations(
-                        state.getPendingWrites().start(), timeline.getResumeOffset(), Long.MAX_VALUE, operations);
+                        evaluated.writes().end(), timeline.getResumeOffset(), Long.MAX_VALUE, operations);
             }
-            changed |= storeEncoding(row, timeline.getVersion(), state.getClean(), operations, realBytes);
+            changed |= storeEncoding(row, timeline.getVersion(), base, operations, realBytes);
         }
         if (changed) {
             enqueue(row);
@@ -243,14 +246,21 @@ public final class Compensations {
         }
     }
 
+    /** Sends the result of the operations that the trace has had evaluated, so the shard does not run them again. */
     private void writeOperations(int row, Timeline timeline, ChunkWriter chunk) {
         FoldState state = timeline.getResumeState();
-        WritePosition start = state.getPendingWrites().start();
-        EvaluatedPrefix prefix = timeline.getPrefix();
+        FoldState.Evaluated evaluated = state.getEvaluatedPrefix();
+        WritePosition start = evaluated.writes().end();
+        Value base = evaluated.value();
         boolean extendsFeed = hasFlag(row, SENT) && start.offset() < timeline.sentEndOffset;
+        EvaluatedPrefix prefix = timeline.getPrefix();
+        if (prefix.getEnd().offset() > start.offset()) {
+            start = prefix.getEnd();
+            base = prefix.getValue();
+        }
         List<FeedItem.OperationCall> operations = new ArrayList<>();
         timeline.sentEndOffset = timeline.collectOperations(
-                extendsFeed ? WritePosition.ofStep(timeline.sentEndOffset) : prefix.getEnd(),
+                extendsFeed ? WritePosition.ofStep(timeline.sentEndOffset) : start,
                 timeline.getResumeOffset(),
                 chunk.getRemainingBytes(),
                 operations);
@@ -260,8 +270,7 @@ public final class Compensations {
         chunk.addItem(
                 extendsFeed
                         ? new FeedItem.Extension(key, field, timeline.getVersion(), operations, realBytes)
-                        : new FeedItem.Compensation(
-                                key, field, timeline.getVersion(), prefix.getValue(), operations, realBytes));
+                        : new FeedItem.Compensation(key, field, timeline.getVersion(), base, operations, realBytes));
         setFlag(row, SENT, true);
         if (timeline.sentEndOffset < timeline.getResumeOffset()) {
             enqueue(row);
