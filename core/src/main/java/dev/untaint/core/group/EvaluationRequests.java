@@ -98,7 +98,6 @@ final class EvaluationRequests {
         }
         return batch.missingOperation.isEmpty()
                 ? session.describe()
-                : session.describe() + " (the trace needs operation " + batch.missingOperation
-                        + ", which the service lacks)";
+                : session.describe() + " (the trace " + batch.missingOperation + ")";
     }
 }

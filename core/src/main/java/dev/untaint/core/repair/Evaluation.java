@@ -15,7 +15,7 @@ public record Evaluation(Value base, List<FeedItem.OperationCall> operations, in
      * @param checksums those of some of the next values, all of which are {@link Value.Bytes}
      * @param lastValue the value with the last checksum, unless it is too large; the feed and the next evaluation start
      *     from it
-     * @param missingOperation unless it is empty, there is no result until a deployment brings that operation back
+     * @param missingOperation unless it is empty, it says which operation needs a deployment, and there is no result
      */
     public record Result(
             List<Value> values,

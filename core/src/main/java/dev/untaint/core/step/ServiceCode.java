@@ -29,7 +29,10 @@ public interface ServiceCode extends Operations {
     /** Prepares one call of a known handler. No handler code runs before the first {@link Execution#resume}. */
     Execution createExecution(Invocation invocation);
 
-    /** Applies an operation in a repair. Its step was acknowledged, so no check of the result may refuse it. */
+    /**
+     * Applies an operation in a repair. Its step was acknowledged, so no check of the result may refuse it. It throws
+     * {@link LaterVersionException} if the repair must wait for a deployment.
+     */
     default Value reapplyOperation(String name, Value current, Value argument) {
         return applyOperation(name, current, argument);
     }

@@ -119,8 +119,7 @@ final class HandlerContext implements CommandContext {
         runOp(step -> {
             Value encoded = ValueCodec.encodeVerified(field.type(), value);
             Value merged = observedValues.computeIfPresent(
-                    field.name(),
-                    (_, observed) -> ValueCodec.copyUnknownMembers(field.type(), observed, encoded, true));
+                    field.name(), (_, observed) -> ValueCodec.copyUnknownMembers(field.type(), observed, encoded));
             step.put(field.name(), merged == null ? encoded : merged);
         });
     }

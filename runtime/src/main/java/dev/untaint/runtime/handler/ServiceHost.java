@@ -11,6 +11,7 @@ import dev.untaint.core.resubmission.ServiceTraits;
 import dev.untaint.core.step.Execution;
 import dev.untaint.core.step.HandlerInfo;
 import dev.untaint.core.step.Invocation;
+import dev.untaint.core.step.LaterVersionException;
 import dev.untaint.core.step.ServiceCode;
 import dev.untaint.core.step.StepResult;
 import dev.untaint.metrics.MetricsPage;
@@ -170,7 +171,11 @@ public final class ServiceHost implements ServiceCode {
 
     @Override
     public Value reapplyOperation(String name, Value current, Value argument) {
-        return evaluate(Objects.requireNonNull(service.operations().get(name)), current, argument, false);
+        Operation<?, ?> operation = Objects.requireNonNull(service.operations().get(name));
+        return ScopedValue.where(ValueCodec.ON_LATER_VERSION, reason -> {
+                    throw new LaterVersionException(reason);
+                })
+                .call(() -> evaluate(operation, current, argument, false));
     }
 
     @Override
@@ -225,7 +230,6 @@ public final class ServiceHost implements ServiceCode {
         return ValueCodec.copyUnknownMembers(
                 type,
                 current,
-                verifiesResult ? ValueCodec.encodeVerified(type, after) : ValueCodec.encode(type, after),
-                verifiesResult);
+                verifiesResult ? ValueCodec.encodeVerified(type, after) : ValueCodec.encode(type, after));
     }
 }

@@ -46,15 +46,14 @@ final class ValueCodec {
     }
 
     /**
-     * Returns {@code value} with the members of {@code replacedValue} that this version of {@code type} lacks. With
-     * {@code refusesLoss}, it throws {@link HandlerFailedException} for one that it cannot keep.
+     * Returns {@code value} with the members of {@code replacedValue} that this version of {@code type} lacks. It
+     * throws {@link HandlerFailedException} for one that it cannot keep.
      */
-    static Value copyUnknownMembers(ValueType<?> type, Value replacedValue, Value value, boolean refusesLoss) {
+    static Value copyUnknownMembers(ValueType<?> type, Value replacedValue, Value value) {
         return type.encoding() == ValueType.Encoding.JSON
                         && replacedValue instanceof Value.Bytes(byte[] storedJson)
                         && value instanceof Value.Bytes(byte[] json)
-                ? new Value.Bytes(UnknownMembers.copy(
-                        storedJson, json, type.javaType(), refusesLoss ? ValueCodec::refuseLoss : _ -> {}))
+                ? new Value.Bytes(UnknownMembers.copy(storedJson, json, type.javaType(), ValueCodec::refuseLoss))
                 : value;
     }
 

@@ -15,12 +15,14 @@ import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.Evaluation;
+import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.shard.repair.CleanValues;
 import dev.untaint.core.step.CallOutput;
 import dev.untaint.core.step.Digests;
 import dev.untaint.core.step.Execution;
 import dev.untaint.core.step.Invocation;
 import dev.untaint.core.step.StepResult;
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.transport.NodeEventLoop;
 import java.sql.Timestamp;
 import java.time.Instant;
@@ -206,19 +208,33 @@ class DeploymentTest {
     }
 
     @Test
-    @ExpectedFailure(message = "the list after the reapplied operation")
-    void keepsAnUnknownMemberOfAChangedListElementInAReappliedOperation() {
+    void repairWaitsWithAnOperationThatWouldDropAMemberOfAListElement() {
         ServiceHost host = createHost(Service.named("shop")
                 .operation(new Operation<>("raise", ValueType.json(Seller[].class), ValueType.INT64, (sellers, _) ->
                         new Seller[] {raiseRate(sellers[0])})));
-        Value stored = createJson("[{'tier':'BASIC','rate':1,'iban':'NO93'}]");
 
-        var result = (Value.Bytes) host.reapplyOperation("raise", stored, new Value.Int(0));
+        Evaluation.Result result = evaluateRaise(host, createJson("[{'tier':'BASIC','rate':1,'iban':'NO93'}]"));
 
-        assertThat(new String(result.value(), UTF_8))
-                .contains("\"rate\":2")
-                .as("the list after the reapplied operation")
-                .contains("\"iban\":\"NO93\"");
+        assertThat(result.values()).isEmpty();
+        assertThat(result.missingOperation()).contains("operation raise", "[iban]");
+        assertThat(evaluateRaise(host, createJson("[{'tier':'BASIC','rate':1}]"))
+                        .values())
+                .containsExactly(createJson("[{'tier':'BASIC','rate':2}]"));
+    }
+
+    @Test
+    void repairWaitsWithAnOperationOnAnUnknownEnumConstant() {
+        ServiceHost host = createHost(Service.named("shop")
+                .operation(new Operation<>("raise", SELLER.type(), ValueType.INT64, (seller, _) -> raiseRate(seller))));
+
+        assertThat(evaluateRaise(host, createJson("{'tier':'PLATINUM','rate':1}"))
+                        .missingOperation())
+                .contains("operation raise", "enum constant");
+    }
+
+    private static Evaluation.Result evaluateRaise(ServiceHost host, Value base) {
+        var evaluation = new Evaluation(base, List.of(new FeedItem.OperationCall("raise", new Value.Int(0))), 0);
+        return CleanValues.evaluateAll(host, List.of(evaluation)).getFirst();
     }
 
     @Test

@@ -4,6 +4,7 @@ import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.Evaluation;
 import dev.untaint.core.repair.FeedItem.Compensation;
 import dev.untaint.core.repair.FeedItem.OperationCall;
+import dev.untaint.core.step.LaterVersionException;
 import dev.untaint.core.step.Limits;
 import dev.untaint.core.step.ServiceCode;
 import java.util.ArrayList;
@@ -27,8 +28,10 @@ public final class CleanValues {
     public static final class EvaluationException extends Exception {
         private static final long serialVersionUID = 1;
 
-        /** A deployment has removed the operation, and the next one may bring it back. */
+        /** The running version lacks the operation, or cannot handle its value. A deployment may change that. */
         final boolean isOperationMissing;
+
+        private final String problem;
 
         private EvaluationException(Compensation compensation, String problem, boolean isOperationMissing) {
             super(
@@ -37,6 +40,7 @@ public final class CleanValues {
                     false,
                     false);
             this.isOperationMissing = isOperationMissing;
+            this.problem = problem;
         }
     }
 
@@ -93,11 +97,7 @@ public final class CleanValues {
                 value = applyCall(code, subject, value, evaluation.operations().get(index));
             } catch (EvaluationException error) {
                 if (error.isOperationMissing && values.isEmpty()) {
-                    return new Evaluation.Result(
-                            values,
-                            checksums,
-                            null,
-                            evaluation.operations().get(index).operation());
+                    return new Evaluation.Result(values, checksums, null, error.problem);
                 }
                 break; // If the compensation needs the operation too, staging reports the error.
             }
@@ -141,6 +141,11 @@ public final class CleanValues {
         }
         try {
             result = code.reapplyOperation(call.operation(), value, call.argument());
+        } catch (LaterVersionException error) {
+            throw new EvaluationException(
+                    compensation,
+                    "needs operation %s of another version: %.500s".formatted(call.operation(), error.getMessage()),
+                    true);
         } catch (RuntimeException | Error error) {
             throw new EvaluationException(
                     compensation,
