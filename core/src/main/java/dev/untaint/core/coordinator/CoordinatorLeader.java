@@ -152,12 +152,12 @@ final class CoordinatorLeader {
             return WorkShare.IDLE;
         }
         long now = node.getMonotonicMillis();
+        LiveLoad load =
+                groups.streamReports().map(ControlMessage.GroupReport::load).reduce(LiveLoad.NONE, LiveLoad::merge);
         if (throughput == null) {
-            throughput = new ThroughputController(now);
+            throughput = new ThroughputController(load, state.getEpoch(), now);
         }
-        throughput.updateShare(
-                groups.streamReports().map(ControlMessage.GroupReport::load).reduce(LiveLoad.NONE, LiveLoad::merge),
-                now);
+        throughput.updateShare(load, state.getEpoch(), now);
         return throughput.getShare();
     }
 

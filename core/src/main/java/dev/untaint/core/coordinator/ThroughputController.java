@@ -36,6 +36,9 @@ final class ThroughputController {
     /** So low because the log nodes and the store spend about 15 times as long on a sweep as its event loop does. */
     private static final double MIN_SHARE = 0.005;
 
+    /** The loss is measured with a delay. Work that takes all the throughput at full speed costs only this share. */
+    private static final double START_SHARE = 0.25;
+
     /** Below 0, so that a short collection does not slow the repair. */
     private static final double MIN_EXCESS_SECONDS = -0.05;
 
@@ -63,6 +66,7 @@ final class ThroughputController {
 
     private final long startMillis;
     private @Nullable LiveLoad previousLoad;
+    private int epoch;
     private long updateMillis;
     private long logMillis;
     private double excessSeconds;
@@ -72,18 +76,21 @@ final class ThroughputController {
     private double minShareSeconds;
     private double calibrationLossSeconds;
 
-    ThroughputController(long nowMillis) {
+    /** {@code load} is the sum over all shards, and {@code epoch} that of the last committed repair. */
+    ThroughputController(LiveLoad load, int epoch, long nowMillis) {
         startMillis = nowMillis;
         logMillis = nowMillis;
         updateMillis = nowMillis;
+        this.epoch = epoch;
+        limitToStartShare(load);
     }
 
     WorkShare getShare() {
         return WorkShare.FULL.multiply(Math.max(MIN_SHARE, Math.exp(-GAIN * excessSeconds)));
     }
 
-    /** {@code load} is the sum over all shards. */
-    void updateShare(LiveLoad load, long nowMillis) {
+    /** A new epoch starts a sweep, whose cost does not follow from that of the trace. */
+    void updateShare(LiveLoad load, int nextEpoch, long nowMillis) {
         double seconds = (nowMillis - updateMillis) / 1e3;
         double lossSeconds = previousLoad == null ? 0 : estimateLossSeconds(previousLoad, load, seconds);
         updateMillis = nowMillis;
@@ -92,6 +99,10 @@ final class ThroughputController {
         excessSeconds += lossSeconds - target * seconds;
         calibrateDemand(lossSeconds, seconds);
         excessSeconds = Math.clamp(excessSeconds, MIN_EXCESS_SECONDS, MAX_EXCESS_SECONDS);
+        if (nextEpoch != epoch) {
+            epoch = nextEpoch;
+            limitToStartShare(load);
+        }
         if (excessSeconds > 0 && nowMillis - logMillis >= LOG_INTERVAL_MILLIS) {
             logMillis = nowMillis;
             LOG.info(
@@ -102,6 +113,12 @@ final class ThroughputController {
                             / Math.max(1, load.expected().requestCount()),
                     load.baselineRate(),
                     Math.round(100 * attainableFraction));
+        }
+    }
+
+    private void limitToStartShare(LiveLoad load) {
+        if (load.baselineRate() >= MIN_MEASURABLE_RATE) {
+            excessSeconds = Math.max(excessSeconds, -Math.log(START_SHARE) / GAIN);
         }
     }
 

@@ -33,7 +33,6 @@ final class LoadMeter {
         var sample = new Sample(nowMillis, new Totals(requestCount, totalLatencyMillis));
         if (share.isIdle()) {
             workStart = null;
-            load = LiveLoad.NONE;
             idleSamples.addFirst(sample);
             while (nowMillis - idleSamples.getLast().timeMillis > MAX_BASELINE_MILLIS) {
                 idleSamples.removeLast();
@@ -51,8 +50,13 @@ final class LoadMeter {
                 sample.totals.subtract(workStart.totals));
     }
 
+    /** Without a repair it has only the baseline rate, which decides the share that the next one starts at. */
     LiveLoad getLoad(WorkShare share) {
-        return share.isIdle() ? LiveLoad.NONE : load;
+        if (!share.isIdle() && workStart != null) {
+            return load;
+        }
+        updateBaseline();
+        return new LiveLoad(baselinePerSecond.requestCount(), Totals.ZERO, Totals.ZERO);
     }
 
     /** A repair that closely follows another keeps the earlier baseline. */

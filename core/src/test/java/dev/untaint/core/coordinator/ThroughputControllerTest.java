@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.repair.LiveLoad;
 import dev.untaint.core.repair.LiveLoad.Totals;
-import dev.untaint.faults.ExpectedFailure;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,6 +17,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ThroughputControllerTest {
     private static final long STEP_MILLIS = 50;
     private static final int DELAY_STEPS = 5;
+    /** The repair commits after this many steps. */
+    private static final int TRACE_STEPS = 100;
+
     private static final Totals BASELINE = new Totals(10_000, 200_000);
 
     private record Means(double requestsPerSecond, double share) {}
@@ -28,7 +30,8 @@ class ThroughputControllerTest {
     }
 
     private static Means runController(Totals baseline, DoubleFunction<Totals> cluster, int stepCount) {
-        var controller = new ThroughputController(0);
+        var controller =
+                new ThroughputController(new LiveLoad(baseline.requestCount(), Totals.ZERO, Totals.ZERO), 0, 0);
         var delayed = new ArrayDeque<>(Collections.nCopies(DELAY_STEPS, LiveLoad.NONE));
         Totals actual = Totals.ZERO;
         double rateSum = 0;
@@ -42,7 +45,7 @@ class ThroughputControllerTest {
             double stepSeconds = STEP_MILLIS / 1e3;
             delayed.add(new LiveLoad(
                     baseline.requestCount(), baseline.multiply(step * stepSeconds), actual.multiply(stepSeconds)));
-            controller.updateShare(delayed.remove(), step * STEP_MILLIS);
+            controller.updateShare(delayed.remove(), step < TRACE_STEPS ? 0 : 1, step * STEP_MILLIS);
         }
         return new Means(rateSum / stepCount, shareSum / stepCount);
     }
@@ -75,15 +78,31 @@ class ThroughputControllerTest {
 
     @Test
     void keepsFullSpeedWhileOnlyTheLatencyGrows() {
-        assertThat(runController(BASELINE, _ -> new Totals(10_000, 900_000)).share())
-                .isEqualTo(1);
+        assertFullSpeedAfterEachStart(new Totals(10_000, 900_000));
     }
 
     @Test
     void keepsFullSpeedIfTheDemandFalls() {
-        assertThat(runController(BASELINE, _ -> new Totals(3_000, 60_000)).share())
-                .isEqualTo(1);
-        assertThat(runController(BASELINE, _ -> Totals.ZERO).share()).isEqualTo(1);
+        assertFullSpeedAfterEachStart(new Totals(3_000, 60_000));
+        assertFullSpeedAfterEachStart(Totals.ZERO);
+    }
+
+    @Test
+    void keepsFullSpeedWithoutClients() {
+        assertThat(runController(Totals.ZERO, _ -> Totals.ZERO).share()).isEqualTo(1);
+    }
+
+    /** The trace and the sweep each reach full speed within 1.5 s. */
+    private static void assertFullSpeedAfterEachStart(Totals actual) {
+        int startSteps = (int) (1_500 / STEP_MILLIS);
+        List<Double> shares = new ArrayList<>();
+        runController(BASELINE, share -> {
+            shares.add(share);
+            return actual;
+        });
+
+        assertThat(shares.subList(startSteps, TRACE_STEPS)).containsOnly(1.0);
+        assertThat(shares.subList(TRACE_STEPS + startSteps, shares.size())).containsOnly(1.0);
     }
 
     @Test
@@ -109,29 +128,30 @@ class ThroughputControllerTest {
                 .isGreaterThan(0.3);
     }
 
-    @Test
-    @ExpectedFailure(message = "the throughput in a repair of 400 ms")
-    void keepsMostOfTheThroughputInAShortRepair() {
-        Means means = runController(BASELINE, share -> new Totals((long) (10_000 * (1 - 0.6 * share)), 200_000), 8);
+    @ParameterizedTest
+    @ValueSource(doubles = {0.6, 1})
+    void keepsMostOfTheThroughputInAShortRepair(double lossPerShare) {
+        for (int stepCount = 1; stepCount <= TRACE_STEPS; stepCount++) {
+            Means means = runController(
+                    BASELINE, share -> new Totals((long) (10_000 * (1 - lossPerShare * share)), 200_000), stepCount);
 
-        assertThat(means.requestsPerSecond())
-                .as("the throughput in a repair of 400 ms")
-                .isGreaterThan(7_000);
+            assertThat(means.requestsPerSecond())
+                    .as("the throughput in a repair of %d ms", stepCount * STEP_MILLIS)
+                    .isGreaterThan(7_000);
+        }
     }
 
     @Test
-    @ExpectedFailure(message = "the throughput in the first 400 ms of the sweep")
     void keepsMostOfTheThroughputWhenACostlySweepFollowsACheapTrace() {
-        int traceStepCount = 100;
         List<Long> rates = new ArrayList<>();
 
         runController(BASELINE, share -> {
-            rates.add(rates.size() < traceStepCount ? 10_000 : (long) (10_000 * (1 - 0.6 * share)));
+            rates.add(rates.size() < TRACE_STEPS ? 10_000 : (long) (10_000 * (1 - 0.6 * share)));
             return new Totals(rates.getLast(), 200_000);
         });
 
         assertThat(rates.stream()
-                        .skip(traceStepCount)
+                        .skip(TRACE_STEPS)
                         .limit(8)
                         .mapToLong(Long::longValue)
                         .average()
