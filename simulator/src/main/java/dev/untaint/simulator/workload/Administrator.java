@@ -1,11 +1,13 @@
 package dev.untaint.simulator.workload;
 
 import dev.untaint.core.cluster.ClusterClock;
+import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.coordinator.CommandResult;
 import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.coordinator.RepairStatus;
 import dev.untaint.core.group.LogGroup;
+import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.simulator.cluster.Cluster;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
@@ -36,7 +39,8 @@ public final class Administrator {
      * One look at a node of the metadata group.
      *
      * @param statuses empty if the node did not lead or run
-     * @param shardProgress increases when a shard recovers or takes its feed, which no status shows
+     * @param shardProgress increases when a log group learns of a commit, and when a shard recovers or takes its feed,
+     *     which no status shows
      */
     public record Poll(long timeMillis, SimulatedProcess process, List<RepairStatus> statuses, int shardProgress) {}
 
@@ -44,6 +48,7 @@ public final class Administrator {
     private final EventQueue events;
     private final List<Poll> polls = new ArrayList<>();
     private final Set<List<?>> shardStates = new HashSet<>();
+    private final Set<String> shardProblems = new TreeSet<>();
     private final Map<String, Long> submissionMillis = new HashMap<>();
 
     private int pendingCount;
@@ -55,6 +60,10 @@ public final class Administrator {
             if (envelope.message() instanceof StreamMessage.ShardStatus status) {
                 shardStates.add(Arrays.asList(
                         envelope.sender(), status.feedId(), status.feedChunkCount(), status.repairProgress()));
+                shardProblems.add(status.problem());
+            } else if (envelope.message() instanceof ControlMessage.GroupReport report) {
+                shardStates.add(List.of(
+                        NodeIds.getGroup(envelope.sender()), report.finish().epoch()));
             }
             return envelope;
         });
@@ -106,6 +115,11 @@ public final class Administrator {
 
     public boolean hasPendingCommands() {
         return pendingCount > 0;
+    }
+
+    /** Returns each reason for which a shard has ever reported that it cannot apply a feed. */
+    public Set<String> getShardProblems() {
+        return shardProblems;
     }
 
     public List<Poll> getPolls() {
