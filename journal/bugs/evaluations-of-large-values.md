@@ -10,10 +10,11 @@ had not finished after 60 s.
 **Fix.** After that limit, the shard returns the length and the CRC of each further value. A checksum that differs from that of the real value proves a difference. An equal one
 proves nothing, so the tracer then asks for the value. The next evaluation starts from the last value that is known, also when live traffic extends a block.
 
-**Cost.** `Evaluation.Result` has two more components. A reader of a large value that is equal still costs a round trip, and the tracer holds one value for each field that it is folding.
+That was not enough for the busy list. The shard executed each operation twice, for the trace and for staging, and again if its evaluation had few checksums. At 200 appends per second,
+the repair did not finish within 60 s, and held unrelated commands for 2 s. Now an evaluation always returns its last value, and the feed starts from the last evaluated value.
+On 3 cores with C1 only, the busy list was repaired in 25 s, with a longest hold of 0.5 s, and the 100 lists were planned in 11 s (one run each).
 
-**Still open.** The shard executes each operation twice, for the trace and for staging. The first repair now succeeds, with a plan of 12 s. The second, at up to 200 appends per second, finished in one run
-with the optimizing compiler, but not within 60 s in two runs with C1 only on a busy machine, where unrelated commands waited up to 2 s. Not evaluating large values would
-end that, but would undo their honest readers again, which is worse.
+**Cost.** `Evaluation.Result` has two more components. A reader of a large value that is equal still costs a round trip, and the tracer holds two values for each field that it is folding.
+A round with a new reader sends the field's whole value to its shard. Operations that were staged before their first reader arrived still run twice, but a trace that lags has a reader in each round.
 
-**Test.** `LargeValueEvaluationTest`, whose `executesEachSurvivingOperationOnce` is expected to fail.
+**Tests.** `LargeValueEvaluationTest`. `TracerPropertyTest` compares feeds with and without evaluated values.

@@ -16,10 +16,12 @@ properties: `ignoreUnknown` bypasses it, and it has no path for buffered members
 The first version also gave a changed list element the members of the element at its index. The same test then saw one payee get another's IBAN. A list element has no identity, so that write is
 now refused, or deferred, unless `@JsonIgnoreProperties` names the member. A second test of the fix added elements that differ only in unknown members, and types with `ignoreUnknown`.
 
-**What remains.** An object that replaces another at the same path gets the member too, as a row keeps a column. A value that travels through another call or field loses it, and so does a changed list element
-in an operation that a repair runs again. That operation was acknowledged, so it cannot be refused, and its element has no identity. No fix was attempted.
+A repair still dropped the members when it ran such an operation again, because an acknowledged operation cannot be refused. It can wait, though: the repair is now `blocked` and names the
+members, as for a removed operation. So is one whose operation meets an unknown enum constant or subtype, which used to undo the field's readers or cancel the repair.
+
+**What remains.** An object that replaces another at the same path gets the member too, as a row keeps a column. A value that travels through another call or field loses it.
 
 **Cost.** One more decoding and encoding per operation on a JSON value, and per `set` after a read. It was not measured by itself.
 
 **Tests.** `UnknownMembersTest`, `DeploymentTest.keepsAnUnknownMemberOfAValueThatTheCallHasRead`, `DeploymentTest.keepsAnUnknownMemberInAnOperation`.
-`DeploymentTest.keepsAnUnknownMemberOfAChangedListElementInAReappliedOperation` is an expected failure.
+`DeploymentTest.repairWaitsWithAnOperationThatWouldDropAMemberOfAListElement`, `DeploymentTest.repairWaitsWithAnOperationOnAnUnknownEnumConstant`.
