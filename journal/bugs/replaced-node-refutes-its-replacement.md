@@ -6,7 +6,7 @@
 - **Fix:** reports have the random ids of the log's terms. One current replica refutes a record only if no disk with the record shares a term with it. Otherwise it takes the record once it has no leader.
   Two current replicas with the same records still refute any other.
 - **Rejected:** comparing the times of the last steps. They are equal if nobody wrote after the pause.
-- **Left:** a log keeps the ids of 256 terms, so a node that stays paused for more elections than that counts as one of another history.
-  Its restarted peers then drop the replacement. A fix needs an id of the history that is never pruned, or the pruned term in the report. Neither was attempted.
-- **Cost:** a probe's response has up to 256 more numbers.
-- **Test:** `ReplacementVerifierTest`. `PrunedLineageTest.peerKeepsTheReplacementAfterTheReplacedNodesTermIsPruned` is an expected failure.
+- **Second fix:** a log kept the ids of only its newest 256 terms, so a node that stayed paused for more elections counted as one of another history. It now also keeps its oldest 16.
+  Reporting the pruned term instead would have let a long-lived earlier cluster pass for this one.
+- **Cost:** a probe's response has up to 272 more numbers.
+- **Test:** `ReplacementVerifierTest`, `PrunedLineageTest`.

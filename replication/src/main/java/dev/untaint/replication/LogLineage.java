@@ -1,6 +1,7 @@
 package dev.untaint.replication;
 
 import dev.untaint.core.lineage.LossAcceptance;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
@@ -13,12 +14,19 @@ import org.apache.ratis.server.protocol.TermIndex;
  * Identifies the history of a replica's log. Raft matches entries by term and index, which two histories of the same
  * group can share. So each leader draws an id for its term, and a replica stores it before any entry of that term.
  *
- * @param terms the newest terms that had a leader, in order, whether or not this log has their entries
+ * @param terms the oldest and the newest terms that had a leader, in order, whether or not this log has their entries
  * @param prunedTerm the newest term that was dropped from {@code terms}, or 0
  * @param lastUseMillis see {@link CheckpointedStateMachine#getLastUseMillis}
  */
 record LogLineage(List<Term> terms, long prunedTerm, long lastUseMillis, Progress progress) {
+    /** The number of newest terms that are kept. */
     static final int MAX_TERMS = 256;
+
+    /**
+     * The oldest terms are never dropped, so that two replicas of one history share an id however far apart they are.
+     */
+    static final int OLDEST_TERM_COUNT = 16;
+
     static final LogLineage EMPTY =
             new LogLineage(List.of(), 0, 0, Progress.of(LossAcceptance.NONE, TermIndex.INITIAL_VALUE, _ -> -1));
 
@@ -78,10 +86,11 @@ record LogLineage(List<Term> terms, long prunedTerm, long lastUseMillis, Progres
         NavigableMap<Long, Term> merged = indexTerms();
         added.forEach(term -> merged.putIfAbsent(term.number, term));
         long pruned = prunedTerm;
-        while (merged.size() > MAX_TERMS) {
-            pruned = Math.max(pruned, merged.pollFirstEntry().getKey());
+        List<Term> kept = new ArrayList<>(merged.values());
+        while (kept.size() > OLDEST_TERM_COUNT + MAX_TERMS) {
+            pruned = Math.max(pruned, kept.remove(OLDEST_TERM_COUNT).number);
         }
-        return new LogLineage(List.copyOf(merged.values()), pruned, lastUseMillis, progress);
+        return new LogLineage(List.copyOf(kept), pruned, lastUseMillis, progress);
     }
 
     LogLineage withProgress(Progress next, long useMillis) {

@@ -20,7 +20,7 @@ public interface RaftReplica extends ReplicatedLog, AutoCloseable {
         return readLineage(directory).lastUseMillis();
     }
 
-    /** Returns the random ids of the newest terms that are saved in a replica's directory. */
+    /** Returns the random ids of the terms that are saved in a replica's directory. */
     static List<Long> readTermIds(Path directory) throws IOException {
         return readLineage(directory).terms().stream().map(LogLineage.Term::id).toList();
     }

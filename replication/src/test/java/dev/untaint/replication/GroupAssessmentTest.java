@@ -81,7 +81,7 @@ class GroupAssessmentTest {
     void prunedTermsExcludeOnlyAReplicaThatEndsAmongThem() {
         PeerStatus current = createWithOneEntryPerTerm(2 * LogLineage.MAX_TERMS);
 
-        assertThat(current.getLineageOrEmpty().terms()).hasSize(LogLineage.MAX_TERMS);
+        assertThat(current.getLineageOrEmpty().terms()).hasSize(LogLineage.OLDEST_TERM_COUNT + LogLineage.MAX_TERMS);
         assertHealthy(createWithOneEntryPerTerm(LogLineage.MAX_TERMS + 1), current, current);
         assertThat(new GroupAssessment(List.of(createWithOneEntryPerTerm(9), current, current)).isMember(0))
                 .isFalse();

@@ -8,7 +8,6 @@ import dev.untaint.core.replacement.NodeReport;
 import dev.untaint.core.replacement.Replacement;
 import dev.untaint.core.replacement.ReplacementTable;
 import dev.untaint.core.replacement.ReplacementVerifier;
-import dev.untaint.faults.ExpectedFailure;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -26,9 +25,8 @@ class PrunedLineageTest {
     }
 
     @Test
-    @ExpectedFailure(message = "the peer's replacements")
-    void peerKeepsTheReplacementAfterTheReplacedNodesTermIsPruned() {
-        assertThat(computePeerTable(LogLineage.MAX_TERMS + 1))
+    void peerKeepsTheReplacementAfterManyElections() {
+        assertThat(computePeerTable(4 * LogLineage.MAX_TERMS))
                 .as("the peer's replacements")
                 .isEqualTo(REPLACED);
     }

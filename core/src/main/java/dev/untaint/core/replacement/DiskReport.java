@@ -8,7 +8,7 @@ import java.util.List;
  * @param group the log group of which it has or had a replica, or {@link #NO_GROUP} for an unused spare
  * @param isCurrent its replica has joined that group's running history since the process started
  * @param lastUseMillis the time of the last step in that replica's log, or 0
- * @param termIds the random ids of that log's newest terms, which no other cluster's log has
+ * @param termIds the random ids of that log's oldest and newest terms, which no other cluster's log has
  * @param provenTable the replacements that it knows to be of the running history
  * @param hasFailed an unused spare cannot write to its disk
  */
