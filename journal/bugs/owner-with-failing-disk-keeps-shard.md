@@ -10,6 +10,6 @@
 has caught up, so a shard without one still answers queries. The release is an ordinary append, so the log group's rule of one owner is untouched. The process is not ready meanwhile, and the planner
 gives it no shard or standby.
 
-**Cost.** `ShardReport` has a new component. A disk that hangs without an error is not detected.
+**Cost.** `ShardReport` has a new component.
 
 **Test.** `FailoverTest.leavesAnOwnerWhoseDiskIsFullOrBroken`.

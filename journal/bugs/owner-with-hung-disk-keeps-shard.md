@@ -1,7 +1,8 @@
-# An owner whose disk hangs keeps its shard (open)
+# An owner whose disk hung kept its shard
 
 - **Found by** a model, from reading.
-- **Symptom:** A write to the store never returns. After 60 s the process still owns the shard, although it has a standby.
-- **Cause:** Only failed writes start a handover, and the lease needs no disk.
-- **Fix:** Not attempted. A timeout cannot tell a hung disk from a write stall of RocksDB under load, and closing the shard waits for the running write.
-- **Test:** `FailoverTest.leavesAnOwnerWhoseDiskHangs`, expected to fail.
+- **Symptom:** A write to the store never returned. After 60 s the process still owned the shard, although it had a standby.
+- **Cause:** Only failed writes started a handover, and the lease needs no disk.
+- **Fix:** A store counts as failing once one task has run for 45 s, not counting pauses of the process. The owner then hands over as it does for a full disk: only to a standby that has caught up, and by an ordinary release.
+- **Cost:** A disk so slow that one write takes 45 s also loses its shards, and its process is not ready until that write returns.
+- **Test:** `FailoverTest.leavesAnOwnerWhoseDiskHangs` and `handsOverFromAHungDiskLateAndWithoutFailingACall`.

@@ -22,7 +22,6 @@ import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.shard.stream.ShardOptions;
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.cluster.GroupBackup;
@@ -146,7 +145,6 @@ class FailoverTest {
     }
 
     @Test
-    @ExpectedFailure(message = "the owner after 60 s without a write to its store")
     void leavesAnOwnerWhoseDiskHangs() {
         home.getNewestInstance().store().hangWrites();
         scenario.runCommand(USER, B, add(1));
@@ -155,6 +153,26 @@ class FailoverTest {
         assertThat(getOwnerId())
                 .as("the owner after 60 s without a write to its store")
                 .isNotIn(home.getNodeId(), Member.NONE);
+        assertThat(home.getNewestInstance().host().findReadinessError()).isPresent();
+        assertThat(scenario.waitForOutcome(scenario.startQuery(A, call(Program.createQuery(B, GET)))))
+                .isEqualTo(Outcome.OK);
+    }
+
+    @Test
+    void handsOverFromAHungDiskLateAndWithoutFailingACall() {
+        home.getNewestInstance().store().hangWrites();
+        sendCommands(40_000);
+        assertThat(listMoves()).isEmpty();
+        assertThat(home.getNewestInstance().host().findReadinessError()).isEmpty();
+
+        sendCommands(20_000);
+        waitForResponses();
+
+        assertThat(listMoves()).extracting(Move::failover).containsExactly(false);
+        assertThat(startMillisByRequest.keySet()).allMatch(ClientRequest::isAcknowledged);
+        ClientRequest read = scenario.startQuery(B, GET);
+        scenario.waitForOutcome(read);
+        assertThat(Scenario.getLastResult(read)).isEqualTo(new Value.Int(startMillisByRequest.size()));
     }
 
     @Test

@@ -39,6 +39,12 @@ public final class StoreWriter {
 
     private static final long PERSISTENT_FAILURE_MILLIS = 3_000;
 
+    /** A task that takes this long is taken as hung. It is far above a write stall of a slow disk. */
+    private static final long HUNG_TASK_MILLIS = 45_000;
+
+    /** A longer time between two ticks is a pause of the process, which says nothing about its disk. */
+    private static final long MAX_TICK_GAP_MILLIS = 250;
+
     private record Task<T>(Supplier<T> work, Consumer<T> onSuccess) {}
 
     private final ShardContext context;
@@ -52,6 +58,10 @@ public final class StoreWriter {
     private long appliedPosition;
     private long firstFailureMillis;
     private long lastFailureMillis = Long.MIN_VALUE / 2;
+    private long tickMillis;
+    /** For how long the first task has been running, without pauses of the process. */
+    private long taskMillis;
+
     private boolean retrying;
     private boolean running;
     private boolean hasSteps;
@@ -102,9 +112,10 @@ public final class StoreWriter {
         return backlogBytes;
     }
 
-    /** Returns whether the store has kept failing for seconds, as on a full or broken disk. */
+    /** Returns whether the store has kept failing for seconds, as on a full or broken disk, or hangs. */
     public boolean isFailing() {
-        return lastFailureMillis - firstFailureMillis >= PERSISTENT_FAILURE_MILLIS && hasRecentFailure();
+        return (lastFailureMillis - firstFailureMillis >= PERSISTENT_FAILURE_MILLIS && hasRecentFailure())
+                || taskMillis >= HUNG_TASK_MILLIS;
     }
 
     private boolean hasRecentFailure() {
@@ -143,6 +154,10 @@ public final class StoreWriter {
     }
 
     public void onTick(long nowMillis) {
+        if (running) {
+            taskMillis += Math.clamp(nowMillis - tickMillis, 0, MAX_TICK_GAP_MILLIS);
+        }
+        tickMillis = nowMillis;
         if (nowMillis >= flushMillis && tasks.isEmpty()) {
             flush();
         }
@@ -255,6 +270,7 @@ public final class StoreWriter {
         if (running) {
             return;
         }
+        taskMillis = 0;
         if (!tasks.isEmpty()) {
             running = true;
             runTask(tasks.getFirst());
