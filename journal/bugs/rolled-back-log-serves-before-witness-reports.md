@@ -1,7 +1,9 @@
-# A log that has lost data serves until a witness reports it (open)
+# A log that had lost data served until a witness reported it
 
 - **Found by** a model, from reading.
-- **Symptom:** With one log group, all log nodes restart on empty or old disks, and a process restarts with an equally empty or old store. It serves while the messages of the only running witness are delayed, as those of a joined process are until it registers again. The group stops when they arrive.
-- **Cause:** Empty disks look like a first start. Old disks do not name an owner that took over later.
-- **Fix:** Not attempted. Waiting for every process would keep a cluster down while any process is, and would still miss one that joined after the backup.
-- **Test:** `LossWitnessTest.emptyLogServesNothingBeforeARunningProcessHasReportedTheLoss` and `oldLogServesNothingBeforeTheLatestOwnerHasReportedTheLoss`, expected to fail.
+- **Symptom:** With one log group, all log nodes restarted on empty or old disks, and a process restarted with an equally empty or old store. It served while the messages of the only running witness were delayed, as those of a joined process are until it registers again.
+- **Cause:** Only a process without a store waited for witnesses, and only for a stream that the log knew. Empty disks know none, and old disks do not name an owner that took over later.
+- **Fix:** After a restart of all replicas, no stream is opened or followed for 5 s, unless its running owner has appended since. A log that has never opened a stream ends that wait once the home process of each of its shards has reported an empty store.
+- **Left:** If the log and all those homes start empty, the group serves until a standby or a joined process reports. Only a wait at every first start would cover that. A witness that is silent for more than 5 s is missed too.
+- **Cost:** A restart of a whole cluster takes up to 5 s longer, and so does a first start with a process down.
+- **Test:** `LossWitnessTest.emptyLogServesNothingBeforeARunningProcessHasReportedTheLoss`, `oldLogServesNothingBeforeTheLatestOwnerHasReportedTheLoss` and `firstStartWaitsOnlyForAProcessThatIsDown`.

@@ -21,6 +21,8 @@ record PeerStatus(
         boolean isServing,
         boolean hasBeenCurrent,
         @Nullable LogLineage lineage) {
+    static final int NOT_REJOINING = -1;
+
     private static final Codec<Encoded> CODEC = Codecs.get(Encoded.class);
 
     record Encoded(
@@ -47,9 +49,11 @@ record PeerStatus(
         this(term, lastEntry, health, false, false, null);
     }
 
-    static PeerStatus query(PeerNetwork network, int replica) throws IOException {
+    /** {@code rejoiningReplica} is the caller's index if it may have lost data, and else {@link #NOT_REJOINING}. */
+    static PeerStatus query(PeerNetwork network, int replica, int rejoiningReplica) throws IOException {
         try (PeerConnection connection = network.connect(replica)) {
             connection.beginRequest(PeerConnection.RequestType.GET_STATUS);
+            connection.getOutput().writeByte(rejoiningReplica);
             connection.awaitReply();
             return readFrom(connection);
         }

@@ -50,7 +50,8 @@ final class RejoinGuard {
                 continue;
             }
             try {
-                PeerStatus status = PeerStatus.query(network, replica);
+                PeerStatus status = PeerStatus.query(
+                        network, replica, hasVoteFloor() ? PeerStatus.NOT_REJOINING : options.replica());
                 statuses.put(replica, status);
                 received.add(status);
                 raiseMinTerm(status.term());

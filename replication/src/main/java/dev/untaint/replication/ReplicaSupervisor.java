@@ -1,6 +1,7 @@
 package dev.untaint.replication;
 
 import dev.untaint.core.lineage.LossAcceptance;
+import dev.untaint.core.log.ContinuityTracker;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
@@ -49,6 +50,7 @@ final class ReplicaSupervisor implements RaftReplica {
     private final SegmentRepairer segmentRepairer;
     private final Quarantine quarantine;
     private final MachineFailures failures = new MachineFailures();
+    private final ContinuityTracker continuity = new ContinuityTracker();
     private final Thread thread;
     private final CountDownLatch closeSignal = new CountDownLatch(1);
     /** The last entry when the previous session stopped. A shorter log at the next start has lost entries. */
@@ -139,6 +141,11 @@ final class ReplicaSupervisor implements RaftReplica {
     @Override
     public boolean hasBeenCurrent() {
         return guard.hasBeenCurrent();
+    }
+
+    @Override
+    public long getContinuityId() {
+        return continuity.getId();
     }
 
     @Override
@@ -279,6 +286,7 @@ final class ReplicaSupervisor implements RaftReplica {
     }
 
     private void runSession() throws IOException {
+        continuity.reset();
         if (lineage.isObsolete()) {
             storedStatus = null;
             guard.resetVoteFloor();
@@ -370,6 +378,7 @@ final class ReplicaSupervisor implements RaftReplica {
                 started.recordProgress();
                 if (started.hasCommandOfLeader()) {
                     guard.markCurrent();
+                    continuity.onCurrent();
                 }
                 if (!started.isCaughtUp()
                         || started.getLeaderReplica() < 0
@@ -466,7 +475,7 @@ final class ReplicaSupervisor implements RaftReplica {
         switch (type) {
             case APPEND_ENTRIES -> requireSession().handleAppendEntries(connection);
             case REQUEST_VOTE -> requireSession().handleRequestVote(connection);
-            case GET_STATUS -> getStatus().sendReply(connection);
+            case GET_STATUS -> handleStatusQuery(connection);
             case FOLLOW_LEADER -> lineage.handleLeader(connection, lineage.createStatus(requireSession()::getStatus));
             case ACCEPT_LOSS -> lineage.handleAcceptance(connection, getStatus());
             case CHECK_INTEGRITY -> quarantine.handleIntegrityCheck(requireSession(), connection);
@@ -482,6 +491,14 @@ final class ReplicaSupervisor implements RaftReplica {
             case CHECK_READINESS -> LeadershipBalancer.handleReadinessCheck(requireSession(), connection);
             case START_ELECTION -> requireSession().handleStartElection(connection);
         }
+    }
+
+    private void handleStatusQuery(PeerConnection connection) throws IOException {
+        int rejoiningReplica = connection.getInput().readByte();
+        if (rejoiningReplica != PeerStatus.NOT_REJOINING) {
+            continuity.onPeerRejoining(rejoiningReplica);
+        }
+        getStatus().sendReply(connection);
     }
 
     private RatisSession requireSession() throws IOException {

@@ -76,6 +76,28 @@ class RejoinTest {
     }
 
     @Test
+    void continuityEndsOnlyWhenBothPeersHaveRestarted() throws IOException {
+        TestReplica observer = group.getReplicas().getFirst();
+        restartReplica(observer);
+        long continuityId = observer.getLog().getContinuityId();
+
+        restartReplica(group.getReplicas().get(1));
+        assertThat(observer.getLog().getContinuityId()).isEqualTo(continuityId);
+
+        restartReplica(group.getReplicas().get(2));
+        assertThat(observer.getLog().getContinuityId()).isNotEqualTo(continuityId);
+    }
+
+    private void restartReplica(TestReplica replica) throws IOException {
+        replica.stop();
+        group.start(replica);
+        TestGroup.waitUntil("the continuity of replica " + replica.getIndex(), () -> {
+            group.commitCommands(1);
+            return replica.getLog().getContinuityId() != RaftReplica.NO_CONTINUITY;
+        });
+    }
+
+    @Test
     void replicaThatReachedBothPeersButDidNotCatchUpElectsNoStaleLeader() throws IOException {
         Roles roles = commitOnTwoReplicasAndDamageOne(DiskFault.ROLLBACK);
         // With a full disk, the holder answers status queries but replicates nothing.

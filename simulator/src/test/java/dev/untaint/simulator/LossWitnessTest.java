@@ -194,7 +194,6 @@ class LossWitnessTest {
     }
 
     @Test
-    @ExpectedFailure(message = "the group has stopped")
     void falseClaimOfALossStopsNoGroupAfterAnElection() {
         claimLoss(true);
 
@@ -202,7 +201,6 @@ class LossWitnessTest {
     }
 
     @Test
-    @ExpectedFailure(message = "a process with an empty store serves")
     void emptyLogServesNothingBeforeARunningProcessHasReportedTheLoss() {
         scenario.runCommand(USER, A, set(500));
         scenario.runCommand(USER, B, set(500));
@@ -219,7 +217,6 @@ class LossWitnessTest {
     }
 
     @Test
-    @ExpectedFailure(message = "a process with an old store serves")
     void oldLogServesNothingBeforeTheLatestOwnerHasReportedTheLoss() {
         var replicated = new Scenario(
                 new ClusterOptions(1, 2, 2, ClusterOptions.LONG_RETENTION_MILLIS, 0, ShardOptions.DEFAULTS));
@@ -246,6 +243,53 @@ class LossWitnessTest {
 
         replicated.waitUntil("the group stops", () -> hasGroupStopped(nodes));
         assertThat(hasServed).as("a process with an old store serves").isFalse();
+    }
+
+    @Test
+    void firstStartWaitsOnlyForAProcessThatIsDown() {
+        assertThat(cluster.getEvents().getMillis()).isLessThan(2_000);
+        scenario.getShard(A).getProcess().crash();
+
+        GroupBackup.createEmpty(cluster, 0).restore();
+        restartShard(B, new InMemoryStore());
+
+        assertThat(cluster.getEvents().runUntil(() -> isServing(B), 8_000)).isTrue();
+    }
+
+    @Test
+    void runningOwnerWaitsForNoWitnessAfterARestartOfItsLog() {
+        scenario.runCommand(USER, B, set(500));
+        scenario.getShard(A).getProcess().crash();
+        long restartMillis = cluster.getEvents().getMillis();
+
+        GroupBackup.create(cluster, 0).restore();
+
+        assertThat(scenario.runCommand(USER, B, add(1)).getEndMillis()).isLessThan(restartMillis + 3_000);
+    }
+
+    @Test
+    void claimCountsOnceBothPeersOfTheLeaderHaveRestarted() {
+        claimLoss(false);
+        List<LogNode> peers = cluster.getLogNodes().subList(1, NodeIds.REPLICA_COUNT);
+        peers.forEach(node -> node.getProcess().crash());
+        peers.forEach(node -> node.restart(SimulatedStore.Recovery.WIPED));
+
+        do {
+            cluster.getGroupLog(0).electLeader();
+        } while (Objects.requireNonNull(cluster.getGroupLog(0).findLeader()).getNodeId() != NodeIds.ofLogNode(0, 0));
+
+        scenario.waitUntil("the group stops", () -> hasGroupStopped(cluster));
+    }
+
+    @Test
+    @ExpectedFailure(message = "the group has stopped")
+    void falseClaimOfALossStopsNoGroupAfterARestart() {
+        claimLoss(false);
+
+        GroupBackup.create(cluster, 0).restore();
+        scenario.runFor(5_000);
+
+        assertThat(hasGroupStopped(cluster)).as("the group has stopped").isFalse();
     }
 
     /** Replaces the messages of the shard of {@link Scenario#B} with a receipt that the log has never given. */

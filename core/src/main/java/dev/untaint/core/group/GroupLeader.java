@@ -17,11 +17,14 @@ import dev.untaint.core.message.StreamMessage;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +49,10 @@ final class GroupLeader {
     private final FailoverControl failover;
     private final PolicyParticipant policy;
     private final Map<Integer, StreamState> initialStreams = new HashMap<>();
+    private final IntPredicate hasRetainedAppends;
+    /** The shards whose home process has reported a receipt that the log contains, while the guard awaits receipts. */
+    private final Set<Integer> reportedShardIds = new HashSet<>();
+
     private final List<Consumer<Boolean>> barriers = new ArrayList<>();
     private @Nullable History sessionsHistory;
     private long proposedLayoutSequence;
@@ -54,7 +61,18 @@ final class GroupLeader {
     private int coordinatorNodeId = -1;
     private long directiveMillis;
 
-    GroupLeader(LogNodeContext node, GroupState state, ReplicatedLog log, long termNumber, LossGuard guard) {
+    /**
+     * {@code hasRetainedAppends} tests whether a shard's owner has extended its stream since the log could last lose
+     * data.
+     */
+    GroupLeader(
+            LogNodeContext node,
+            GroupState state,
+            ReplicatedLog log,
+            long termNumber,
+            LossGuard guard,
+            IntPredicate hasRetainedAppends) {
+        this.hasRetainedAppends = hasRetainedAppends;
         this.guard = guard;
         term = new GroupTerm(node, state, log, termNumber, this::reconcile);
         participant = new RepairParticipant(term, sessions.values());
@@ -170,18 +188,29 @@ final class GroupLeader {
     }
 
     private boolean mayOpenStream(int shardId, @Nullable StreamReceipt receipt) {
-        return (receipt == null || checkReceipt(shardId, receipt) != StreamLineages.Verdict.LOG_LOSS)
-                && guard.isConfirmed()
-                && !shouldAwaitOwner(shardId, receipt)
-                && resumption.mayOpenStreams();
+        if (receipt != null && checkReceipt(shardId, receipt) == StreamLineages.Verdict.LOG_LOSS) {
+            return false;
+        }
+        if (guard.isAwaitingReceipts() && term.node.shardAddresses().getNodeId(shardId) == shardId) {
+            reportedShardIds.add(shardId);
+            detectFirstStart();
+        }
+        return guard.isConfirmed() && !shouldAwaitOwner(shardId) && resumption.mayOpenStreams();
     }
 
-    /** A process without a store is no witness. The one that has the store may know of entries that this log lacks. */
-    private boolean shouldAwaitOwner(int shardId, @Nullable StreamReceipt receipt) {
+    /** The sender's store may be as old as this log, which then does not name the process that has the lost entries. */
+    private boolean shouldAwaitOwner(int shardId) {
         return guard.isAwaitingReceipts()
-                && (receipt == null || receipt.getWriterEpoch() == 0)
-                && term.state.getStream(shardId).writerEpoch() > 0
-                && !hasChangedInTerm(shardId);
+                && !(term.state.getStream(shardId).writerEpoch() > 0 && hasChangedInTerm(shardId));
+    }
+
+    /** A log that has never opened a stream is new if no home process remembers an earlier one. */
+    private void detectFirstStart() {
+        if (guard.isAwaitingReceipts()
+                && reportedShardIds.containsAll(sessions.keySet())
+                && term.state.getStreams().stream().allMatch(stream -> stream.writerEpoch() == 0)) {
+            guard.stopAwaitingReceipts();
+        }
     }
 
     private StreamLineages.Verdict checkReceipt(int shardId, StreamReceipt receipt) {
@@ -200,15 +229,15 @@ final class GroupLeader {
     }
 
     /**
-     * Returns whether the sender has opened or appended to its stream in this term. A log loses nothing within a term,
-     * so that sender's claim of a loss is false, and must not stop the other services. In a log without steps, the
-     * sender may have got its disk back since.
+     * Returns whether the sender has opened or appended to its stream since the log could last lose data, which it
+     * cannot within a term. That sender's claim of a loss is false, and must not stop the other services. In a log
+     * without steps, the sender may have got its disk back since.
      */
     private boolean hasExtendedStream(int shardId) {
         return term.state.getStream(shardId).writerEpoch() > 0
                 && term.state.getStreamOwners().getOwnerNodeId(shardId)
                         == term.node.shardAddresses().getNodeId(shardId)
-                && hasChangedInTerm(shardId);
+                && (hasChangedInTerm(shardId) || hasRetainedAppends.test(shardId));
     }
 
     private boolean hasChangedInTerm(int shardId) {
@@ -309,6 +338,7 @@ final class GroupLeader {
 
     private void reconcile() {
         failover.reconcile();
+        detectFirstStart();
         resumption.reconcile();
         copySource.reconcile();
         participant.reconcile();

@@ -178,6 +178,14 @@ public final class LossGuard {
         return unchecked;
     }
 
+    /** Ends the wait for the shards' receipts, unless a witness has yet to check this log. */
+    public void stopAwaitingReceipts() {
+        if (unchecked && isConfirmed()) {
+            unchecked = false;
+            propose(new LineageCommand.SetUnchecked(false));
+        }
+    }
+
     private boolean isConfirmedBy(int logId) {
         Witness witness = getWitness(logId);
         return witness.hasChecked
@@ -258,8 +266,7 @@ public final class LossGuard {
             long now = node.getMonotonicMillis();
             receiptDeadlineMillis = Math.min(receiptDeadlineMillis, now + RECEIPT_TIMEOUT_MILLIS);
             if (state.getLogId() == LogIds.METADATA || now >= receiptDeadlineMillis) {
-                unchecked = false;
-                propose(new LineageCommand.SetUnchecked(false));
+                stopAwaitingReceipts();
             }
         }
         if (!branchProposed) {

@@ -3,6 +3,7 @@ package dev.untaint.simulator.environment;
 import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.lineage.LossAcceptance;
+import dev.untaint.core.log.ContinuityTracker;
 import dev.untaint.core.log.ReplicatedLog;
 import dev.untaint.core.log.ReplicatedStateMachine;
 
@@ -13,6 +14,7 @@ public final class Replica<M extends ReplicatedStateMachine> implements Replicat
     private final ReplicaSet<M> replicaSet;
     private final LogNodeContext node;
     private final SimulatedProcess process;
+    private final ContinuityTracker continuity = new ContinuityTracker();
     private M stateMachine;
     private int appliedCount;
     private boolean hasBeenCurrent;
@@ -52,6 +54,7 @@ public final class Replica<M extends ReplicatedStateMachine> implements Replicat
 
     void restore(ReplicaSet.SavedState<M> saved) {
         stepDown();
+        continuity.reset();
         stateMachine = saved.checkpoint().restore(node, this);
         appliedCount = saved.entryCount();
     }
@@ -79,10 +82,16 @@ public final class Replica<M extends ReplicatedStateMachine> implements Replicat
         if (term > leaderTerm) {
             stepDown();
         }
-        hasBeenCurrent |=
-                appliedCount > 0 && replicaSet.getEntry(appliedCount - 1).term() == term;
+        if (appliedCount > 0 && replicaSet.getEntry(appliedCount - 1).term() == term) {
+            hasBeenCurrent = true;
+            continuity.onCurrent();
+        }
         leaderReplica = currentLeaderReplica;
         stepDownMicros = nextStepDownMicros;
+    }
+
+    void onPeerRejoining(int peerIndex) {
+        continuity.onPeerRejoining(peerIndex);
     }
 
     void checkStepDownTimeout(long nowMicros) {
@@ -138,5 +147,10 @@ public final class Replica<M extends ReplicatedStateMachine> implements Replicat
     @Override
     public boolean hasBeenCurrent() {
         return hasBeenCurrent;
+    }
+
+    @Override
+    public long getContinuityId() {
+        return continuity.getId();
     }
 }

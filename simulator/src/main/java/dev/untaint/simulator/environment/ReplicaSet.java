@@ -70,6 +70,7 @@ public final class ReplicaSet<M extends ReplicatedStateMachine> {
         }
         Replica<M> replica = new Replica<>(this, node, process, savedStates.get(index));
         replicas.removeIf(old -> old.getProcess().isCrashed());
+        replicas.forEach(peer -> peer.onPeerRejoining(index));
         replicas.add(replica);
         return replica;
     }

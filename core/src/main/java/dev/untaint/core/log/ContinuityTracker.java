@@ -1,0 +1,40 @@
+package dev.untaint.core.log;
+
+import dev.untaint.core.cluster.NodeIds;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Computes {@link ReplicatedLog#getContinuityId} for one replica. A log loses a committed entry only if two replicas
+ * lose data, and each of them then rejoins through this one before it votes. Thread-safe.
+ */
+public final class ContinuityTracker {
+    private final Set<Integer> rejoinedPeers = new HashSet<>();
+    private long lastId;
+    private volatile long id = ReplicatedLog.NO_CONTINUITY;
+
+    public long getId() {
+        return id;
+    }
+
+    /** Call it when the replica has applied a command of the present leader, so that it replays no older entries. */
+    public synchronized void onCurrent() {
+        if (id == ReplicatedLog.NO_CONTINUITY) {
+            id = ++lastId;
+        }
+    }
+
+    /** Call it before the response to a peer that may have lost data. */
+    public synchronized void onPeerRejoining(int replica) {
+        rejoinedPeers.add(replica);
+        if (rejoinedPeers.size() == NodeIds.REPLICA_COUNT - 1) {
+            reset();
+        }
+    }
+
+    /** Call it before the replica replays its log. */
+    public synchronized void reset() {
+        rejoinedPeers.clear();
+        id = ReplicatedLog.NO_CONTINUITY;
+    }
+}
