@@ -5,8 +5,8 @@
 **Symptom.** One request sends a long timer, and a later request a short one. A repair drops the short timer, and its resubmission restores it before the long one runs.
 A second repair undoes the first request. Its resubmission skips it as `write_conflict`, although its write was the later one.
 
-**Cause** (from reading). `FieldWrites.isAfter` compares the times of the two roots, without the delays.
+**Cause.** `FieldWrites.isAfter` compared the times of the two roots, without the delays.
 
-**Not fixed.** No fix was attempted.
+**Fix.** It compares the due time with the [recorded time](dropped-timer-outranks-write-after-sleep.md) of the other write.
 
-**Test.** `RestoredTimerOrderTest.closingTimerFollowsTheRestoredTimerOfALaterRequest` is an expected failure.
+**Test.** `RestoredTimerOrderTest.closingTimerFollowsTheRestoredTimerOfALaterRequest`.

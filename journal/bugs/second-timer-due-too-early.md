@@ -9,7 +9,7 @@
 **Fix.** `Rerun.dueMillis` sums the delays of all ancestors, whether they started or not.
 
 **Rejected.** The time in the dropped child's id would also cover a sleep or a slow call before the send. But concurrent requests send in another order than that of their
-resubmission, so their timers would conflict. Such time still does not count.
+resubmission, so their timers would conflict. [A later fix](dropped-timer-outranks-write-after-sleep.md) uses both times.
 
 **Cost.** None.
 

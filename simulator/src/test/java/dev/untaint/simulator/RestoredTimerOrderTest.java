@@ -11,7 +11,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.Value;
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.Instruction;
 import org.junit.jupiter.api.BeforeEach;
@@ -23,12 +22,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RestoredTimerOrderTest {
     private static final String FIRST = "first";
     private static final String SECOND = "second";
+    private static final String THIRD = "third";
     private static final Instruction READ_SECOND = new Instruction.Get(SECOND);
     private static final long REMINDED = 1;
     private static final long CLOSED = 2;
     private static final long REMINDER_DELAY_MILLIS = 3_000;
     private static final long CLOSING_DELAY_MILLIS = 10_000;
-    private static final String FAILURE_PATTERN = "the final state.*but was: \\D*" + REMINDED;
 
     private final EffectScenario incidents = new EffectScenario();
     private final Scenario scenario = incidents.scenario;
@@ -48,7 +47,6 @@ class RestoredTimerOrderTest {
     }
 
     @Test
-    @ExpectedFailure(message = FAILURE_PATTERN)
     void closingTimerFollowsTheRestoredTimerOfALaterRequest() {
         sendClosing();
         sendReminder();
@@ -66,7 +64,6 @@ class RestoredTimerOrderTest {
     }
 
     @Test
-    @ExpectedFailure(message = FAILURE_PATTERN)
     void restoredTimerDoesNotBlockAWriteThatFollowedASleep() {
         sendReminder();
         ClientRequest closing = startSleepingClosing();
@@ -75,12 +72,67 @@ class RestoredTimerOrderTest {
     }
 
     @Test
-    @ExpectedFailure(message = FAILURE_PATTERN)
     void restoredTimerDoesNotOverwriteAWriteThatFollowedASleep() {
         sendReminder();
         ClientRequest closing = startSleepingClosing();
 
         assertClosedAfterOverlappingIncidents(closing, true);
+    }
+
+    /** The reminder is due after the closing only if its sender's sleep counts. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void timerSentAfterASleepFollowsAnEarlierWrite(boolean resubmitsNewestFirst) {
+        sendReminderAfterSleep();
+        scenario.runCommand(USER, A, READ_SECOND, callKey(B, set(CLOSED)));
+        int firstId = incidents.runRepair(FIRST);
+        int secondId = incidents.runRepair(SECOND);
+
+        runResubmission(resubmitsNewestFirst ? secondId : firstId);
+        runResubmission(resubmitsNewestFirst ? firstId : secondId);
+
+        assertState("the final state", REMINDED);
+    }
+
+    @Test
+    void timerSentAfterASleepFollowsAnEarlierLiveWrite() {
+        sendReminderAfterSleep();
+        scenario.runCommand(USER, B, set(CLOSED));
+
+        runResubmission(incidents.runRepair(FIRST));
+
+        assertState("the final state", REMINDED);
+    }
+
+    @Test
+    void timerThatIsRestoredTwiceKeepsItsDueTime() {
+        scenario.runCommand(THIRD, A, setFlag(THIRD, true));
+        scenario.runCommand(
+                USER,
+                A,
+                new Instruction.Get(FIRST),
+                new Instruction.Get(THIRD),
+                sendChild(B, REMINDER_DELAY_MILLIS, set(REMINDED)));
+        ClientRequest closing = startSleepingClosing();
+        int firstId = incidents.runRepair(FIRST);
+        scenario.waitForOutcome(closing);
+        int secondId = incidents.runRepair(SECOND);
+        runResubmission(firstId);
+        int thirdId = incidents.runRepair(THIRD);
+
+        runResubmission(secondId);
+        runResubmission(thirdId);
+
+        assertState("the final state", CLOSED);
+    }
+
+    private void sendReminderAfterSleep() {
+        scenario.runCommand(
+                USER,
+                A,
+                new Instruction.Get(FIRST),
+                new Instruction.Sleep(2 * REMINDER_DELAY_MILLIS),
+                sendChild(B, REMINDER_DELAY_MILLIS, set(REMINDED)));
     }
 
     private void sendReminder() {

@@ -6,7 +6,9 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param descendants those of {@code descendantIds} with which a new descendant can be paired
  * @param inputChanged the request that has this copy has another input than the original's descendant at its site
  * @param dueMillis {@code originalMillis} plus the delays that lead to the request that has this copy; 0 without any
+ * @param recordedDueMillis the time of the first run's send of that request, plus its delay. Unlike {@code dueMillis},
+ *     it includes the senders' sleeps and calls. It is 0 for the root, and before schema version 6.
  */
 @SelfVersioned
 public record Rerun(
@@ -46,15 +50,29 @@ public record Rerun(
         @Since(5) List<PriorPosition> lastPositions,
         @Since(5) List<PriorDescendant> descendants,
         @Since(5) boolean inputChanged,
-        @Since(5) long dueMillis) {
+        @Since(5) long dueMillis,
+        @Since(6) long recordedDueMillis) {
     /** The call path of the step that sends a resubmitted request. No handler ran for that step. */
     public static final String SENDER_PATH = "-1";
 
     /** The site of a child that the original did not send. */
     private static final long NEW_SITE = -1;
 
-    /** The position of the original's first write to the field, or first step on the key, with index {@code term}. */
-    public record PriorPosition(long term, long position) {}
+    /**
+     * The position of the original's first write to the field, or first step on the key, with index {@code term}.
+     *
+     * @param timeMillis the time of the step at {@code position}; 0 before schema version 6
+     */
+    public record PriorPosition(
+            long term, long position, @Since(6) long timeMillis) {
+        public PriorPosition selectEarlier(PriorPosition other) {
+            return position <= other.position ? this : other;
+        }
+
+        public PriorPosition selectLater(PriorPosition other) {
+            return position >= other.position ? this : other;
+        }
+    }
 
     /**
      * An effect of an earlier run. No emit is paired with one whose {@code site} and {@code scope} are both 0.
@@ -85,28 +103,34 @@ public record Rerun(
         }
     }
 
-    public record ChildSite(long childId, long site, boolean inputChanged, long dueMillis) {}
+    public record ChildSite(
+            long childId,
+            long site,
+            boolean inputChanged,
+            long dueMillis,
+            @Since(6) long recordedDueMillis) {}
 
     /** {@code targetDigest} covers the service, the key and the handler. */
     public record PriorDescendant(long id, long site, long targetDigest, long inputDigest, boolean started) {}
 
-    /** Returns 0 if the original has no position for {@code term}. */
-    public long findPosition(long term) {
+    /** Returns null if the original has no position for {@code term}. */
+    public @Nullable PriorPosition findPosition(long term) {
         return findPosition(positions, term);
     }
 
-    /** Returns the position of the original's last write to the field {@code term}, or else {@link #findPosition}. */
-    public long findLastPosition(long term) {
-        return Math.max(findPosition(term), findPosition(lastPositions, term));
+    /** Returns the position of the original's last write to the field of {@code first}, or else {@code first}. */
+    public PriorPosition findLastPosition(PriorPosition first) {
+        PriorPosition last = findPosition(lastPositions, first.term);
+        return last == null ? first : first.selectLater(last);
     }
 
-    private static long findPosition(List<PriorPosition> priors, long term) {
+    private static @Nullable PriorPosition findPosition(List<PriorPosition> priors, long term) {
         for (PriorPosition prior : priors) {
             if (prior.term == term) {
-                return prior.position;
+                return prior;
             }
         }
-        return 0;
+        return null;
     }
 
     /** Returns a copy with the ids that the shard has assigned. */
@@ -127,7 +151,7 @@ public record Rerun(
         ChildSite own = childSites.stream()
                 .filter(child -> child.childId == childId)
                 .findFirst()
-                .orElse(new ChildSite(childId, NEW_SITE, false, dueMillis));
+                .orElse(new ChildSite(childId, NEW_SITE, false, dueMillis, recordedDueMillis));
         return createCopy(senderId, requestId, List.of(), own);
     }
 
@@ -137,25 +161,55 @@ public record Rerun(
         if (!isKnown && send.delayMillis() == 0) {
             return null;
         }
-        List<PriorDescendant> priors = listDescendants(site);
         long inputDigest = PriorEffect.computeDigest(send.input());
-        boolean hasDueTime = dueMillis > 0 || send.delayMillis() > 0;
-        return new ChildSite(
+        return createChildSite(
                 send.childId(),
                 isKnown ? site : NEW_SITE,
-                priors.stream().anyMatch(prior -> prior.inputDigest != inputDigest),
-                hasDueTime ? Math.max(originalMillis, dueMillis) + send.delayMillis() : 0);
+                listDescendants(site).stream().anyMatch(prior -> prior.inputDigest != inputDigest),
+                send.delayMillis());
     }
 
-    /** Returns {@link #dueMillis} if the request that has this copy never started in the original's tree, else 0. */
-    public long findUnstartedDueMillis() {
-        return dueMillis == 0 || listDescendants(requestSite).stream().anyMatch(PriorDescendant::started)
-                ? 0
-                : dueMillis;
+    /** Returns the copy that a child will have if the request with this copy repeats its send at {@code site}. */
+    public Rerun predictChild(long site, long delayMillis) {
+        return createCopy(senderId, requestId, List.of(), createChildSite(Ids.NONE, site, false, delayMillis));
+    }
+
+    private ChildSite createChildSite(long childId, long site, boolean hasOtherInput, long delayMillis) {
+        long sendMillis = findFirstDescendant(site)
+                .map(prior -> Ids.getTimeMillis(prior.id))
+                .orElse(0L);
+        return new ChildSite(
+                childId,
+                site,
+                hasOtherInput,
+                dueMillis > 0 || delayMillis > 0 ? getScheduledMillis() + delayMillis : 0,
+                Math.max(getEarliestStartMillis(), sendMillis) + delayMillis);
+    }
+
+    /** Returns the time of the original's first step, plus the delays that lead to the request that has this copy. */
+    public long getScheduledMillis() {
+        return Math.max(originalMillis, dueMillis);
+    }
+
+    /** Returns the earliest time at which the first run could start the request that has this copy. */
+    public long getEarliestStartMillis() {
+        return Math.max(getScheduledMillis(), recordedDueMillis);
+    }
+
+    /** Returns whether the request that has this copy follows a delay, and did not start in the first run. */
+    public boolean isUnstartedDelayedRequest() {
+        return dueMillis > 0
+                && findFirstDescendant(requestSite)
+                        .filter(PriorDescendant::started)
+                        .isEmpty();
+    }
+
+    private Optional<PriorDescendant> findFirstDescendant(long site) {
+        return listDescendants(site).stream().min(Comparator.comparingLong(prior -> Ids.getTimeMillis(prior.id)));
     }
 
     private ChildSite getOwnSite() {
-        return new ChildSite(Ids.NONE, requestSite, inputChanged, dueMillis);
+        return new ChildSite(Ids.NONE, requestSite, inputChanged, dueMillis, recordedDueMillis);
     }
 
     private Rerun createCopy(long newSenderId, long newRequestId, List<ChildSite> newChildSites, ChildSite own) {
@@ -175,7 +229,8 @@ public record Rerun(
                 lastPositions,
                 descendants,
                 own.inputChanged,
-                own.dueMillis);
+                own.dueMillis,
+                own.recordedDueMillis);
     }
 
     /** Returns the descendants of the original, and of its earlier runs, at {@code site}. */

@@ -3,38 +3,62 @@ package dev.untaint.core.resubmission;
 import dev.untaint.core.record.Op;
 
 /**
- * The last write of one kind to a field, among the requests that are not undone. A resubmitted request's write counts
- * at its original's time, and at the position of the original's first write to the field.
+ * The last write of one kind to a field, among the requests that are not undone. A resubmitted request's write is
+ * "restored", and counts at its {@link WriteOrigin}. Two writes are ordered by position if both have one, else by time.
  *
  * @param term the field's index term, or {@link #ANY_FIELD}
- * @param unpositionedMillis the time of the last resubmitted write whose original had no step on the key, or 0
- * @param lastPosition for other requests, a resubmitted write also counts at that of the original's last write
- * @param dueMillis for other requests, the write of a delayed child that had not started also counts at its due time
- * @param startedDueMillis the same for one that had started, which counts only if the other write has no position
+ * @param position that of the last write that is not restored
+ * @param timeMillis the time of that write
+ * @param restoredPosition the last position of the restored writes, by original
+ * @param restoredMillis the last time of the restored writes, by the epoch of their repair
+ * @param unpositionedMillis the last time of the restored writes that have no position, by original
+ * @param scheduledMillis the last scheduled time of the restored writes, by original
  */
 public record FieldWrites(
         long term,
         String kind,
         long position,
         long timeMillis,
-        long unpositionedMillis,
-        Maximum lastPosition,
-        Maximum dueMillis,
-        Maximum startedDueMillis) {
+        Maximum restoredPosition,
+        Maximum restoredMillis,
+        Maximum unpositionedMillis,
+        Maximum scheduledMillis) {
     /** Stands for the fields that a {@link KeyWrites} has evicted. */
     static final long ANY_FIELD = 0;
 
-    /** The greatest value among resubmitted requests, and the original of the one that has it. */
-    public record Maximum(long value, long originalId) {
-        static final Maximum NONE = new Maximum(0, 0);
+    /** Concurrent requests can send in another order than they started. Due times this close do not order them. */
+    private static final long SEND_JITTER_MILLIS = 1_000;
+
+    /** The greatest value, the id of its source, and the greatest value of all other sources. */
+    public record Maximum(long value, long sourceId, long otherValue) {
+        static final Maximum NONE = new Maximum(0, 0, 0);
 
         Maximum merge(Maximum other) {
-            return value >= other.value ? this : other;
+            return value >= other.value
+                    ? new Maximum(value, sourceId, Math.max(otherValue, other.getValueExcluding(sourceId)))
+                    : other.merge(this);
         }
 
-        long getValueForOther(long otherOriginalId) {
-            return originalId == otherOriginalId ? 0 : value;
+        long getValueExcluding(long excludedSourceId) {
+            return sourceId == excludedSourceId ? otherValue : value;
         }
+    }
+
+    static FieldWrites createLive(long term, String kind, long position, long timeMillis) {
+        return new FieldWrites(
+                term, kind, position, timeMillis, Maximum.NONE, Maximum.NONE, Maximum.NONE, Maximum.NONE);
+    }
+
+    static FieldWrites createRestored(long term, String kind, WriteOrigin origin) {
+        return new FieldWrites(
+                term,
+                kind,
+                0,
+                0,
+                new Maximum(origin.lastPosition(), origin.originalId(), 0),
+                new Maximum(origin.lastMillis(), origin.epoch(), 0),
+                origin.position() > 0 ? Maximum.NONE : new Maximum(origin.lastMillis(), origin.originalId(), 0),
+                new Maximum(origin.scheduledMillis(), origin.originalId(), 0));
     }
 
     static String getKind(Op.Write write) {
@@ -47,7 +71,14 @@ public record FieldWrites(
 
     FieldWrites withTerm(long otherTerm) {
         return new FieldWrites(
-                otherTerm, kind, position, timeMillis, unpositionedMillis, lastPosition, dueMillis, startedDueMillis);
+                otherTerm,
+                kind,
+                position,
+                timeMillis,
+                restoredPosition,
+                restoredMillis,
+                unpositionedMillis,
+                scheduledMillis);
     }
 
     FieldWrites merge(FieldWrites other) {
@@ -56,23 +87,26 @@ public record FieldWrites(
                 kind,
                 Math.max(position, other.position),
                 Math.max(timeMillis, other.timeMillis),
-                Math.max(unpositionedMillis, other.unpositionedMillis),
-                lastPosition.merge(other.lastPosition),
-                dueMillis.merge(other.dueMillis),
-                startedDueMillis.merge(other.startedDueMillis));
+                restoredPosition.merge(other.restoredPosition),
+                restoredMillis.merge(other.restoredMillis),
+                unpositionedMillis.merge(other.unpositionedMillis),
+                scheduledMillis.merge(other.scheduledMillis));
     }
 
-    /** Returns whether another request's restored child was due after {@code scheduledMillis}. A tie has no order. */
-    boolean isDueAfter(long originalId, long originalPosition, long scheduledMillis) {
-        return dueMillis.getValueForOther(originalId) > scheduledMillis
-                || (originalPosition == 0 && startedDueMillis.getValueForOther(originalId) > scheduledMillis);
-    }
-
-    /** {@code originalPosition} is 0 if only the time is known. Within one millisecond, the answer is then true. */
-    boolean isAfter(long originalId, long originalPosition, long originalMillis) {
-        return originalPosition > 0
-                ? Math.max(position, lastPosition.getValueForOther(originalId)) > originalPosition
-                        || unpositionedMillis >= originalMillis
-                : timeMillis >= originalMillis;
+    /** Returns whether one of the writes follows {@code origin}. In the same millisecond, only a live write does. */
+    boolean isAfter(WriteOrigin origin) {
+        long originalId = origin.originalId();
+        long originMillis = origin.timeMillis();
+        if (origin.position() > 0) {
+            return Math.max(position, restoredPosition.getValueExcluding(originalId)) > origin.position()
+                    || unpositionedMillis.getValueExcluding(originalId) > originMillis;
+        }
+        // Within one repair, a write that ran preceded each dropped request, however long that was overdue. So a
+        // later time alone does not make it the later write.
+        return timeMillis >= originMillis
+                || restoredMillis.getValueExcluding(origin.epoch()) > originMillis
+                || unpositionedMillis.getValueExcluding(originalId) > originMillis + SEND_JITTER_MILLIS
+                || (restoredMillis.value() > originMillis
+                        && scheduledMillis.getValueExcluding(originalId) > origin.scheduledMillis());
     }
 }

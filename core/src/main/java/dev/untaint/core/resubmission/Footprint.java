@@ -38,10 +38,7 @@ public record Footprint(
     /** {@code delayMillis} is the delay with which a child request was sent. Only a root has its {@link Rerun}. */
     public record Start(RequestInfo request, long timeMillis, long delayMillis, boolean resubmittable) {}
 
-    static List<Rerun.PriorPosition> listPositions(Map<Long, Long> positionsByTerm, int maxCount) {
-        return positionsByTerm.entrySet().stream()
-                .limit(maxCount)
-                .map(entry -> new Rerun.PriorPosition(entry.getKey(), entry.getValue()))
-                .toList();
+    static List<Rerun.PriorPosition> listPositions(Map<Long, Rerun.PriorPosition> positionsByTerm, int maxCount) {
+        return positionsByTerm.values().stream().limit(maxCount).toList();
     }
 }

@@ -25,11 +25,11 @@ final class FootprintBuilder {
     private final long requestId;
     private final boolean root;
     private final LongArrayList childIds = new LongArrayList();
-    private final Map<Long, Long> positionsByField = new LinkedHashMap<>();
-    private final Map<Long, Long> lastPositionsByField = new LinkedHashMap<>();
+    private final Map<Long, Rerun.PriorPosition> positionsByField = new LinkedHashMap<>();
+    private final Map<Long, Rerun.PriorPosition> lastPositionsByField = new LinkedHashMap<>();
     private final Set<FieldWrites> nonCommutingWrites = new LinkedHashSet<>();
     private final List<Rerun.PriorDescendant> pairableChildren = new ArrayList<>();
-    private final Map<Long, Long> positionsByKey = new LinkedHashMap<>();
+    private final Map<Long, Rerun.PriorPosition> positionsByKey = new LinkedHashMap<>();
     private final EffectFootprintBuilder effects;
     private @Nullable RequestInfo sender;
     private Footprint.@Nullable Start start;
@@ -74,7 +74,8 @@ final class FootprintBuilder {
                     Math.max(0, step.childDueMillis() - Ids.getTimeMillis(requestId)),
                     traits.resubmittableHandlers().contains(step.handler()));
         }
-        positionsByKey.putIfAbsent(Terms.ofKey(service, step.key()), position);
+        long keyTerm = Terms.ofKey(service, step.key());
+        positionsByKey.putIfAbsent(keyTerm, new Rerun.PriorPosition(keyTerm, position, step.timeMillis()));
         for (Op op : step.ops()) {
             if (op instanceof Op.Write write) {
                 addWrite(service, step, position, write, traits);
@@ -103,10 +104,12 @@ final class FootprintBuilder {
     private void addWrite(String service, StreamRecord.Step step, long position, Op.Write write, ServiceTraits traits) {
         long term = Terms.ofField(service, step.key(), write.field());
         Rerun rerun = step.request().rerun();
-        long inheritedPosition = rerun == null ? 0 : rerun.findPosition(term);
-        positionsByField.merge(term, inheritedPosition > 0 ? inheritedPosition : position, Math::min);
+        Rerun.PriorPosition inherited = rerun == null ? null : rerun.findPosition(term);
+        Rerun.PriorPosition first =
+                inherited != null ? inherited : new Rerun.PriorPosition(term, position, step.timeMillis());
+        positionsByField.merge(term, first, Rerun.PriorPosition::selectEarlier);
         lastPositionsByField.merge(
-                term, rerun != null && inheritedPosition > 0 ? rerun.findLastPosition(term) : position, Math::max);
+                term, rerun == null ? first : rerun.findLastPosition(first), Rerun.PriorPosition::selectLater);
         // Reading the key for every write also fills the cache, before a running request has to wait for it.
         history.getKeyWrites(service, step.key())
                 .streamNonCommuting(write, traits)

@@ -4,7 +4,6 @@ import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.StreamRecord;
-import dev.untaint.core.resubmission.FieldWrites.Maximum;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -70,7 +69,8 @@ public final class KeyWrites {
         long lastMillis = 0;
         for (FieldWrites writes : kinds) {
             lastMillis = Math.max(
-                    lastMillis, Math.max(writes.timeMillis(), writes.dueMillis().value()));
+                    lastMillis,
+                    Math.max(writes.timeMillis(), writes.restoredMillis().value()));
         }
         return lastMillis;
     }
@@ -84,46 +84,16 @@ public final class KeyWrites {
                 String kind = FieldWrites.getKind(write);
                 addField(
                         rerun == null
-                                ? new FieldWrites(
-                                        term,
-                                        kind,
-                                        position,
-                                        step.timeMillis(),
-                                        0,
-                                        Maximum.NONE,
-                                        Maximum.NONE,
-                                        Maximum.NONE)
-                                : describeRerunWrite(rerun, term, kind));
+                                ? FieldWrites.createLive(term, kind, position, step.timeMillis())
+                                : FieldWrites.createRestored(term, kind, findOrigin(rerun, term)));
             }
         }
     }
 
-    private FieldWrites describeRerunWrite(Rerun rerun, long term, String kind) {
-        long position = findPosition(rerun, term);
-        // One millisecond earlier, so that a resubmitted request's own writes are not later than itself.
-        long timeMillis = rerun.originalMillis() - 1;
-        var dueMillis = new Maximum(rerun.dueMillis(), rerun.originalId());
-        boolean isUnstarted = rerun.findUnstartedDueMillis() > 0;
-        return new FieldWrites(
-                term,
-                kind,
-                position,
-                timeMillis,
-                position == 0 ? timeMillis : 0,
-                new Maximum(rerun.findLastPosition(term), rerun.originalId()),
-                isUnstarted ? dueMillis : Maximum.NONE,
-                isUnstarted ? Maximum.NONE : dueMillis);
-    }
-
     /** Returns whether a write follows the original of {@code rerun}, and does not commute with {@code write}. */
     public boolean hasConflict(Rerun rerun, Op.Write write, ServiceTraits traits) {
-        long unstartedDueMillis = rerun.findUnstartedDueMillis();
-        long position = unstartedDueMillis > 0 ? 0 : findPosition(rerun, Terms.ofField(keyTerm, write.field()));
-        long timeMillis = Math.max(rerun.originalMillis(), unstartedDueMillis);
-        long scheduledMillis = Math.max(rerun.originalMillis(), rerun.dueMillis());
-        return streamNonCommuting(write, traits)
-                .anyMatch(last -> last.isDueAfter(rerun.originalId(), position, scheduledMillis)
-                        || last.isAfter(rerun.originalId(), position, timeMillis));
+        WriteOrigin origin = findOrigin(rerun, Terms.ofField(keyTerm, write.field()));
+        return streamNonCommuting(write, traits).anyMatch(last -> last.isAfter(origin));
     }
 
     /** All results have the term of the field of {@code write}. */
@@ -136,8 +106,8 @@ public final class KeyWrites {
                 .filter(last -> !(traits.isCommutative(write) && last.kind().equals(FieldWrites.getKind(write))));
     }
 
-    private long findPosition(Rerun rerun, long term) {
-        long position = rerun.findPosition(term);
-        return position > 0 ? position : rerun.findPosition(keyTerm);
+    private WriteOrigin findOrigin(Rerun rerun, long term) {
+        Rerun.PriorPosition prior = rerun.findPosition(term);
+        return WriteOrigin.create(rerun, prior != null ? prior : rerun.findPosition(keyTerm));
     }
 }

@@ -22,14 +22,14 @@ public final class TreeFootprint {
     private static final long EXPIRY_MARGIN_MILLIS = 1_000;
 
     private final long rootId;
-    private final Map<Long, Long> writePositions = new LinkedHashMap<>();
-    private final Map<Long, Long> keyPositions = new LinkedHashMap<>();
-    private final Map<Long, Long> inheritedPositions = new LinkedHashMap<>();
-    private final Map<Long, Long> lastPositions = new LinkedHashMap<>();
+    private final Map<Long, Rerun.PriorPosition> writePositions = new LinkedHashMap<>();
+    private final Map<Long, Rerun.PriorPosition> keyPositions = new LinkedHashMap<>();
+    private final Map<Long, Rerun.PriorPosition> inheritedPositions = new LinkedHashMap<>();
+    private final Map<Long, Rerun.PriorPosition> lastPositions = new LinkedHashMap<>();
     private final Map<Long, Set<FieldWrites>> nonCommutingWritesByRequest = new HashMap<>();
 
-    /** For each descendant that started, the sum of the delays from the root to it. */
-    private final Map<Long, Long> totalDelaysByRequest = new HashMap<>();
+    /** Those of the descendants that started. A sender precedes its children. */
+    private final Map<Long, Footprint.Start> startsByDescendant = new LinkedHashMap<>();
 
     private final List<Rerun.PriorDescendant> pairableDescendants = new ArrayList<>();
     private final TreeEffects effects = new TreeEffects();
@@ -63,9 +63,7 @@ public final class TreeFootprint {
             maxDelayMillis = Math.max(maxDelayMillis, footprint.requestId() == rootId ? 0 : start.delayMillis());
             startedIds.add(footprint.requestId());
             if (footprint.requestId() != rootId) {
-                totalDelaysByRequest.put(
-                        footprint.requestId(),
-                        getTotalDelayMillis(start.request().parentId()) + start.delayMillis());
+                startsByDescendant.put(footprint.requestId(), start);
             }
             inheritRerun(start.request().rerun());
         }
@@ -95,12 +93,13 @@ public final class TreeFootprint {
         }
     }
 
-    private static void addPositions(Map<Long, Long> positionsByTerm, List<Rerun.PriorPosition> positions) {
-        positions.forEach(prior -> positionsByTerm.merge(prior.term(), prior.position(), Math::min));
+    private static void addPositions(
+            Map<Long, Rerun.PriorPosition> positionsByTerm, List<Rerun.PriorPosition> positions) {
+        positions.forEach(prior -> positionsByTerm.merge(prior.term(), prior, Rerun.PriorPosition::selectEarlier));
     }
 
     private void addLastPositions(List<Rerun.PriorPosition> positions) {
-        positions.forEach(prior -> lastPositions.merge(prior.term(), prior.position(), Math::max));
+        positions.forEach(prior -> lastPositions.merge(prior.term(), prior, Rerun.PriorPosition::selectLater));
     }
 
     /** Returns the longest delay among the descendants that started. */
@@ -121,40 +120,32 @@ public final class TreeFootprint {
             reason = SkipReason.NOT_RESUBMITTABLE;
         } else if (isContained.test(start.request())) {
             reason = SkipReason.PRINCIPAL_CONTAINED;
-        } else if (hasConflict(start)) {
-            reason = SkipReason.WRITE_CONFLICT;
         } else {
-            return new Decision.Run(rootId, shardId, sender, createRerun(epoch, start));
+            Rerun rerun = createRerun(epoch, start);
+            if (!hasConflict(rerun)) {
+                return new Decision.Run(rootId, shardId, sender, rerun);
+            }
+            reason = SkipReason.WRITE_CONFLICT;
         }
         return new Decision.Skip(rootId, shardId, reason);
     }
 
     /** Applies the rule of the shards' guards, so that only a write that arrives later can fail a step. */
-    private boolean hasConflict(Footprint.Start start) {
-        Map<Long, Long> positions = collectPositions();
-        long originalMillis = getOriginalMillis(start);
-        long rootMillis = Math.max(originalMillis, getDueMillis(start));
-        for (Map.Entry<Long, Set<FieldWrites>> request : nonCommutingWritesByRequest.entrySet()) {
-            long scheduledMillis = rootMillis + getTotalDelayMillis(request.getKey());
-            for (FieldWrites other : request.getValue()) {
-                long position = positions.getOrDefault(other.term(), 0L);
-                if (other.isDueAfter(rootId, position, scheduledMillis)
-                        || other.isAfter(rootId, position, originalMillis)) {
-                    return true;
-                }
-            }
+    private boolean hasConflict(Rerun rootRerun) {
+        if (nonCommutingWritesByRequest.values().stream().allMatch(Set::isEmpty)) {
+            return false;
         }
-        return false;
-    }
-
-    private long getTotalDelayMillis(long requestId) {
-        return totalDelaysByRequest.getOrDefault(requestId, 0L);
-    }
-
-    /** A root has a due time if it is a delayed descendant of an earlier resubmission. */
-    private static long getDueMillis(Footprint.Start start) {
-        Rerun earlier = start.request().rerun();
-        return earlier == null ? 0 : earlier.dueMillis();
+        Map<Long, Rerun> rerunsByRequest = new HashMap<>();
+        startsByDescendant.forEach((id, start) -> rerunsByRequest.put(
+                id,
+                rerunsByRequest
+                        .getOrDefault(start.request().parentId(), rootRerun)
+                        .predictChild(effects.findRequestSite(id), start.delayMillis())));
+        return nonCommutingWritesByRequest.entrySet().stream().anyMatch(request -> {
+            Rerun rerun = rerunsByRequest.getOrDefault(request.getKey(), rootRerun);
+            return request.getValue().stream()
+                    .anyMatch(other -> other.isAfter(WriteOrigin.create(rerun, rerun.findPosition(other.term()))));
+        });
     }
 
     private static long getOriginalMillis(Footprint.Start start) {
@@ -162,10 +153,10 @@ public final class TreeFootprint {
         return earlier == null ? start.timeMillis() : earlier.originalMillis();
     }
 
-    private Map<Long, Long> collectPositions() {
-        Map<Long, Long> positions = new LinkedHashMap<>(writePositions);
+    private Map<Long, Rerun.PriorPosition> collectPositions() {
+        Map<Long, Rerun.PriorPosition> positions = new LinkedHashMap<>(writePositions);
         addPositions(positions, Footprint.listPositions(keyPositions, Footprint.MAX_KEYS));
-        inheritedPositions.forEach((term, position) -> positions.merge(term, position, Math::min));
+        addPositions(positions, List.copyOf(inheritedPositions.values()));
         return positions;
     }
 
@@ -184,9 +175,11 @@ public final class TreeFootprint {
     }
 
     private Rerun createRerun(int epoch, Footprint.Start start) {
-        Map<Long, Long> positions = collectPositions();
-        Map<Long, Long> laterPositions = new LinkedHashMap<>(lastPositions);
+        Map<Long, Rerun.PriorPosition> positions = collectPositions();
+        Map<Long, Rerun.PriorPosition> laterPositions = new LinkedHashMap<>(lastPositions);
         laterPositions.entrySet().removeAll(positions.entrySet());
+        // A root has due times if it is a descendant of an earlier resubmission.
+        Rerun earlier = start.request().rerun();
         return new Rerun(
                 epoch,
                 rootId,
@@ -203,6 +196,7 @@ public final class TreeFootprint {
                 Footprint.listPositions(laterPositions, Footprint.MAX_ENTRIES + Footprint.MAX_KEYS),
                 listDescendants(start),
                 false,
-                getDueMillis(start));
+                earlier == null ? 0 : earlier.dueMillis(),
+                earlier == null ? 0 : earlier.recordedDueMillis());
     }
 }

@@ -13,13 +13,13 @@ class ReplacedIdsTest {
 
     @Test
     void pairsAChildWithTheSameSiteAndInput() {
-        assertThat(listReplacedIds(new Rerun.ChildSite(CHILD_ID, FIRST_SITE, false, 0)))
+        assertThat(listReplacedIds(new Rerun.ChildSite(CHILD_ID, FIRST_SITE, false, 0, 0)))
                 .containsExactly(11L);
     }
 
     @Test
     void takesAChildWithAnotherInputForEachSiblingWithItsTarget() {
-        assertThat(listReplacedIds(new Rerun.ChildSite(CHILD_ID, FIRST_SITE, true, 0)))
+        assertThat(listReplacedIds(new Rerun.ChildSite(CHILD_ID, FIRST_SITE, true, 0, 0)))
                 .containsExactly(11L, 12L);
     }
 
@@ -49,6 +49,7 @@ class ReplacedIdsTest {
                 List.of(),
                 descendants,
                 false,
+                0,
                 0);
         return new RequestInfo(REQUEST_ID, 20, "buyer", TraceId.NONE, rerun)
                 .createChild(CHILD_ID)

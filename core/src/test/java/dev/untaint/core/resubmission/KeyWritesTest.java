@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Value;
-import dev.untaint.core.resubmission.FieldWrites.Maximum;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -19,7 +18,7 @@ class KeyWritesTest {
     void setFields() {
         for (int number = 1; number <= FIELD_COUNT; number++) {
             long term = Terms.ofField("stock", "item", "field" + number);
-            writes.addField(new FieldWrites(term, "put", number, number, 0, Maximum.NONE, Maximum.NONE, Maximum.NONE));
+            writes.addField(FieldWrites.createLive(term, "put", number, number));
         }
     }
 
@@ -44,14 +43,39 @@ class KeyWritesTest {
 
     @Test
     void doesNotOrderRestoredChildrenWithOneDueTime() {
-        var restored = new FieldWrites(1, "put", 0, 99, 99, Maximum.NONE, new Maximum(8_100, 1), Maximum.NONE);
+        FieldWrites restored = FieldWrites.createRestored(1, "put", createTimerOrigin(1, 8_100, 8_100));
 
-        assertThat(restored.isDueAfter(2, 0, 8_100)).isFalse();
-        assertThat(restored.isDueAfter(2, 0, 8_099)).isTrue();
+        assertThat(restored.isAfter(createTimerOrigin(2, 8_100, 8_100))).isFalse();
+        assertThat(restored.isAfter(createTimerOrigin(2, 8_099, 8_099))).isTrue();
+    }
+
+    @Test
+    void doesNotOrderConcurrentSendersWhoseSendsWereReversed() {
+        WriteOrigin startedFirst = createTimerOrigin(1, 8_100, 8_130);
+        WriteOrigin sentFirst = createTimerOrigin(2, 8_110, 8_120);
+
+        assertThat(FieldWrites.createRestored(1, "put", startedFirst).isAfter(sentFirst))
+                .isFalse();
+        assertThat(FieldWrites.createRestored(1, "put", sentFirst).isAfter(startedFirst))
+                .isFalse();
+    }
+
+    @Test
+    void findsALaterRestoredWriteThatPrecedesOneOfTheSameOriginal() {
+        FieldWrites restored = FieldWrites.createRestored(1, "put", createTimerOrigin(1, 9_000, 9_000))
+                .merge(FieldWrites.createRestored(1, "put", createTimerOrigin(2, 5_000, 5_000)));
+
+        assertThat(restored.isAfter(createTimerOrigin(1, 3_000, 3_000))).isTrue();
+        assertThat(restored.isAfter(createTimerOrigin(1, 7_000, 7_000))).isFalse();
+    }
+
+    private static WriteOrigin createTimerOrigin(long originalId, long scheduledMillis, long dueMillis) {
+        return new WriteOrigin(1, originalId, 0, dueMillis, 0, dueMillis, scheduledMillis);
     }
 
     private boolean hasConflict(String field, long position) {
         return writes.streamNonCommuting(new Op.Put(field, Value.ABSENT, Value.ABSENT), ServiceTraits.EMPTY)
-                .anyMatch(last -> last.isAfter(1, position, position));
+                .anyMatch(
+                        last -> last.isAfter(new WriteOrigin(1, 1, position, position, position, position, position)));
     }
 }
