@@ -11,6 +11,8 @@ of the marking repair, and only if no other repair marked the request.
 **Fix.** The order to resubmit names the other repairs whose last resubmission had `--retry-failed`. A request runs if every repair that marks it is such a
 retry, and selects it only by ids of failed requests. The flag of the undoing repair alone is not enough, since a later repair may have marked the request as malicious.
 
-**Cost.** `Policy.ResubmissionOrder` gains `retryRepairIds` in schema version 5. The undoing repair must be resubmitted after the retry, or again if it was resubmitted between the retry's repair and its resubmission.
+Until the retry is ordered, the undoing repair's resubmission skips the request as `retry_pending` and exits with 3, and skips its readers too. At first it was still `marked` in that order.
+
+**Cost.** `SkipReason` gains `RETRY_PENDING`. `Policy.ResubmissionOrder` gains `retryRepairIds` in schema version 5. The undoing repair must be resubmitted after the retry, or again if it was resubmitted between the retry's repair and its resubmission.
 
 **Test.** `ContainAndResubmitTest.retriesAFailedRequestThatAnotherRepairUndidFirst`.

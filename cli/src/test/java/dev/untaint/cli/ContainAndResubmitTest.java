@@ -241,7 +241,9 @@ class ContainAndResubmitTest {
         run("repair", "apply", retryId).requireSuccess();
 
         // Without its own retry, the later repair may have marked the request as malicious.
-        run("repair", "resubmit", undoingId, "--retry-failed").requireSuccess();
+        CommandResult early = run("repair", "resubmit", undoingId, "--retry-failed");
+        assertThat(early.out()).contains("skipped: retry_pending");
+        assertThat(early.exitStatus()).isEqualTo(3);
         assertThat(readFields("s1", key)).isEmpty();
         run("repair", "resubmit", retryId, "--retry-failed").requireSuccess();
         run("repair", "resubmit", undoingId, "--retry-failed=" + appliesFileTwice)

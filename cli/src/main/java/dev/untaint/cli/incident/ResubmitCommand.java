@@ -205,6 +205,10 @@ final class ResubmitCommand implements Callable<Integer> {
         if (counts.containsKey("skipped: principal_contained") || counts.containsKey("skipped: dependency_pending")) {
             out.printf("%nRepeat this command once containments are lifted and delayed child requests have run.%n");
         }
+        if (counts.containsKey("skipped: retry_pending")) {
+            out.printf("%nA later repair names failed requests of this one. Resubmit it with --retry-failed, and then"
+                    + " repeat this command.%n");
+        }
         if (!laterRepairIds.isEmpty()) {
             out.printf(
                     "%nLater repairs have undone failed requests. See their resubmissions: %s.%n",

@@ -42,7 +42,8 @@ public sealed interface ResubmissionResult {
         DESCENDANT_MARKED,
         ORDER_CONFLICT,
         DEPENDENCY_SKIPPED,
-        DEPENDENCY_PENDING;
+        DEPENDENCY_PENDING,
+        RETRY_PENDING;
 
         /** Returns whether the request is expected to run when the resubmission is repeated later. */
         public boolean isTemporary() {

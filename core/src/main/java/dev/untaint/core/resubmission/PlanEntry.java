@@ -14,6 +14,7 @@ public sealed interface PlanEntry {
      * @param skipReason why it must not run again, whatever it did
      * @param retryIds the ids by which repairs mark it. If there are any, and each is that of a resubmitted request
      *     that failed, it is marked only so that it can be retried.
+     * @param awaitsRetry a repair marked it after another had undone it, and has not ordered the retry
      */
     @Tag(0)
     record Member(
@@ -22,7 +23,9 @@ public sealed interface PlanEntry {
             int shardId,
             boolean started,
             @Nullable SkipReason skipReason,
-            List<Long> retryIds) implements PlanEntry {}
+            List<Long> retryIds,
+            boolean awaitsRetry)
+            implements PlanEntry {}
 
     /** The request that replaced {@code originalId} has ended, or one of its descendants has failed. */
     @Tag(1)

@@ -102,12 +102,12 @@ public final class PlanEntryLister {
             if (epoch < order.epoch() && !history.isUndone(request.parentId())) {
                 // The closure tells only whether its own repair marked the request.
                 if (!listMarkingClosures(request, epoch).isEmpty()) {
-                    entries.add(describeMember(request, stored, false));
+                    entries.add(describeMember(request, epoch, stored, false));
                 }
                 return false;
             }
             if (!ownStep || step.input() != null) {
-                entries.add(describeMember(request, stored, ownStep));
+                entries.add(describeMember(request, epoch, stored, ownStep));
             }
             if (ownStep
                     && !step.callPath().equals(Rerun.SENDER_PATH)
@@ -137,10 +137,12 @@ public final class PlanEntryLister {
                 .toList();
     }
 
-    private PlanEntry.Member describeMember(RequestInfo request, StoredRecord stored, boolean started) {
+    /** {@code epoch} is that of the repair that undid {@code request}. */
+    private PlanEntry.Member describeMember(RequestInfo request, int epoch, StoredRecord stored, boolean started) {
         var step = (StreamRecord.Step) stored.record();
         List<Closure> marking = listMarkingClosures(request, step.epoch());
-        List<Long> retryIds = listRetryIds(request, marking);
+        List<Long> retryIds = listRetryIds(request, epoch, marking);
+        boolean awaitsRetry = !marking.stream().allMatch(this::isRetry);
         SkipReason reason = null;
         if (!marking.isEmpty()) {
             reason = SkipReason.MARKED;
@@ -153,17 +155,26 @@ public final class PlanEntryLister {
         } else if (request.parentId() == Ids.NONE) {
             reason = checkOutcome(request.id());
         }
-        return new PlanEntry.Member(request.id(), request.parentId(), stored.shardId(), started, reason, retryIds);
+        return new PlanEntry.Member(
+                request.id(), request.parentId(), stored.shardId(), started, reason, retryIds, awaitsRetry);
     }
 
-    /** Returns an empty list unless each of {@code marking} is a retry that selects {@code request} by named ids. */
-    private List<Long> listRetryIds(RequestInfo request, List<Closure> marking) {
+    private boolean isRetry(Closure closure) {
+        return closure.epoch() == order.epoch()
+                ? order.retryFailed()
+                : order.retryRepairIds().contains(closure.repairId());
+    }
+
+    /**
+     * Returns an empty list unless each of {@code marking} selects {@code request} by named ids, and is a retry or
+     * follows {@code undoingEpoch}.
+     */
+    private List<Long> listRetryIds(RequestInfo request, int undoingEpoch, List<Closure> marking) {
         List<Long> retryIds = new ArrayList<>();
         for (Closure closure : marking) {
-            boolean isRetry = closure.epoch() == order.epoch()
-                    ? order.retryFailed()
-                    : order.retryRepairIds().contains(closure.repairId());
-            List<Long> selectingIds = isRetry ? closure.selector().listSelectingIds(request) : List.of();
+            List<Long> selectingIds = isRetry(closure) || closure.epoch() > undoingEpoch
+                    ? closure.selector().listSelectingIds(request)
+                    : List.of();
             if (selectingIds.isEmpty()) {
                 return List.of();
             }

@@ -42,7 +42,7 @@ public final class UndoneRequests {
         }
         entries.forEach(this::addEntry);
         for (PlanEntry.Member member : members.values()) {
-            if (isRetried(member)) {
+            if (isMarkedForRetry(member)) {
                 markedIds.remove(member.id());
             } else if (member.skipReason() == SkipReason.MARKED) {
                 markedIds.add(member.id());
@@ -52,9 +52,14 @@ public final class UndoneRequests {
         }
     }
 
-    /** The id of a failed request also selects the request of an earlier retry, which must then run again too. */
-    private boolean isRetried(PlanEntry.Member member) {
-        return !member.retryIds().isEmpty() && failedIds.containsAll(member.retryIds());
+    /**
+     * The id of a failed request also selects the request of an earlier retry, which must then run again too. Until the
+     * retry is ordered, a request that has run again or whose sender would run it again counts as marked.
+     */
+    private boolean isMarkedForRetry(PlanEntry.Member member) {
+        return !member.retryIds().isEmpty()
+                && failedIds.containsAll(member.retryIds())
+                && !(member.awaitsRetry() && (isUndone(member.parentId()) || replacementIds.containsKey(member.id())));
     }
 
     private void addEntry(PlanEntry entry) {
@@ -162,7 +167,9 @@ public final class UndoneRequests {
                     : SkipReason.ORIGINAL_INTERRUPTED;
         } else if (ancestorsOfMarked.contains(requestId)) {
             return SkipReason.DESCENDANT_MARKED;
+        } else if (isMarkedForRetry(member)) {
+            return member.awaitsRetry() ? SkipReason.RETRY_PENDING : null;
         }
-        return isRetried(member) ? null : member.skipReason();
+        return member.skipReason();
     }
 }

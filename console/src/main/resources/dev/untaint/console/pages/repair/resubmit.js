@@ -28,6 +28,7 @@ const REASONS = new Map([
   ["order_conflict", "Its steps were interleaved with those of another undone request"],
   ["dependency_skipped", "It read a write of a request that was skipped or failed, or that another repair undid"],
   ["dependency_pending", "It must follow a request that is contained or still pending"],
+  ["retry_pending", "It failed, and the later repair that names it has not retried it"],
   ["principal_contained", "Its principal is contained"],
   ["history_expired", "Its records have expired"],
   ["too_large", "It has too many writes, effects and descendants, or the log nodes need more heap"],
