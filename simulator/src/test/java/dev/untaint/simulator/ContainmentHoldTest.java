@@ -263,7 +263,9 @@ class ContainmentHoldTest {
         containPrincipal(FORGER);
         EffectSink sink = scenario.getSimulation().getSink();
         sink.setFailureProbability(1);
-        ClientRequest writer = scenario.startCommand(USER, B, set(1), SLEEP, GET_A);
+        // Otherwise the effect would wait for the writer, and have no attempt.
+        scenario.getCluster().getNetwork().addFilter(Tampering::hideRunningRequests);
+        ClientRequest writer = scenario.startCommand(USER, A, EffectScenario.callKey(B, set(1)), SLEEP, GET);
         scenario.runFor(100);
         scenario.runCommand(USER, B, GET, EMIT);
         scenario.waitForOutcome(writer);

@@ -8,6 +8,7 @@ import static dev.untaint.simulator.Scenario.B;
 import static dev.untaint.simulator.Scenario.FORGER;
 import static dev.untaint.simulator.Scenario.GET;
 import static dev.untaint.simulator.Scenario.USER;
+import static dev.untaint.simulator.Scenario.add;
 import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -70,12 +71,91 @@ class HeldWorkTest {
     }
 
     @Test
-    @ExpectedFailure(message = "(?s).*executed effects.*")
     void effectIsHeldWhileARequestRunsWhoseWriteItsRequestHasRead() {
         containForger();
         scenario.startCommand(USER, A, set(5), SLEEP, callKey(D, GET));
         scenario.runFor(500);
         scenario.runCommand(USER, A, GET, EMIT);
+
+        assertNothingIsExecuted();
+    }
+
+    @Test
+    void effectIsHeldWhileItsRequestDependsOnARunningOneThroughOtherGroups() {
+        containForger();
+        scenario.startCommand(USER, A, add(5), SLEEP, callKey(D, GET));
+        scenario.runFor(500);
+        scenario.runCommand(USER, A, add(1));
+        scenario.runCommand(USER, A, GET, callKey(B, set(6)));
+        scenario.runCommand(USER, B, new Instruction.GetAll(), sendChild(C, 0, set(7)));
+        scenario.runFor(500);
+        scenario.runCommand(USER, C, GET, EMIT);
+
+        assertNothingIsExecuted();
+    }
+
+    @Test
+    void dependentEffectIsExecutedOnceTheRunningRequestHasEndedClean() {
+        containForger();
+        scenario.startCommand(USER, A, set(5), SLEEP);
+        scenario.runFor(500);
+        scenario.runCommand(USER, A, GET, EMIT);
+        scenario.runFor(15_000);
+        assertThat(countDeliveries()).isZero();
+        assertThat(getStatus().heldEffects()).isOne();
+
+        scenario.runFor(6_000);
+        assertThat(countDeliveries()).isOne();
+    }
+
+    @Test
+    void effectDoesNotWaitForARunningRequestWhoseWriteWasOverwritten() {
+        containForger();
+        scenario.startCommand(USER, A, set(5), SLEEP, callKey(D, GET));
+        scenario.runFor(500);
+        scenario.runCommand(USER, A, set(6));
+        scenario.runCommand(USER, A, GET, EMIT);
+
+        scenario.runFor(1_000);
+        assertThat(countDeliveries()).isOne();
+    }
+
+    @Test
+    void effectIsExecutedDespiteAnEndlessChainOfOverlappingRequests() {
+        containForger();
+        for (int index = 0; index < 12; index++) {
+            scenario.startCommand(USER, A, add(1), new Instruction.Sleep(2_000), GET);
+            scenario.runFor(500);
+            if (index == 2) {
+                scenario.runCommand(USER, A, GET, EMIT);
+            }
+        }
+
+        assertThat(countDeliveries()).isOne();
+    }
+
+    @Test
+    void stoppedShardDelaysOnlyTheFirstCheck() {
+        containForger();
+        scenario.getShard(C).getProcess().crash();
+        scenario.runCommand(USER, A, EMIT);
+        scenario.runFor(3_000);
+        scenario.runCommand(USER, A, EMIT);
+        scenario.runFor(1_000);
+
+        assertThat(countDeliveries()).isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedFailure(message = "(?s).*executed effects.*")
+    void effectIsHeldWhileAnInterruptedChildCanResumeWhoseWriteItsRequestHasRead() {
+        containForger();
+        scenario.runCommand(USER, B, sendChild(C, 0, callKey(A, set(5)), SLEEP, callKey(D, GET)));
+        scenario.runFor(500);
+        scenario.getShard(C).getProcess().crash();
+        scenario.runCommand(USER, A, GET, EMIT);
+        scenario.runFor(5_000);
+        restartShard(C);
 
         assertNothingIsExecuted();
     }
@@ -108,6 +188,10 @@ class HeldWorkTest {
         scenario.getShard(key).getProcess().crash();
         scenario.getShard(key).restart(SimulatedStore.Recovery.INTACT);
         scenario.waitUntilServing(key);
+    }
+
+    private int countDeliveries() {
+        return scenario.getSimulation().getSink().getDeliveries().size();
     }
 
     private ContainmentStatus getStatus() {

@@ -77,6 +77,7 @@ class PlantedBugTest {
                         : envelope));
     }
 
+    /** The search for the dependents of a running sender would hold the effect too, so it is disabled. */
     @Test
     void endedRequestWithoutItsSenderBreaksContainment() {
         assertDetected(
@@ -89,7 +90,7 @@ class PlantedBugTest {
                                 result.requests().stream()
                                         .map(ended -> new EndedRequest(ended.id(), Ids.NONE, false))
                                         .toList()))
-                        : envelope));
+                        : Tampering.hideRunningRequests(envelope)));
     }
 
     @Test

@@ -122,4 +122,11 @@ final class Tampering {
                 setup.scope());
         return new ControlMessage.RunDirective(run.id(), changed, run.round(), run.phase(), run.attempt());
     }
+
+    /** Makes each shard report that it runs no request. */
+    static Envelope hideRunningRequests(Envelope envelope) {
+        return envelope.message() instanceof CallMessage.RunningRequests running
+                ? envelope.withMessage(new CallMessage.RunningRequests(running.searchId(), new long[0]))
+                : envelope;
+    }
 }

@@ -17,6 +17,7 @@ final class PolicyParticipant {
     private final Collection<ShardSession> sessions;
     private final HoldChecks holdChecks;
     private final SenderLookups senderLookups;
+    private final DependentLookups dependentLookups;
     private final ResubmissionParticipant resubmission;
     private final ActivityWatcher activity;
     private ControlMessage.PolicyDirective directive = ControlMessage.PolicyDirective.EMPTY;
@@ -27,6 +28,7 @@ final class PolicyParticipant {
         this.sessions = sessions;
         holdChecks = new HoldChecks(term, runs);
         senderLookups = new SenderLookups(term);
+        dependentLookups = new DependentLookups(term);
         resubmission = new ResubmissionParticipant(term, sessions);
         activity = new ActivityWatcher(term);
     }
@@ -44,6 +46,7 @@ final class PolicyParticipant {
         switch (request) {
             case StreamMessage.HoldCheck check -> holdChecks.add(shardId, check);
             case StreamMessage.SenderLookup lookup -> senderLookups.onLookup(shardId, lookup);
+            case StreamMessage.DependentLookup lookup -> dependentLookups.onLookup(shardId, lookup);
             case StreamMessage.FetchCandidates fetch -> resubmission.onFetch(shardId, fetch);
             case StreamMessage.KeyWritesLookup lookup -> resubmission.onLookup(shardId, lookup);
         }

@@ -174,6 +174,26 @@ public sealed interface CallMessage extends ShardMessage {
     @Tag(82)
     record RequestsEnded(int layoutVersion, List<EndedRequest> requests) implements CallMessage {}
 
+    /** Asks, during a containment, for the commands that have a call on the receiver. */
+    @Tag(83)
+    record ListRunning(long searchId) implements Request {}
+
+    /**
+     * All records that the sender had written before it listed the requests are durable.
+     *
+     * @param requestIds the oldest, and at most one more than {@link BoundedIds#MAX_COUNT}
+     */
+    @Tag(84)
+    record RunningRequests(long searchId, long[] requestIds) implements CallMessage {}
+
+    /** The receiver passes this on to its log group, as a {@link StreamMessage.DependentLookup}. */
+    @Tag(85)
+    record FindDependents(long lookupId, int layoutVersion, long maxIdMillis, long[] requestIds)
+            implements CallMessage {}
+
+    @Tag(86)
+    record Dependents(long lookupId, BoundedIds requests) implements CallMessage {}
+
     /**
      * Asks a shard of the same service for the attempted effects that the aborted runs of a command have on other keys
      * than {@code key}, and that {@code run} has not paired. The receiver must have finished the repair {@code epoch}.

@@ -341,6 +341,17 @@ public sealed interface StreamMessage extends ShardMessage {
     @Tag(31)
     record SenderResult(int requesterId, int layoutVersion, List<EndedRequest> requests) implements PolicyReply {}
 
+    /**
+     * Asks the history for the further requests that depend on {@code requestIds}, by reads or sends, and whose ids are
+     * not later than {@code maxIdMillis}.
+     */
+    @Tag(87)
+    record DependentLookup(int requesterId, long lookupId, int layoutVersion, long maxIdMillis, long[] requestIds)
+            implements PolicyRequest {}
+
+    @Tag(88)
+    record DependentResult(int requesterId, long lookupId, BoundedIds requests) implements PolicyReply {}
+
     /** The shard runs no resubmitted request, and has recorded no result after {@code position}. */
     @Tag(26)
     record FetchCandidates(long fetchId, long policyVersion, int shardEpoch, long position, ServiceTraits traits)

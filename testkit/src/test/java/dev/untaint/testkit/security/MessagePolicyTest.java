@@ -51,6 +51,10 @@ class MessagePolicyTest {
                         CallMessage.OwnersEnded.class,
                         CallMessage.CheckRequests.class,
                         CallMessage.RequestsEnded.class,
+                        CallMessage.ListRunning.class,
+                        CallMessage.RunningRequests.class,
+                        CallMessage.FindDependents.class,
+                        CallMessage.Dependents.class,
                         CallMessage.Confirm.class,
                         CallMessage.CallerConfirm.class,
                         CallMessage.Probe.class,
@@ -109,7 +113,7 @@ class MessagePolicyTest {
         MessagePolicy policy = new MessagePolicy(receiverId, shardId -> "service-" + shardId, (_, _, _) -> 0);
         RandomGenerator random = new SplittableRandom(1);
         return Stream.generate(() -> RandomValues.createValue(Message.class, random))
-                .limit(10_000)
+                .limit(50_000)
                 .filter(message -> policy.isPermitted(SENDER_ID, message))
                 .filter(message -> !(message instanceof CallMessage.Deliver || message instanceof Routed))
                 .map(Message::getClass)

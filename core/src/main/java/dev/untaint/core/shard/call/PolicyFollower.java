@@ -82,6 +82,7 @@ public final class PolicyFollower {
         switch (message) {
             case StreamMessage.HoldVerdict verdict -> effectHolds.onVerdict(verdict);
             case StreamMessage.SenderResult result -> parts.endReporter.onResult(result);
+            case StreamMessage.DependentResult result -> parts.endReporter.onDependentResult(result);
             case StreamMessage.CandidatePage page -> resubmitter.onPage(page);
             case StreamMessage.KeyWritesResult result -> writeGuards.onResult(result);
         }

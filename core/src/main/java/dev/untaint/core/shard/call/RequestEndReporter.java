@@ -1,5 +1,6 @@
 package dev.untaint.core.shard.call;
 
+import dev.untaint.core.message.BoundedIds;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.EndedRequest;
 import dev.untaint.core.message.StreamMessage;
@@ -10,10 +11,12 @@ import dev.untaint.core.shard.stream.ShardContext;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 
 /**
- * Tells a shard that holds effects which requests take no further step here. The response goes through this shard's
- * group, which adds their senders. It keeps no state, since the query is repeated. Owner thread only.
+ * Tells a shard that holds effects which requests take no further step here, and which still run. The response goes
+ * through this shard's group, which adds their senders. It keeps no state, since the query is repeated. Owner thread
+ * only.
  */
 public final class RequestEndReporter {
     private final CallComponents parts;
@@ -58,6 +61,31 @@ public final class RequestEndReporter {
 
     void onResult(StreamMessage.SenderResult result) {
         session.send(result.requesterId(), new CallMessage.RequestsEnded(result.layoutVersion(), result.requests()));
+    }
+
+    public void onListRunning(int requesterId, long searchId) {
+        if (session.isServing(context.getMonotonicMillis())) {
+            LongSet ids = collectRunningRequestIds();
+            ids.removeIf((long id) -> id == Ids.NONE || Ids.isQuery(id));
+            var response = new CallMessage.RunningRequests(
+                    searchId,
+                    LongStream.of(ids.toLongArray())
+                            .sorted()
+                            .limit(BoundedIds.MAX_COUNT + 1)
+                            .toArray());
+            session.stream.awaitDurable(session.stream.getLastPosition(), () -> session.send(requesterId, response));
+        }
+    }
+
+    public void onFindDependents(int requesterId, CallMessage.FindDependents find) {
+        if (find.requestIds().length <= BoundedIds.MAX_COUNT) {
+            context.group.send(new StreamMessage.DependentLookup(
+                    requesterId, find.lookupId(), find.layoutVersion(), find.maxIdMillis(), find.requestIds()));
+        }
+    }
+
+    void onDependentResult(StreamMessage.DependentResult result) {
+        session.send(result.requesterId(), new CallMessage.Dependents(result.lookupId(), result.requests()));
     }
 
     /** A child request is delivered until it has ended, and a client may repeat an idempotency key. */

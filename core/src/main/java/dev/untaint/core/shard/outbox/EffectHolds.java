@@ -21,9 +21,9 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * While a principal is contained, holds each due effect until its request and that request's ancestors have ended, and
- * the group has then traced it, and longer if the request is tainted. The same checks clear that principal's child
- * requests, which wait in their senders' outboxes.
+ * While a principal is contained, holds each due effect until its request and that request's ancestors have ended, it
+ * depends on no running request, and the group has then traced it, and longer if the request is tainted. The same
+ * checks clear that principal's child requests, which wait in their senders' outboxes.
  *
  * <p>Nothing here is durable: after a crash, a change of the policy or a repair, everything is checked again. The
  * effects stay in {@link Effects}, which passes on a bounded number at a time.
@@ -49,6 +49,7 @@ public final class EffectHolds {
     private final OutboxHost host;
     private final Effects effects;
     private final RequestEndTracker ends;
+    private final DependencyCheck dependencies;
     private final Long2ObjectLinkedOpenHashMap<Item> awaitingEnd = new Long2ObjectLinkedOpenHashMap<>();
     private final Long2ObjectLinkedOpenHashMap<Item> unchecked = new Long2ObjectLinkedOpenHashMap<>();
     private final Long2ObjectLinkedOpenHashMap<Item> checking = new Long2ObjectLinkedOpenHashMap<>();
@@ -73,6 +74,7 @@ public final class EffectHolds {
         this.effects = effects;
         this.context = context;
         ends = new RequestEndTracker(session, context);
+        dependencies = new DependencyCheck(session, context);
     }
 
     public long getHeldCount() {
@@ -140,6 +142,7 @@ public final class EffectHolds {
         check = null;
         rechecking = true;
         ends.cancelQueries();
+        dependencies.cancel();
         awaitedSenderIdsByChild.clear();
         List.of(uncheckedChildIds, checkingChildIds, clearedChildIds).forEach(LongLinkedOpenHashSet::clear);
         for (Long2ObjectLinkedOpenHashMap<Item> items : listStages()) {
@@ -151,6 +154,16 @@ public final class EffectHolds {
 
     public void onRequestsEnded(int shardId, CallMessage.RequestsEnded response) {
         ends.onResponse(shardId, response);
+    }
+
+    public void onRunningRequests(int shardId, CallMessage.RunningRequests response) {
+        dependencies.onRunningRequests(shardId, response);
+        sendCheckIfDue(context.getMonotonicMillis());
+    }
+
+    public void onDependents(int shardId, CallMessage.Dependents response) {
+        dependencies.onDependents(shardId, response);
+        sendCheckIfDue(context.getMonotonicMillis());
     }
 
     public void onTick(long nowMillis) {
@@ -165,8 +178,15 @@ public final class EffectHolds {
             lateRecheck = rechecking && hasFurtherEffects();
             checkMillis = nowMillis;
             resendMillis = nowMillis;
+            dependencies.start();
         }
-        if (check != null && nowMillis >= resendMillis) {
+        dependencies.onTick(nowMillis);
+        sendCheckIfDue(nowMillis);
+    }
+
+    /** The trace must be later than the poll, to see all reads of the requests that the poll has found ended. */
+    private void sendCheckIfDue(long nowMillis) {
+        if (check != null && !dependencies.isRunning() && nowMillis >= resendMillis) {
             resendMillis = nowMillis + RESEND_MILLIS;
             context.group.send(check);
         }
@@ -224,11 +244,14 @@ public final class EffectHolds {
         for (var entry : checking.long2ObjectEntrySet()) {
             if (taintedIds.contains(entry.getValue().requestId)) {
                 effects.hold(entry.getLongKey());
+            } else if (dependencies.checkDependent(entry.getValue().requestId)) {
+                effects.deferCheck(entry.getLongKey());
             } else {
                 entry.getValue().release.accept(check.policyVersion());
             }
         }
         checkingChildIds.removeAll(taintedIds);
+        checkingChildIds.removeIf(dependencies::checkDependent);
         clearedChildIds.addAll(checkingChildIds);
         while (clearedChildIds.size() > MAX_CHILD_IDS) {
             clearedChildIds.removeFirstLong();

@@ -1,0 +1,197 @@
+package dev.untaint.core.shard.outbox;
+
+import dev.untaint.core.cluster.ClusterClock;
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.message.BoundedIds;
+import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.shard.stream.SessionScope;
+import dev.untaint.core.shard.stream.ShardContext;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Determines which ended requests depend on a running one, which may yet read a forged value and so taint them. After a
+ * {@link RunningRequestPoll}, the log groups follow the writes of the remaining requests, in rounds, until no group
+ * finds another reader. If that exceeds a limit or times out, every request counts as dependent.
+ *
+ * <p>Under steady traffic such a chain may never end. So a request waits only while one of those runs that were running
+ * at its first check. Nothing here is durable. Owner thread only.
+ */
+final class DependencyCheck {
+    private static final long RESEND_MILLIS = 250;
+    private static final long SEARCH_TIMEOUT_MILLIS = 3_000;
+
+    /** A request that is evicted waits for later requests too. */
+    private static final int MAX_WAITING_IDS = 65_536;
+
+    private final SessionScope session;
+    private final ShardContext context;
+    private final BitSet silentShardIds = new BitSet();
+
+    /** For each request that has outlasted the last poll: the number of the first check that found it running. */
+    private Long2LongMap checkNumbersByRunningId = new Long2LongOpenHashMap();
+
+    /** For each request that was dependent: the number of the first check that found it so. */
+    private final Long2LongLinkedOpenHashMap checkNumbersByWaitingId = new Long2LongLinkedOpenHashMap();
+
+    private long checkNumber;
+    private long oldestRunningCheckNumber;
+    private @Nullable RunningRequestPoll poll;
+
+    /** By log group: the shard that passes on the lookups. */
+    private final Map<Integer, Integer> relayIdsByGroup = new TreeMap<>();
+
+    private final BitSet pendingRelayIds = new BitSet();
+    private LongSet dependentIds = new LongOpenHashSet();
+    private final LongArrayList unfollowedIds = new LongArrayList();
+    private CallMessage.@Nullable FindDependents lookup;
+    private boolean areAllDependent;
+    private long maxIdMillis;
+    private long deadlineMillis;
+    private long resendMillis;
+
+    DependencyCheck(SessionScope session, ShardContext context) {
+        this.session = session;
+        this.context = context;
+    }
+
+    /** Starts a check for the requests that have ended by now, and discards the previous one. */
+    void start() {
+        cancel();
+        checkNumber++;
+        poll = new RunningRequestPoll(session, context, checkNumbersByRunningId.keySet(), silentShardIds);
+    }
+
+    void cancel() {
+        poll = null;
+        lookup = null;
+        areAllDependent = false;
+        dependentIds = new LongOpenHashSet();
+        unfollowedIds.clear();
+    }
+
+    boolean isRunning() {
+        return poll != null || lookup != null;
+    }
+
+    /** Returns whether the finished check has found that the request must wait, and if so remembers that. */
+    boolean checkDependent(long requestId) {
+        long firstCheckNumber = checkNumbersByWaitingId.getOrDefault(requestId, checkNumber);
+        if (oldestRunningCheckNumber > firstCheckNumber || !(areAllDependent || dependentIds.contains(requestId))) {
+            return false;
+        }
+        checkNumbersByWaitingId.put(requestId, firstCheckNumber);
+        if (checkNumbersByWaitingId.size() > MAX_WAITING_IDS) {
+            checkNumbersByWaitingId.removeFirstLong();
+        }
+        return true;
+    }
+
+    void onTick(long nowMillis) {
+        advancePoll();
+        if (poll != null) {
+            poll.sendQueries();
+        } else if (lookup != null && nowMillis >= deadlineMillis) {
+            abandonSearch();
+        } else if (lookup != null && nowMillis >= resendMillis) {
+            sendLookup(lookup);
+        }
+    }
+
+    void onRunningRequests(int shardId, CallMessage.RunningRequests response) {
+        if (context.topology.findShard(shardId) != null) {
+            silentShardIds.clear(shardId);
+            if (poll != null) {
+                poll.onResponse(shardId, response);
+                advancePoll();
+            }
+        }
+    }
+
+    void onDependents(int shardId, CallMessage.Dependents response) {
+        if (lookup == null
+                || lookup.lookupId() != response.lookupId()
+                || context.topology.findShard(shardId) == null
+                || !pendingRelayIds.get(shardId)) {
+            return;
+        }
+        pendingRelayIds.clear(shardId);
+        long[] ids = response.requests().ids();
+        if (response.requests().exceedsLimit() || ids.length > BoundedIds.MAX_COUNT) {
+            abandonSearch();
+            return;
+        }
+        addDependents(ids);
+        if (pendingRelayIds.isEmpty()) {
+            startRound();
+        }
+    }
+
+    private void advancePoll() {
+        RunningRequestPoll finished = poll;
+        if (finished == null || !finished.checkFinished()) {
+            return;
+        }
+        poll = null;
+        long[] runningIds = finished.collectRunningIds().toLongArray();
+        Long2LongMap earlierNumbers = checkNumbersByRunningId;
+        checkNumbersByRunningId = new Long2LongOpenHashMap();
+        for (long id : runningIds) {
+            checkNumbersByRunningId.put(id, earlierNumbers.getOrDefault(id, checkNumber));
+        }
+        oldestRunningCheckNumber = checkNumbersByRunningId.values().longStream().reduce(Long.MAX_VALUE, Math::min);
+        relayIdsByGroup.clear();
+        for (ShardInfo shard : context.topology.getShards()) {
+            if (finished.hasResponded(shard.id())) {
+                relayIdsByGroup.putIfAbsent(shard.group(), shard.id());
+            }
+        }
+        maxIdMillis = context.getClusterMillis() + ClusterClock.MAX_SKEW_MILLIS;
+        deadlineMillis = context.getMonotonicMillis() + SEARCH_TIMEOUT_MILLIS;
+        addDependents(runningIds);
+        startRound();
+    }
+
+    private void addDependents(long[] ids) {
+        for (long id : ids) {
+            if (dependentIds.add(id)) {
+                unfollowedIds.add(id);
+            }
+        }
+    }
+
+    private void startRound() {
+        if (unfollowedIds.isEmpty()) {
+            lookup = null;
+        } else if (dependentIds.size() > BoundedIds.MAX_COUNT
+                || context.topology.getShards().stream()
+                        .anyMatch(shard -> !relayIdsByGroup.containsKey(shard.group()))) {
+            abandonSearch();
+        } else {
+            lookup = new CallMessage.FindDependents(
+                    context.createMessageId(), context.topology.getVersion(), maxIdMillis, unfollowedIds.toLongArray());
+            unfollowedIds.clear();
+            pendingRelayIds.clear();
+            relayIdsByGroup.values().forEach(pendingRelayIds::set);
+            sendLookup(lookup);
+        }
+    }
+
+    private void sendLookup(CallMessage.FindDependents message) {
+        resendMillis = context.getMonotonicMillis() + RESEND_MILLIS;
+        pendingRelayIds.stream().forEach(shardId -> session.send(shardId, message));
+    }
+
+    private void abandonSearch() {
+        lookup = null;
+        areAllDependent = true;
+    }
+}

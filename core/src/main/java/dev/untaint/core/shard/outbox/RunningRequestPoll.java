@@ -1,0 +1,88 @@
+package dev.untaint.core.shard.outbox;
+
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.message.BoundedIds;
+import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.shard.stream.SessionScope;
+import dev.untaint.core.shard.stream.ShardContext;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Asks all shards which commands run at the start of the poll, and waits briefly for those to end. Most do, so the
+ * result is usually empty. Owner thread only.
+ */
+final class RunningRequestPoll {
+    private static final long END_TIMEOUT_MILLIS = 250;
+
+    /** A stopped service must not hold all effects, so a shard is left out after this long without a response. */
+    private static final long RESPONSE_TIMEOUT_MILLIS = 2_000;
+
+    private final SessionScope session;
+    private final ShardContext context;
+    private final long searchId;
+    private final long startMillis;
+    private final LongSet longRunningIds;
+    private final BitSet silentShardIds;
+    private final Map<Integer, LongSet> runningIdsByShard = new TreeMap<>();
+
+    /**
+     * @param longRunningIds the requests that have outlasted an earlier poll, which this one does not wait for
+     * @param silentShardIds the shards that it does not wait for, to which it adds those that time out
+     */
+    RunningRequestPoll(SessionScope session, ShardContext context, LongSet longRunningIds, BitSet silentShardIds) {
+        this.session = session;
+        this.context = context;
+        this.longRunningIds = longRunningIds;
+        this.silentShardIds = silentShardIds;
+        searchId = context.createMessageId();
+        startMillis = context.getMonotonicMillis();
+    }
+
+    void sendQueries() {
+        for (ShardInfo shard : context.topology.getShards()) {
+            LongSet ids = runningIdsByShard.get(shard.id());
+            if (ids == null || !longRunningIds.containsAll(ids)) {
+                session.send(shard.id(), new CallMessage.ListRunning(searchId));
+            }
+        }
+    }
+
+    void onResponse(int shardId, CallMessage.RunningRequests response) {
+        if (response.searchId() != searchId || response.requestIds().length > BoundedIds.MAX_COUNT + 1) {
+            return;
+        }
+        LongSet ids = new LongOpenHashSet(response.requestIds());
+        LongSet earlierIds = runningIdsByShard.putIfAbsent(shardId, ids);
+        if (earlierIds != null) {
+            earlierIds.retainAll(ids);
+        }
+    }
+
+    boolean checkFinished() {
+        long elapsedMillis = context.getMonotonicMillis() - startMillis;
+        for (ShardInfo shard : context.topology.getShards()) {
+            if (!runningIdsByShard.containsKey(shard.id()) && !silentShardIds.get(shard.id())) {
+                if (elapsedMillis < RESPONSE_TIMEOUT_MILLIS) {
+                    return false;
+                }
+                silentShardIds.set(shard.id());
+            }
+        }
+        return elapsedMillis >= END_TIMEOUT_MILLIS
+                || runningIdsByShard.values().stream().allMatch(longRunningIds::containsAll);
+    }
+
+    LongSet collectRunningIds() {
+        LongSet ids = new LongOpenHashSet();
+        runningIdsByShard.values().forEach(ids::addAll);
+        return ids;
+    }
+
+    boolean hasResponded(int shardId) {
+        return runningIdsByShard.containsKey(shardId);
+    }
+}
