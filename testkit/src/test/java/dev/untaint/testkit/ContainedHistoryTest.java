@@ -15,17 +15,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A repair reaches the history that a containment keeps beyond the retention. */
+/** A repair and its resubmission reach the history that a containment keeps beyond the retention. */
 @Timeout(value = 5, unit = TimeUnit.MINUTES)
 class ContainedHistoryTest {
     private static final int RETENTION_SECONDS = 15;
 
     @Test
     void repairsAContainedForgeryThatIsPastRetention(@TempDir Path directory) throws InterruptedException {
-        ClusterSpec.Builder spec = ClusterSpec.builder(ScriptApplication.NAME)
-                .service("s0", 1)
-                .settings(Map.of("retention_seconds", RETENTION_SECONDS));
-        try (var cluster = new ScriptCluster(TestCluster.start(directory, new ScriptApplication(), spec))) {
+        try (ScriptCluster cluster = startCluster(directory)) {
             AdminClient admin = cluster.cluster().getAdminClient();
             cluster.runCommand("user", "seller", Op.set("rate", 80));
             Thread.sleep(3_000); // Then the history has an older record, and no default start is 0.
@@ -49,5 +46,34 @@ class ContainedHistoryTest {
             }
             assertThat(cluster.getFields("s0", "seller")).isEqualTo(Map.of("rate", 81));
         }
+    }
+
+    @Test
+    void resubmitsATaintedRequestThatIsPastRetention(@TempDir Path directory) throws InterruptedException {
+        try (ScriptCluster cluster = startCluster(directory)) {
+            AdminClient admin = cluster.cluster().getAdminClient();
+            cluster.runCommand("attacker", "seller", Op.set("rate", 500));
+            cluster.runCommand("user", "seller", Op.get("rate"), Op.add("sales", 1));
+            admin.post("/v1/containments", Map.of("principal", "attacker"));
+            Thread.sleep(TimeUnit.SECONDS.toMillis(RETENTION_SECONDS + 3));
+            String id =
+                    cluster.cluster().repair(Selector.ofPrincipal("attacker")).getId();
+            Thread.sleep(5_000); // Lets the log groups expire the history that is no longer kept.
+
+            admin.post(AdminClient.getResubmissionPath(id), Map.of());
+            admin.awaitResubmission(id, _ -> false);
+
+            assertThat(admin.getList(AdminClient.getResubmissionPath(id) + "/requests"))
+                    .map(row -> row.path("reason").asString(""))
+                    .containsExactly("marked", "");
+            assertThat(cluster.getFields("s0", "seller")).isEqualTo(Map.of("sales", 1));
+        }
+    }
+
+    private static ScriptCluster startCluster(Path directory) throws InterruptedException {
+        ClusterSpec.Builder spec = ClusterSpec.builder(ScriptApplication.NAME)
+                .service("s0", 1)
+                .settings(Map.of("retention_seconds", RETENTION_SECONDS));
+        return new ScriptCluster(TestCluster.start(directory, new ScriptApplication(), spec));
     }
 }

@@ -24,6 +24,7 @@ public final class PolicyControl {
     private static final String LAYOUT_CHANGE_NAME = "a layout change";
     private static final int MAX_WATCHES = 16;
     private static final long WATCH_AFTER_DONE_MILLIS = 86_400_000;
+    private static final long RETAIN_AFTER_DONE_MILLIS = 86_400_000;
 
     private final CoordinatorTerm term;
     private final MetadataState state;
@@ -39,14 +40,24 @@ public final class PolicyControl {
         groups = term.groups;
     }
 
-    /** Returns the time from which the retention, the runs and the resubmission need the history. */
+    /** Returns the time from which the retention, the runs and the resubmissions need the history. */
     long getRetainedFromMillis(long nowMillis) {
         Resubmission running = state.getPolicies().findRunning();
-        Repair repair = running == null ? null : state.findRepair(running.repairId());
         long retentionMillis = term.node.retentionMillis();
-        return Math.min(
-                containmentRuns.getPinnedMillis(nowMillis) - retentionMillis,
-                repair == null ? Long.MAX_VALUE : repair.getRetainedFromMillis(retentionMillis));
+        return state.getRepairs().stream()
+                .filter(repair -> (running != null && running.repairId() == repair.id())
+                        || keepsContainedHistory(repair, nowMillis))
+                .mapToLong(repair -> repair.getRetainedFromMillis(retentionMillis))
+                .reduce(containmentRuns.getPinnedMillis(nowMillis) - retentionMillis, Math::min);
+    }
+
+    /** The history that only a containment had kept would otherwise expire before the repair can be resubmitted. */
+    private boolean keepsContainedHistory(Repair repair, long nowMillis) {
+        return repair.retentionMillis() > term.node.retentionMillis()
+                && repair.state() instanceof Repair.Done done
+                && done.doneMillis() > nowMillis - RETAIN_AFTER_DONE_MILLIS
+                && getPolicy().containments().stream()
+                        .anyMatch(containment -> containment.createdMillis() <= repair.createdMillis());
     }
 
     void reconcile() {
