@@ -4,8 +4,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Value;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Removes the members with a default value from compact JSON, so that a resumed call equals its record after a
@@ -18,14 +21,72 @@ public final class DefaultMembers {
     private static final Pattern LATER_MEMBER = Pattern.compile("," + MEMBER + "(?=[,}])");
     private static final Pattern FIRST_MEMBER = Pattern.compile("\\{" + MEMBER + "(?:,|(?=}))");
 
+    /** Each level of nesting costs one more pass over the text. */
+    private static final int MAX_SET_DEPTH = 8;
+
     private DefaultMembers() {}
 
     public static byte[] removeFrom(byte[] json) {
         if (json.length == 0 || (json[0] != '{' && json[0] != '[')) {
             return json;
         }
-        String text = LATER_MEMBER.matcher(new String(json, ISO_8859_1)).replaceAll("");
-        return FIRST_MEMBER.matcher(text).replaceAll("{").getBytes(ISO_8859_1);
+        return removeMembers(sortSets(new String(json, ISO_8859_1), 0)).getBytes(ISO_8859_1);
+    }
+
+    private static String removeMembers(String json) {
+        return FIRST_MEMBER.matcher(LATER_MEMBER.matcher(json).replaceAll("")).replaceAll("{");
+    }
+
+    /**
+     * A set is stored in the order of its elements' JSON, which a new member can change. Sorts each array that is in
+     * that order again, without the default members.
+     */
+    private static String sortSets(String json, int depth) {
+        if (depth == MAX_SET_DEPTH || !json.contains("[{")) {
+            return json;
+        }
+        int start = json.charAt(0) == '"' ? findStringEnd(json, 0) + 2 : 0; // The value of a member.
+        if (start >= json.length() - 1 || (json.charAt(start) != '[' && json.charAt(start) != '{')) {
+            return json;
+        }
+        List<String> entries = splitEntries(json.substring(start + 1, json.length() - 1));
+        boolean sorted = json.charAt(start) == '['
+                && entries.equals(entries.stream().sorted().toList());
+        Stream<String> result = entries.stream().map(entry -> sortSets(entry, depth + 1));
+        return (sorted ? result.map(DefaultMembers::removeMembers).sorted() : result)
+                .collect(Collectors.joining(",", json.substring(0, start + 1), json.substring(json.length() - 1)));
+    }
+
+    private static List<String> splitEntries(String text) {
+        List<String> entries = new ArrayList<>();
+        int start = 0;
+        int depth = 0;
+        int index = 0;
+        while (index < text.length()) {
+            switch (text.charAt(index)) {
+                case '"' -> index = findStringEnd(text, index);
+                case '[', '{' -> depth++;
+                case ']', '}' -> depth--;
+                case ',' -> {
+                    if (depth == 0) {
+                        entries.add(text.substring(start, index));
+                        start = index + 1;
+                    }
+                }
+                default -> {}
+            }
+            index++;
+        }
+        entries.add(text.substring(start));
+        return entries;
+    }
+
+    private static int findStringEnd(String text, int start) {
+        int index = start + 1;
+        while (index < text.length() && text.charAt(index) != '"') {
+            index += text.charAt(index) == '\\' ? 2 : 1;
+        }
+        return index;
     }
 
     public static StepResult removeFrom(StepResult result) {

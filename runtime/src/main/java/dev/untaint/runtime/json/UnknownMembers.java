@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,8 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationContext;
@@ -27,14 +30,34 @@ import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.MissingNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Carries the members that this version of a type lacks from a stored value to the value that replaces it. A member
- * keeps its path, or moves with an array element that is unchanged. Confined to one call of {@link #copy}.
+ * keeps its path, or moves with an object that is unchanged. Confined to one call of {@link #copy}.
  */
 public final class UnknownMembers {
-    private record Member(ObjectNode target, JsonNode value) {}
+    private record Member(ObjectNode target, JsonNode stored, String name) {
+        /** Restores its position too, since a later version may resume the call and must write the same bytes. */
+        void insert() {
+            Map<String, JsonNode> laterMembers = new LinkedHashMap<>();
+            Set<String> earlierNames = stored.propertyNames().stream()
+                    .takeWhile(other -> !other.equals(name))
+                    .collect(Collectors.toSet());
+            target.forEachEntry((other, value) -> {
+                if (earlierNames.contains(other)) {
+                    laterMembers.clear();
+                } else {
+                    laterMembers.put(other, value);
+                }
+            });
+            target.remove(laterMembers.keySet()).set(name, stored.get(name)).setAll(laterMembers);
+        }
+    }
+
+    /** {@code known} is what this version reads of it. {@code element} tells whether it was in an array. */
+    private record RemovedObject(JsonNode stored, JsonNode known, boolean element, boolean hasNewSibling) {}
 
     private static final ObjectReader TREE_READER = JsonCodec.MAPPER
             .reader()
@@ -61,7 +84,27 @@ public final class UnknownMembers {
     /** The members of changed array elements. Such an element has no identity, so it cannot get them back. */
     private final Set<String> lostNames = new TreeSet<>();
 
-    private UnknownMembers() {}
+    private final List<RemovedObject> removedObjects = new ArrayList<>();
+
+    /** The objects of the new value that replace none of the stored one, by their content. */
+    private final Map<JsonNode, Queue<JsonNode>> newObjects = new HashMap<>();
+
+    private final Set<Set<String>> newObjectNames = new HashSet<>();
+
+    /** The objects of the new value that differ from the stored one at their path. */
+    private final Set<JsonNode> changedObjects = new HashSet<>();
+
+    /** The stored form of each unchanged array whose elements cannot be matched one by one. */
+    private final IdentityHashMap<ArrayNode, JsonNode> restoredArrays = new IdentityHashMap<>();
+
+    private final byte[] storedJson;
+    private final Class<?> type;
+    private @Nullable Set<String> undeclaredNames;
+
+    private UnknownMembers(byte[] storedJson, Class<?> type) {
+        this.storedJson = storedJson;
+        this.type = type;
+    }
 
     /**
      * Returns {@code json}, which encodes a {@code type}, with the unknown members of {@code storedJson}.
@@ -78,15 +121,14 @@ public final class UnknownMembers {
                 return json;
             }
             JsonNode target = readTree(json);
-            UnknownMembers members = new UnknownMembers();
+            UnknownMembers members = new UnknownMembers(storedJson, type);
             members.collect(readTree(storedJson), readTree(knownJson), target);
-            if (!members.lostNames.isEmpty()) {
-                members.lostNames.retainAll(listUndeclaredNames(storedJson, type));
+            members.collectInRemovedObjects();
+            List<String> lostNames = members.retainUndeclared(members.lostNames);
+            if (!lostNames.isEmpty()) {
+                onLoss.accept(new TreeSet<>(lostNames));
             }
-            if (!members.lostNames.isEmpty()) {
-                onLoss.accept(members.lostNames);
-            }
-            return members.insert(target, json, type);
+            return members.insert(target, json);
         } catch (JacksonException _) {
             return json; // The stored value has another type.
         }
@@ -115,89 +157,146 @@ public final class UnknownMembers {
 
     private void collect(JsonNode stored, JsonNode known, JsonNode target) {
         if (stored.isObject() && known.isObject() && target instanceof ObjectNode object) {
+            if (!object.equals(known)) {
+                changedObjects.add(object);
+            }
+            object.forEachEntry((name, value) -> {
+                if (!stored.has(name) || !known.has(name)) {
+                    addNewObjects(value);
+                }
+            });
             stored.forEachEntry((name, value) -> {
                 if (known.has(name)) {
                     collect(value, known.get(name), object.path(name));
                 } else if (!object.has(name)) {
-                    membersByName.computeIfAbsent(name, _ -> new ArrayList<>()).add(new Member(object, value));
+                    membersByName.computeIfAbsent(name, _ -> new ArrayList<>()).add(new Member(object, stored, name));
                 }
             });
-        } else if (stored.isArray() && stored.size() == known.size() && target instanceof ArrayNode array) {
-            collectInElements(stored, known, array);
+        } else if (stored.isArray() && known.isArray()) {
+            collectInElements(
+                    stored, known, target instanceof ArrayNode array ? array : JsonCodec.MAPPER.createArrayNode());
+        } else {
+            addNewObjects(target);
+            if (stored.isObject() && known.isObject()) {
+                removedObjects.add(new RemovedObject(stored, known, false, false));
+            }
         }
     }
 
     private void collectInElements(JsonNode stored, JsonNode known, ArrayNode target) {
-        int[] knownIndexes = findKnownIndexes(stored, known);
-        Map<JsonNode, Queue<Integer>> targetIndexes = indexElements(target);
+        List<@Nullable JsonNode> knownElements = ElementMatcher.matchElements(stored, known);
+        if (knownElements.contains(null)
+                && known.equals(target)
+                && !retainUndeclared(listNames(stored)).isEmpty()) {
+            restoredArrays.put(target, stored);
+            return;
+        }
+        Map<JsonNode, Queue<JsonNode>> unmatchedTargets = new LinkedHashMap<>();
+        target.forEach(element -> addToQueue(unmatchedTargets, element));
         Map<JsonNode, Set<JsonNode>> variants = new HashMap<>();
-        List<Integer> changedIndexes = new ArrayList<>();
+        Map<Integer, JsonNode> missingElements = new LinkedHashMap<>();
         for (int index = 0; index < stored.size(); index++) {
-            JsonNode element = known.get(knownIndexes[index]);
+            JsonNode element = knownElements.get(index);
+            if (element == null) {
+                lostNames.addAll(target.isEmpty() ? Set.of() : listNames(stored.get(index)));
+                continue;
+            }
             variants.computeIfAbsent(element, _ -> new HashSet<>()).add(stored.get(index));
-            Integer targetIndex =
-                    targetIndexes.getOrDefault(element, new ArrayDeque<>()).poll();
-            if (targetIndex == null) {
-                changedIndexes.add(index);
+            JsonNode match = pollQueue(unmatchedTargets, element);
+            if (match == null) {
+                missingElements.put(index, element);
             } else {
-                collect(stored.get(index), element, target.get(targetIndex));
+                collect(stored.get(index), element, match);
             }
         }
-        boolean hasNewElement = target.size() > stored.size() - changedIndexes.size();
-        for (int index : changedIndexes) {
-            JsonNode element = known.get(knownIndexes[index]);
-            // Otherwise the element was removed. Of several that this version cannot tell apart, any may have been.
-            if (hasNewElement
-                    || (targetIndexes.containsKey(element)
-                            && variants.getOrDefault(element, Set.of()).size() > 1)) {
-                UnknownMembers members = new UnknownMembers();
-                members.collect(stored.get(index), element, element.deepCopy());
-                members.membersByName.forEach((name, values) -> {
-                    if (values.stream().anyMatch(member -> !member.value.isNull())) {
-                        lostNames.add(name);
-                    }
-                });
+        unmatchedTargets.values().forEach(elements -> elements.forEach(this::addNewObjects));
+        boolean hasNewElement = unmatchedTargets.values().stream().anyMatch(elements -> !elements.isEmpty());
+        missingElements.forEach((index, element) -> {
+            if (unmatchedTargets.containsKey(element)
+                    && variants.getOrDefault(element, Set.of()).size() > 1) {
+                // Of several that this version cannot tell apart, any may have been removed.
+                lostNames.addAll(listUnknownNames(stored.get(index), element));
+            } else {
+                removedObjects.add(new RemovedObject(stored.get(index), element, true, hasNewElement));
             }
-        }
-    }
-
-    /**
-     * Returns the index in {@code known} of each stored element. A set is sorted, so unknown members can reorder it.
-     */
-    private static int[] findKnownIndexes(JsonNode stored, JsonNode known) {
-        Map<JsonNode, Queue<Integer>> indexes = indexElements(known);
-        int[] knownIndexes = new int[stored.size()];
-        Arrays.setAll(knownIndexes, index -> {
-            JsonNode element = stored.get(index).deepCopy();
-            retainMembers(element, known.get(index));
-            Integer knownIndex =
-                    indexes.getOrDefault(element, new ArrayDeque<>()).poll();
-            return knownIndex == null ? index : knownIndex;
         });
-        return knownIndexes;
     }
 
-    private static void retainMembers(JsonNode node, JsonNode template) {
-        if (node instanceof ObjectNode object && template.isObject()) {
-            object.retain(template.propertyNames());
-            object.forEachEntry((name, value) -> retainMembers(value, template.path(name)));
+    private void addNewObjects(JsonNode node) {
+        if (node.isObject()) {
+            addToQueue(newObjects, node);
+            newObjectNames.add(Set.copyOf(node.propertyNames()));
+        }
+        node.forEach(this::addNewObjects);
+    }
+
+    /** Decides for each object that has left its path whether it has moved, may have changed, or is gone. */
+    private void collectInRemovedObjects() {
+        while (!removedObjects.isEmpty()) {
+            Map<JsonNode, List<RemovedObject>> groups = removedObjects.stream()
+                    .collect(Collectors.groupingBy(RemovedObject::known, LinkedHashMap::new, Collectors.toList()));
+            removedObjects.clear();
+            for (List<RemovedObject> group : groups.values()) {
+                boolean ambiguous =
+                        group.stream().map(RemovedObject::stored).distinct().count() > 1;
+                group.forEach(removed -> collectInRemovedObject(removed, ambiguous));
+            }
         }
     }
 
-    private static Map<JsonNode, Queue<Integer>> indexElements(JsonNode array) {
-        Map<JsonNode, Queue<Integer>> indexes = new HashMap<>();
-        for (int index = 0; index < array.size(); index++) {
-            indexes.computeIfAbsent(array.get(index), _ -> new ArrayDeque<>()).add(index);
+    private void collectInRemovedObject(RemovedObject removed, boolean ambiguous) {
+        JsonNode known = removed.known;
+        JsonNode moved = pollQueue(newObjects, known);
+        if (moved != null && !ambiguous) {
+            collect(removed.stored, known, moved);
+        } else if (moved != null
+                || removed.hasNewSibling
+                || changedObjects.contains(known)
+                || (removed.element && newObjectNames.contains(Set.copyOf(known.propertyNames())))) {
+            lostNames.addAll(listUnknownNames(removed.stored, known));
+        } else if (known.isArray()) {
+            collect(removed.stored, known, MissingNode.getInstance());
+        } else {
+            removed.stored.forEachEntry((name, value) -> collect(value, known.path(name), MissingNode.getInstance()));
         }
-        return indexes;
+    }
+
+    private static List<String> listUnknownNames(JsonNode stored, JsonNode known) {
+        Set<List<String>> paths = ElementMatcher.listPaths(stored);
+        paths.removeAll(ElementMatcher.listPaths(known));
+        return paths.stream().map(List::getLast).toList();
+    }
+
+    private static Set<String> listNames(JsonNode node) {
+        return Set.copyOf(listUnknownNames(node, MissingNode.getInstance()));
+    }
+
+    private List<String> retainUndeclared(Set<String> names) {
+        if (undeclaredNames == null && !names.isEmpty()) {
+            undeclaredNames = listUndeclaredNames(storedJson, type);
+        }
+        Set<String> undeclared = undeclaredNames;
+        return undeclared == null
+                ? List.of()
+                : names.stream().filter(undeclared::contains).toList();
+    }
+
+    private static void addToQueue(Map<JsonNode, Queue<JsonNode>> queues, JsonNode node) {
+        queues.computeIfAbsent(node, _ -> new ArrayDeque<>()).add(node);
+    }
+
+    private static @Nullable JsonNode pollQueue(Map<JsonNode, Queue<JsonNode>> queues, JsonNode node) {
+        Queue<JsonNode> queue = queues.get(node);
+        return queue == null ? null : queue.poll();
     }
 
     /** Leaves out each name that this version reads but does not write, such as an alias. */
-    private byte[] insert(JsonNode root, byte[] json, Class<?> type) {
+    private byte[] insert(JsonNode root, byte[] json) {
         byte[] expectedJson = encodeAgain(json, type);
-        byte[] result = json;
+        restoredArrays.forEach((target, stored) -> target.removeAll().addAll(stored.values()));
+        byte[] result = restoredArrays.isEmpty() ? json : JsonCodec.encode(root);
         for (Map.Entry<String, List<Member>> entry : membersByName.entrySet()) {
-            entry.getValue().forEach(member -> member.target.set(entry.getKey(), member.value));
+            entry.getValue().forEach(Member::insert);
             byte[] candidate = JsonCodec.encode(root);
             if (readsAs(candidate, expectedJson, type)) {
                 result = candidate;

@@ -25,6 +25,10 @@ class UnknownMembersTest {
 
     record Payout(String payee) {}
 
+    record Labelled(String payee, Map<String, String> labels) {}
+
+    record Ledger(Set<Labelled> entries) {}
+
     record Batch(List<Payout> payouts) {}
 
     @ParameterizedTest
@@ -40,7 +44,15 @@ class UnknownMembersTest {
                 | {'lines':[{'count':2,'x':2},{'count':3}]}
             {'lines':[{'count':1,'x':1},{'count':2,'x':2}]} | {'lines':[{'count':1},{'count':5}]} \
                 | {'lines':[{'count':1,'x':1},{'count':5}]}
-            {'saved':[{'a':1,'count':2},{'a':2,'count':1}]} | {'saved':[{'count':1}]} | {'saved':[{'count':1,'a':2}]}
+            {'saved':[{'a':1,'count':2},{'a':2,'count':1}]} | {'saved':[{'count':1}]} | {'saved':[{'a':2,'count':1}]}
+            {'a':1,'owner':'a','p':2,'first':{'count':1}} | {'owner':'b','first':{'count':1}} \
+                | {'a':1,'owner':'b','p':2,'first':{'count':1}}
+            {'lines':[{'count':1,'a':1}],'saved':[]}  | {'lines':[],'saved':[{'count':1}]} \
+                | {'lines':[],'saved':[{'count':1,'a':1}]}
+            {'lines':[{'count':1,'a':1}]}             | {'first':{'count':1}}    | {'first':{'count':1,'a':1}}
+            {'byName':{'b':{'count':1,'a':1}}}        | {'byName':{'c':{'count':1}}} | {'byName':{'c':{'count':1,'a':1}}}
+            {'saved':[{'a':1,'count':1},{'a':2,'count':1}]} | {'owner':'b','saved':[{'count':1}]} \
+                | {'owner':'b','saved':[{'a':1,'count':1},{'a':2,'count':1}]}
             [1]                                       | {'owner':'b'}            | {'owner':'b'}
             """)
     void copiesOnlyTheMembersThatTheTypeLacks(String stored, String written, String expected) {
@@ -81,5 +93,34 @@ class UnknownMembersTest {
 
     private static byte[] encodeJson(String text) {
         return text.replace('\'', '"').getBytes(UTF_8);
+    }
+
+    @Test
+    void reorderedElementsWithOtherMapKeysKeepTheirOwnMembers() {
+        String ada = "'payee':'ada','labels':{'order':'1'}}";
+        String bob = "'payee':'bob','labels':{'refund':'2'}}";
+
+        byte[] json = UnknownMembers.copy(
+                encodeJson("{'entries':[{'iban':'A'," + bob + ",{'iban':'B'," + ada + "]}"),
+                encodeJson("{'entries':[{" + ada + ",{" + bob + "]}"),
+                Ledger.class,
+                names -> fail("lost %s", names));
+
+        assertThat(json).isEqualTo(encodeJson("{'entries':[{'iban':'B'," + ada + ",{'iban':'A'," + bob + "]}"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            {'lines':[{'count':1,'a':1}],'saved':[]}                  | {'lines':[],'saved':[{'count':2}]}
+            {'saved':[{'a':1,'count':1},{'a':2,'count':1}]}           | {'saved':[{'count':1},{'count':2}]}
+            {'first':{'count':1,'a':1},'lines':[{'count':2,'a':2}]}   | {'first':{'count':2},'lines':[]}
+            {'lines':[{'count':1,'a':1},{'count':1,'a':2}]}           | {'first':{'count':1},'lines':[]}
+            """)
+    void reportsAMemberWhoseObjectIsNotCertain(String stored, String written) {
+        List<Set<String>> losses = new ArrayList<>();
+
+        UnknownMembers.copy(encodeJson(stored), encodeJson(written), Cart.class, losses::add);
+
+        assertThat(losses).containsExactly(Set.of("a"));
     }
 }

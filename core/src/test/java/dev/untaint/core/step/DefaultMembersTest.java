@@ -1,0 +1,31 @@
+package dev.untaint.core.step;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DefaultMembersTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            [{'n':1,'x':null},{'n':12,'x':null}]             | [{'n':12},{'n':1}]
+            {'a':'[{,','s':[{'n':1,'x':0},{'n':12,'x':0}]}   | {'a':'[{,','s':[{'n':12},{'n':1}]}
+            [{'n':2,'x':null},{'n':1,'x':null}]              | [{'n':2},{'n':1}]
+            """)
+    void givesASetTheOrderThatItHadWithoutTheMembers(String json, String expected) {
+        assertThat(removeMembers(json)).isEqualTo(expected).isEqualTo(removeMembers(expected));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"[{", "[{'", "{'[{", "[{]", "['[{\\", "[,[{,]"})
+    void keepsTheLengthOfBytesThatAreNoJson(String text) {
+        assertThat(removeMembers(text)).hasSameSizeAs(text);
+    }
+
+    private static String removeMembers(String json) {
+        byte[] result = DefaultMembers.removeFrom(json.replace('\'', '"').getBytes(UTF_8));
+        return new String(result, UTF_8).replace('"', '\'');
+    }
+}
