@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.step.CallOutput;
+import dev.untaint.core.step.StepContext;
 import dev.untaint.core.step.StepResult;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The heap that the recorded outputs of commands with an idempotency key take. */
@@ -27,6 +30,32 @@ class RecordedOutputMemoryTest extends ShardFixture {
         }
 
         assertThat(shard.getMetrics().logBacklogBytes()).isBetween(8L << 20, 16L << 20);
+    }
+
+    @Test
+    void stepsThatRanTogetherWaitWithTheirRecordsForTheBacklog() {
+        options = options.withBacklogForHeap(256 << 20);
+        crashAndRestart();
+        List<StepContext> steps = new ArrayList<>();
+        service.define("export", step -> {
+            step.add("n", 1);
+            steps.add(step);
+            return null;
+        });
+        assertThat(getOutcome(submit("k", "increment"))).isEqualTo(Outcome.OK);
+        group.stalled = true;
+        for (int index = 0; index < 30; index++) {
+            submit("k" + index, "export", "alice", NO_INPUT, "order" + index);
+        }
+
+        steps.forEach(step -> step.end(new StepResult.Return(new byte[OUTPUT_BYTES])));
+        settle();
+
+        assertThat(steps).hasSize(30);
+        assertThat(shard.getMetrics().logBacklogBytes()).isBetween(16L << 20, 18L << 20);
+        group.stalled = false;
+        advance(5_000);
+        assertValue("k29", 1);
     }
 
     private void submit(String key, String handler, String principal, byte[] input, String idempotencyKey) {

@@ -33,6 +33,7 @@ public final class CallRunner {
     private static final long BLOCKING_STEP_TIMEOUT_MILLIS = 2_000;
 
     private static final long DEFERRAL_CHECK_MILLIS = 50;
+    private static final long BACKLOG_CHECK_MILLIS = 5;
 
     private final CallComponents parts;
     private final SessionScope session;
@@ -115,6 +116,11 @@ public final class CallRunner {
             return;
         }
         step.executor.close();
+        if (!call.query && session.isBacklogFull()) {
+            // Any number of steps may have started before the backlog was full.
+            session.schedule(BACKLOG_CHECK_MILLIS, () -> onStepEnded(step, result));
+            return;
+        }
         if (result instanceof StepResult.Return last
                 && step.executor.getFailure() == null
                 && DeferredOutput.isNeeded(step, last)) {
