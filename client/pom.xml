@@ -13,9 +13,5 @@
       <groupId>dev.untaint</groupId>
       <artifactId>untaint-config</artifactId>
     </dependency>
-    <dependency>
-      <groupId>dev.untaint</groupId>
-      <artifactId>untaint-faults</artifactId>
-    </dependency>
   </dependencies>
 </project>

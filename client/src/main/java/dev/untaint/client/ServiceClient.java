@@ -19,7 +19,6 @@ import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -43,6 +42,9 @@ public final class ServiceClient implements AutoCloseable {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+
+    /** A large step can stall a process for less than this without a failover, so its calls may still succeed. */
+    private static final Duration UNREPEATABLE_PROBE_TIMEOUT = Duration.ofSeconds(12);
 
     /** For this long after a timeout, a process is the last one to be tried. */
     private static final Duration UNRESPONSIVE_PERIOD = Duration.ofSeconds(10);
@@ -82,7 +84,7 @@ public final class ServiceClient implements AutoCloseable {
         List<URI> urls = listUrls(service, key, handler);
         for (int index = 0; ; index++) {
             try {
-                return post(createRequest(urls.get(index), principal, body).build(), false);
+                return post(createRequest(urls.get(index), principal, body).build(), UNREPEATABLE_PROBE_TIMEOUT);
             } catch (ApiException e) {
                 boolean unsent =
                         e.getCause() instanceof ConnectException || e.getCause() instanceof HttpConnectTimeoutException;
@@ -121,7 +123,7 @@ public final class ServiceClient implements AutoCloseable {
                         createRequest(urls.get(attempt % urls.size()), principal, body)
                                 .header("Idempotency-Key", idempotencyKey)
                                 .build(),
-                        true);
+                        PROBE_TIMEOUT);
                 boolean repeatable = response.status() == TOO_MANY_REQUESTS
                         || response.status() >= HttpURLConnection.HTTP_INTERNAL_ERROR;
                 return repeatable ? response.requireSuccess() : response;
@@ -170,12 +172,9 @@ public final class ServiceClient implements AutoCloseable {
                 .POST(BodyPublishers.ofString(UrlPaths.requireUnicode(body)));
     }
 
-    /** Only a {@code repeatable} call is abandoned when its process stalls, since any other could still succeed. */
-    private CallResponse post(HttpRequest request, boolean repeatable) throws InterruptedException {
+    private CallResponse post(HttpRequest request, Duration probeTimeout) throws InterruptedException {
         try {
-            HttpResponse<InputStream> response = repeatable
-                    ? ProbedCalls.sendRequest(http, request, PROBE_TIMEOUT)
-                    : http.send(request, BodyHandlers.ofInputStream());
+            HttpResponse<InputStream> response = ProbedCalls.sendRequest(http, request, probeTimeout);
             try (InputStream body = response.body()) {
                 return new CallResponse(
                         response.statusCode(), response.headers(), Json.MAPPER.readTree(body.readAllBytes()));
