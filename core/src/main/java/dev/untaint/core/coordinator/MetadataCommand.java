@@ -122,7 +122,9 @@ public sealed interface MetadataCommand {
             String principal,
             long fromMillis,
             long timeMillis,
-            @Since(4) boolean refusesNarrowing) implements PolicyCommand {}
+            @Since(4) boolean refusesNarrowing,
+            @Since(6) long retentionMillis)
+            implements PolicyCommand {}
 
     @Tag(41)
     record Lift(String principal) implements PolicyCommand {}

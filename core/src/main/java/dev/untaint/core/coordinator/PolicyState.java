@@ -67,7 +67,14 @@ public final class PolicyState {
             case MetadataCommand.Lift(String principal) -> containments.remove(principal);
             case MetadataCommand.RecordUntraced(long id, String problem) ->
                 containments.replaceAll((principal, current) -> current.id() == id
-                        ? new Containment(id, principal, current.fromMillis(), current.createdMillis(), problem)
+                        ? new Containment(
+                                id,
+                                principal,
+                                current.fromMillis(),
+                                current.createdMillis(),
+                                problem,
+                                current.retentionMillis(),
+                                current.inheritedStartMillis())
                         : current);
             case MetadataCommand.Resubmit resubmit ->
                 result = startResubmission(resubmit, findRepair.apply(resubmit.repairId()), handingOver);
@@ -95,10 +102,20 @@ public final class PolicyState {
         if (current == null
                 || current.fromMillis() != contain.fromMillis()
                 || !current.obsoleteProblem().isEmpty()) {
+            // A command of an earlier release has no retention, and inherited nothing when it was first applied.
+            long inheritedStartMillis = current == null || contain.retentionMillis() == 0
+                    ? 0
+                    : Math.max(1, current.getSearchStartMillis(contain.retentionMillis()));
             containments.put(
                     contain.principal(),
                     new Containment(
-                            policy.version() + 1, contain.principal(), contain.fromMillis(), contain.timeMillis(), ""));
+                            policy.version() + 1,
+                            contain.principal(),
+                            contain.fromMillis(),
+                            contain.timeMillis(),
+                            "",
+                            contain.retentionMillis(),
+                            inheritedStartMillis));
         }
         return new Accepted(0);
     }

@@ -1,5 +1,6 @@
 package dev.untaint.core.repair;
 
+import dev.untaint.core.codec.Since;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.Rerun;
@@ -9,8 +10,30 @@ import dev.untaint.core.record.Rerun;
  *
  * @param fromMillis earlier requests of the principal taint nothing
  * @param obsoleteProblem why a release of schema version 3 stopped tracing the closure; it has no effect on holds
+ * @param retentionMillis the setting at {@code createdMillis}, or 0 if an earlier release has created the containment
+ * @param inheritedStartMillis the {@link #getSearchStartMillis} of the containment that this one has replaced, or 0
  */
-public record Containment(long id, String principal, long fromMillis, long createdMillis, String obsoleteProblem) {
+public record Containment(
+        long id,
+        String principal,
+        long fromMillis,
+        long createdMillis,
+        String obsoleteProblem,
+        @Since(6) long retentionMillis,
+        @Since(6) long inheritedStartMillis) {
+    /** Returns the retention at the creation. A later change of the setting must release nothing. */
+    public long getRetentionMillis(long configuredMillis) {
+        return retentionMillis > 0 ? retentionMillis : configuredMillis;
+    }
+
+    /** Returns the time before which the containment knows no taint. Only a later {@code fromMillis} raises it. */
+    public long getSearchStartMillis(long configuredRetentionMillis) {
+        long retainedFromMillis = createdMillis - getRetentionMillis(configuredRetentionMillis);
+        return Math.max(
+                fromMillis,
+                inheritedStartMillis > 0 ? Math.min(inheritedStartMillis, retainedFromMillis) : retainedFromMillis);
+    }
+
     /** Returns whether the principal sent {@code request}, or its original, at {@code fromMillis} or later. */
     public boolean covers(RequestInfo request) {
         return principal.equals(request.principal()) && Ids.getTimeMillis(getOriginalId(request)) >= fromMillis;

@@ -32,7 +32,7 @@ public record ContainmentScope(List<Containment> containments, long[] excludedId
     /** Returns a selector with the time range in which the run searches. The scope replaces its other components. */
     public Selector createSelector() {
         long fromMillis = containments.stream()
-                .mapToLong(entry -> Math.max(entry.fromMillis(), entry.createdMillis() - retentionMillis))
+                .mapToLong(entry -> entry.getSearchStartMillis(retentionMillis))
                 .min()
                 .orElseThrow();
         return new Selector(containments.getFirst().principal(), fromMillis, Long.MAX_VALUE, null, null);
@@ -74,8 +74,9 @@ public record ContainmentScope(List<Containment> containments, long[] excludedId
     }
 
     private boolean mayHaveExpired(Containment containment, long requestId) {
-        long marginMillis = Math.min(retentionMillis / 2, MAX_EXPIRY_MARGIN_MILLIS);
-        return Ids.getTimeMillis(requestId) < containment.createdMillis() - retentionMillis + marginMillis;
+        long retainedMillis = containment.getRetentionMillis(retentionMillis);
+        long marginMillis = Math.min(retainedMillis / 2, MAX_EXPIRY_MARGIN_MILLIS);
+        return Ids.getTimeMillis(requestId) < containment.createdMillis() - retainedMillis + marginMillis;
     }
 
     private boolean isExcluded(long requestId) {

@@ -63,17 +63,22 @@ public final class Responder {
     /** Sets the {@code fromMillis} of a containment with a confirmation, and calls back once that is durable. */
     public void confirmContainment(String principal, long fromMillis, Runnable onDurable) {
         endPeriod(principal);
-        administrator.submit(nowMillis -> new MetadataCommand.Contain(principal, fromMillis, nowMillis, false), _ -> {
-            confirmedFromMillis.put(principal, fromMillis);
-            pollContainment(principal);
-            onDurable.run();
-        });
+        administrator.submit(
+                nowMillis -> new MetadataCommand.Contain(
+                        principal, fromMillis, nowMillis, false, cluster.getRetentionMillis()),
+                _ -> {
+                    confirmedFromMillis.put(principal, fromMillis);
+                    pollContainment(principal);
+                    onDurable.run();
+                });
     }
 
     /** Contains a contained principal from the present time, without a confirmation. It must release nothing. */
     public void containAgain(String principal, Runnable onAnswered) {
         administrator.submit(
-                nowMillis -> new MetadataCommand.Contain(principal, nowMillis, nowMillis, true), _ -> onAnswered.run());
+                nowMillis -> new MetadataCommand.Contain(
+                        principal, nowMillis, nowMillis, true, cluster.getRetentionMillis()),
+                _ -> onAnswered.run());
     }
 
     public void liftContainment(String principal) {

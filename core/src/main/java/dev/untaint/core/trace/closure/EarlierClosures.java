@@ -25,7 +25,11 @@ public final class EarlierClosures {
     private final List<Closure> closures;
     private final List<Lookup> lookups;
 
-    EarlierClosures(List<Closure> closures, PageAllocator allocator) {
+    /** See {@link FoldState#coverSubsets}. */
+    private final boolean coversSubsets;
+
+    EarlierClosures(List<Closure> closures, PageAllocator allocator, boolean coversSubsets) {
+        this.coversSubsets = coversSubsets;
         for (Closure closure : closures) {
             for (FieldBase base : closure.getBases().fields()) {
                 bases.put(new BaseKey(closure.epoch(), base.serviceHash(), base.key(), base.field()), base);
@@ -77,7 +81,11 @@ public final class EarlierClosures {
         FieldBase base = basesByStart.isEmpty()
                 ? null
                 : basesByStart.get(new FoldStart(offset, new String(field, StandardCharsets.UTF_8)));
-        return base == null ? new FoldState() : FoldState.createUntainted(base.recorded(), base.clean());
+        FoldState state = base == null ? new FoldState() : FoldState.createUntainted(base.recorded(), base.clean());
+        if (coversSubsets) {
+            state.coverSubsets();
+        }
+        return state;
     }
 
     public long getAllocatedBytes() {

@@ -37,7 +37,7 @@ public final class TraceContext implements RemovalLookup {
         this.job = job;
         this.history = history;
         this.topology = topology;
-        earlierClosures = new EarlierClosures(job.earlierClosures(), allocator);
+        earlierClosures = new EarlierClosures(job.earlierClosures(), allocator, job.scope() != null);
         serviceHashes = new long
                 [topology.getShards().stream().mapToInt(ShardInfo::id).max().orElse(0) + 1];
         for (ShardInfo shard : topology.getShards()) {

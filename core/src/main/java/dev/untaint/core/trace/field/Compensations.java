@@ -131,10 +131,12 @@ public final class Compensations {
         }
     }
 
-    /** Takes the result of a counter that has no gap. */
-    void update(int row, Counter counter) {
+    /**
+     * Takes the result of a counter that has no gap. With {@code coversSubsets}, adds that cancel out leave it dirty.
+     */
+    void update(int row, Counter counter, boolean coversSubsets) {
         FoldState state = counter.fold();
-        if (!state.isDirty()) {
+        if (!state.isDirty() && !coversSubsets) {
             markClean(row);
             return;
         }

@@ -104,7 +104,7 @@ final class Counters {
         if (counter.hasGaps()) {
             queue.add(row, counter.getFirstGapOffset());
         } else {
-            compensations.update(row, counter);
+            compensations.update(row, counter, context.job.scope() != null);
         }
         return true;
     }

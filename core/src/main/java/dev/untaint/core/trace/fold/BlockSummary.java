@@ -25,6 +25,7 @@ public final class BlockSummary {
     private long minRestoredEntry = Long.MAX_VALUE;
 
     private long maxRestoredEntry = Long.MIN_VALUE;
+    private SubsetRange memberAdds = SubsetRange.EMPTY;
     private boolean hasMemberPut;
     private boolean hasMemberOperation;
     private int operationCount;
@@ -60,8 +61,14 @@ public final class BlockSummary {
         if (requiresInteger && (!(clean instanceof Value.Int(long value)) || value < minEntry || value > maxEntry)) {
             return null;
         }
+        SubsetRange range = entry.getSubsetRange();
+        if (range != null
+                && (hasMemberPut
+                        || (requiresInteger && !range.includeAdds(memberAdds).isWithin(clean, minEntry, maxEntry)))) {
+            return null;
+        }
         FoldState exit = entry.copy();
-        exit.skipBlock(previousExit, deltaSum, cause, skippedEpoch);
+        exit.skipBlock(previousExit, deltaSum, memberAdds, cause, skippedEpoch);
         if (hasMemberOperation) {
             exit.makeOpaque();
         } else if (lastOperation != null) {
@@ -112,6 +119,8 @@ public final class BlockSummary {
         if (isMember) {
             if (kind == EventBlock.Kind.PUT) {
                 addMemberPut(block, index);
+            } else if (kind == EventBlock.Kind.ADD) {
+                memberAdds = memberAdds.includeAdd(block.getOperand(index));
             }
             cause = block.getRequestId(index);
             hasMemberOperation |= kind == EventBlock.Kind.APPLY;

@@ -45,6 +45,9 @@ public final class FoldState {
     /** The latest removal epoch among the writes skipped since the last surviving put. */
     private int skippedEpoch;
 
+    /** Present if an observation differs as soon as it would without some of the members. */
+    private @Nullable SubsetRange subsetRange;
+
     /** Returns the state of a field that only earlier closures have changed from {@code clean} to {@code real}. */
     public static FoldState createUntainted(Value real, Value clean) {
         FoldState state = new FoldState();
@@ -65,7 +68,17 @@ public final class FoldState {
         copy.difference = difference;
         copy.cause = cause;
         copy.skippedEpoch = skippedEpoch;
+        copy.subsetRange = subsetRange;
         return copy;
+    }
+
+    /** Makes an initial state that of a containment, since the repair may exclude any of the principal's requests. */
+    public void coverSubsets() {
+        subsetRange = SubsetRange.EMPTY;
+    }
+
+    @Nullable SubsetRange getSubsetRange() {
+        return subsetRange;
     }
 
     public boolean isInitialized() {
@@ -142,17 +155,20 @@ public final class FoldState {
 
     /** Returns whether the field needs a compensation. That does not depend on what has been evaluated. */
     public boolean isDirty() {
-        return isTainted() && (isSymbolic() || !clean.equals(real));
+        return isTainted() && (isSymbolic() || subsetRange != null || !clean.equals(real));
     }
 
     public boolean changesGet() {
-        return isTainted() && !real.equals(findCleanValue());
+        return isTainted() && (subsetRange != null || !real.equals(findCleanValue()));
     }
 
     public boolean changesAtLeast(long threshold) {
         // The content of bytes does not affect the comparison.
         Value value = hasDifferingBytes() ? new Value.Bytes(new byte[0]) : findCleanValue();
-        return isTainted() && (value == null || value.isAtLeast(threshold) != real.isAtLeast(threshold));
+        return isTainted()
+                && (value == null
+                        || value.isAtLeast(threshold) != real.isAtLeast(threshold)
+                        || (subsetRange != null && subsetRange.changesAtLeast(value, threshold)));
     }
 
     boolean changesAdd(long delta) {
@@ -166,6 +182,7 @@ public final class FoldState {
                 && skippedEpoch == other.skippedEpoch
                 && Objects.equals(pending, other.pending)
                 && opaque == other.opaque
+                && Objects.equals(subsetRange, other.subsetRange)
                 && clean.equals(other.clean);
     }
 
@@ -189,6 +206,7 @@ public final class FoldState {
         difference = null;
         cause = Ids.NONE;
         skippedEpoch = SURVIVES;
+        subsetRange = subsetRange == null ? null : SubsetRange.EMPTY;
     }
 
     /** In a symbolic state, {@link #appendWrites} must follow. */
@@ -217,9 +235,15 @@ public final class FoldState {
 
     /** A member's put of the clean value ends the taint, as when an attack writes a whole configuration back. */
     void skipPut(long requestId, int removalEpoch, Value after) {
-        if (removalEpoch == CURRENT_EPOCH && !isSymbolic() && clean.equals(after)) {
+        if (removalEpoch == CURRENT_EPOCH
+                && !isSymbolic()
+                && clean.equals(after)
+                && (subsetRange == null || !isTainted())) {
             put(after);
         } else {
+            if (subsetRange != null && removalEpoch == CURRENT_EPOCH) {
+                subsetRange = subsetRange.includePut(clean, after);
+            }
             skipWrite(requestId, removalEpoch, after);
         }
     }
@@ -230,6 +254,9 @@ public final class FoldState {
         } else {
             real = addIfApplicable(real, delta);
             current = removalEpoch == CURRENT_EPOCH ? addIfApplicable(current, delta) : current;
+            if (subsetRange != null && removalEpoch == CURRENT_EPOCH) {
+                subsetRange = subsetRange.includeAdd(delta);
+            }
             recordSkip(requestId, removalEpoch);
         }
     }
@@ -253,7 +280,9 @@ public final class FoldState {
     }
 
     /** Moves over a summarized block. What does not depend on the members is taken from its {@code previousExit}. */
-    void skipBlock(FoldState previousExit, long survivingSum, long lastMemberId, int maxRemovalEpoch) {
+    void skipBlock(
+            FoldState previousExit, long survivingSum, SubsetRange memberAdds, long lastMemberId, int maxRemovalEpoch) {
+        subsetRange = subsetRange == null ? null : subsetRange.includeAdds(memberAdds);
         real = previousExit.real;
         current = previousExit.current;
         clean = survivingSum == 0 ? clean : addIfApplicable(clean, survivingSum);

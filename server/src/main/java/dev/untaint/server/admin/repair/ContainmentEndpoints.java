@@ -36,11 +36,13 @@ public final class ContainmentEndpoints {
     private final LocalReplicas local;
     private final Routing routing;
     private final KnownPrincipals principals;
+    private final long retentionMillis;
 
     public ContainmentEndpoints(AdminServices services) {
         local = services.local();
         routing = services.routing();
         principals = new KnownPrincipals(services);
+        retentionMillis = services.replicas().getContext().retentionMillis();
     }
 
     public void register(RoutesConfig routes) {
@@ -82,7 +84,7 @@ public final class ContainmentEndpoints {
                 "containment.create",
                 "principal " + principal,
                 from == null ? "" : (narrows ? "narrowed to " : "") + "from " + Json.formatTime(fromMillis),
-                new MetadataCommand.Contain(principal, fromMillis, nowMillis, !allowsNarrowing));
+                new MetadataCommand.Contain(principal, fromMillis, nowMillis, !allowsNarrowing, retentionMillis));
         respondWithStatus(context);
     }
 

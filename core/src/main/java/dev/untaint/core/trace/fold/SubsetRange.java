@@ -1,0 +1,50 @@
+package dev.untaint.core.trace.fold;
+
+import dev.untaint.core.record.Value;
+
+/** Bounds how far a field can be from its clean value if only some of the members' writes are left out. */
+record SubsetRange(long minDelta, long maxDelta) {
+    static final SubsetRange EMPTY = new SubsetRange(0, 0);
+
+    /** The field can have any value. */
+    private static final SubsetRange UNBOUNDED = new SubsetRange(Long.MIN_VALUE, Long.MAX_VALUE);
+
+    SubsetRange includeAdd(long delta) {
+        return includeAdds(new SubsetRange(Math.min(0, delta), Math.max(0, delta)));
+    }
+
+    SubsetRange includeAdds(SubsetRange adds) {
+        try {
+            return new SubsetRange(Math.addExact(minDelta, adds.minDelta), Math.addExact(maxDelta, adds.maxDelta));
+        } catch (ArithmeticException _) {
+            return UNBOUNDED;
+        }
+    }
+
+    SubsetRange includePut(Value clean, Value after) {
+        if (!(clean.add(0) instanceof Value.Int(long base)) || !(after.add(0) instanceof Value.Int(long value))) {
+            return UNBOUNDED;
+        }
+        try {
+            long delta = Math.subtractExact(value, base);
+            return new SubsetRange(Math.min(minDelta, delta), Math.max(maxDelta, delta));
+        } catch (ArithmeticException _) {
+            return UNBOUNDED;
+        }
+    }
+
+    /** Returns whether the range around {@code clean} has only integers from {@code min} to {@code max}. */
+    boolean isWithin(Value clean, long min, long max) {
+        return !equals(UNBOUNDED)
+                && clean.add(minDelta) instanceof Value.Int(long low)
+                && clean.add(maxDelta) instanceof Value.Int(long high)
+                && min <= low
+                && high <= max;
+    }
+
+    boolean changesAtLeast(Value clean, long threshold) {
+        return clean.isAtLeast(threshold)
+                ? !isWithin(clean, threshold, Long.MAX_VALUE)
+                : !isWithin(clean, Long.MIN_VALUE, threshold - 1);
+    }
+}
