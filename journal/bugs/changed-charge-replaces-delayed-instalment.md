@@ -5,13 +5,14 @@
 **Symptom.** An order has two instalments of 40, one immediate and one delayed. A forgery raises the first to 88, which is executed, and the repair cancels the second.
 A resubmission or a new run executes the immediate 40 at once, and lists the delayed one. So the instalment is charged early.
 
-**Cause.** `EffectRule` pairs an emit with any cancelled effect of equal payload, and lists it only if an equal payload was attempted. `PriorEffect` has no delay to compare.
+**Cause.** `EffectRule` paired an emit with any cancelled effect of equal payload, and listed it only if an equal payload was attempted. `PriorEffect` had no delay to compare.
 
-**Fix, for resubmissions.** An emit at a site without an earlier effect is listed while an attempted effect of its type is unconsumed. The cancelled effect stays available for its own emit.
+**Fix.** `PriorEffect` and `KeyedEffect` have the due time. While an attempted effect of its type is unconsumed, an emit replaces only a cancelled effect that was due no later, with a tolerance of 1 s.
+The cancelled effect stays available for its own emit.
 
-**Left open.** A new run compares no sites. And at the site of the attempted effect, the emit looks like an honest effect whose site has shifted because a forged effect before it is gone, which is executed
-(`EffectRuleTest.executesWhatNeverReachedTheOutsideWorld`); `346f68fe` did the same. Both need the delay, which changes a stored format. That was not attempted.
+**Failed attempt.** The first fix compared sites. A new run has none, and in a resubmission the changed charge usually has the site of the attempted one.
 
-**Cost.** A person executes a cancelled effect whose emit has moved to a new site, if it precedes the repetition of an attempted effect of its type.
+**Cost.** A person executes a cancelled effect whose emit is due earlier or, in a resubmission, has a new site, if an attempted effect of its type is unconsumed.
+`PriorEffect.dueMillis` is new in schema version 6, and a `KEYED_EFFECT` value has an optional last component. Effects of older data have no due time, and are paired as before.
 
-**Tests.** `RepeatedEffectsTest.resubmissionListsAChangedChargeThatEqualsACancelledInstalment`. `newRunListsAChangedChargeThatEqualsACancelledInstalment` is an expected failure.
+**Tests.** `RepeatedEffectsTest.changedChargeIsListedIfItEqualsACancelledInstalment`, `EffectRuleTest.pairsNoEmitWithACancelledEffectThatWasDueLater*`. Both effect invariants of the simulator compare due times.

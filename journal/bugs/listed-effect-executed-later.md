@@ -1,10 +1,17 @@
-# A command has more executed and listed effects than emits
+# A resubmission listed an effect that an aborted run had executed
 
-**Found by** seed 256 of `RandomIncidentsTest`, one of 300. After four incidents with faults, a command with two equal emits had both executed, and a third effect with that payload on a worklist.
-A person who acts on that row pays twice.
+**Found by** seeds 256 and 847 of `RandomIncidentsTest`, of 2,250.
 
-**Cause.** Not determined.
+**Symptom.** A command executes a payout, is aborted, and runs anew. A second repair undoes a request of the new run before it has repeated the payout.
+The resubmitted request puts the payout on a worklist. A person who acts on that row pays twice.
 
-**Fix.** None was attempted.
+**Cause.** A resubmission knew only the footprint of its original, which does not reach the command's aborted runs.
 
-**Test.** `RandomIncidentsTest.listsNoEffectBeyondTheEmitsOfItsCommand`, an expected failure.
+**Fix.** A resubmitted request of a new run also reads the aborted runs' effects on its key from the store, and repeats those that its run has not consumed.
+Its pairing has the run's id, so that no other request of the run consumes the same effect.
+
+**Failed attempt.** Those effects first took precedence over the footprint's. A request then left unused an equal effect that only it could consume, and its child listed one (seed 51).
+
+**Cost.** Such a request waits until its shard has finished the current repair. The entries expire 48 hours after the first run; a later resubmission lists the effect, as before.
+
+**Tests.** `RepeatedEffectsTest.resubmittedChildOfANewRunRecognizesTheEffectOfTheAbortedRun`, `resubmissionOfANewRunKnowsAnEffectThatOnlyTheAbortedRunEmitted`.

@@ -8,7 +8,8 @@
 
 **Fix.** Such an emit keeps its own id, and goes on the worklist of the newest repair as `changed_effect`. A later run treats it as attempted.
 
-**Why an additional effect is not executed.** The aborted run has executed `receipt`, and the new run emits `voucher`, of the same type, in another
-call. Until the run emits `receipt` too, that is the same as a run that emits `pay 80` in place of the executed `pay 88`.
+**An additional effect.** The aborted run has executed `receipt`, and the new run emits `voucher`, of the same type. Until the run emits `receipt` too, that is the same as a run that emits `pay 80`
+in place of the executed `pay 88`. The first fix therefore listed it. Now it is deferred (`new-run-needs-all-shards.md`), and is executed once the run has repeated all attempted effects of its type.
+It is listed if its request and the command end without that, or after 60 s.
 
-**Tests.** `RepeatedEffectsTest.newRunListsAnAdditionalEffectOnlyOnce` and `thirdRunListsAnEffectThatReplacesThatOfTheSecond`.
+**Tests.** `RepeatedEffectsTest.newRunsExecuteAnAdditionalEffectOnlyOnce` and `thirdRunListsAnEffectThatReplacesThatOfTheSecond`; `DeferredEffectsTest.additionalEffectWaits*`.

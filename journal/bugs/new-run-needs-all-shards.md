@@ -6,11 +6,12 @@
 
 **Cause.** Each step waited without a limit for all shards of the service to report their attempted effects.
 
-**Fix.** The wait ends after 2 s, and is then omitted for 10 s. A step without all answers lists each emit that it would have executed.
+**Fix.** No step asks another shard. It stores each emit that may be executed (`EmitsDeferred`), and `DeferredEffects` decides about it once all shards have answered.
+One append deletes the entry, and adds either a step with the emit or a `Withheld` record.
 
-**Cost.** A stalled group still delays a new run by those 2 s. Asking only at an emit would avoid that, but a step cannot wait once it has begun.
+**Failed attempts.** A timeout of 2 s still delayed the command, and then listed its effects. At first it also applied to children, so a short outage put a delayed child's payout on the worklist.
 
-**Failed attempt.** The timeout first applied to the new run's children too. A second test of the fix saw a short outage put a delayed child's payout on the worklist. A child now waits for the answers.
+**Cost.** Each effect of a new run waits for a round of messages and a flush of the stores, and its payload is in the log twice. If its request is undone before the decision, it is listed, not cancelled.
+A new stream record and a new table. The question also goes to the shard of the root call, which may belong to another service and then reports only whether the request runs.
 
-**Tests.** `RepeatedEffectsTest.newRunWaitsOnlyOnceForAShardThatDoesNotAnswer`, `delayedChildOfANewRunExecutesItsEffectDespiteAnOutageOfAnotherShard`.
-`newRunWithoutEmitsDoesNotWaitForAShardThatDoesNotAnswer` is an expected failure.
+**Test.** `DeferredEffectsTest`, with a restart, a move, a split and a repair before the decision.

@@ -1,6 +1,9 @@
 package dev.untaint.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.untaint.core.record.Op;
+import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.Selector;
@@ -68,6 +71,23 @@ final class EffectScenario {
                         Scenario.USER,
                         program,
                         idempotencyKey);
+    }
+
+    void abortRun(Program program, String forger) {
+        ClientRequest request = submitWithKey(program, "key");
+        scenario.runFor(1_500);
+        runRepair(forger);
+        assertThat(scenario.waitForOutcome(request)).isEqualTo(Outcome.REQUEST_UNDONE);
+    }
+
+    void completeRun(Program program) {
+        assertThat(scenario.waitForOutcome(submitWithKey(program, "key"))).isEqualTo(Outcome.OK);
+    }
+
+    void assertEffects(List<String> executedPayloads, List<String> worklistPayloads) {
+        scenario.assertPromisesHold();
+        assertThat(listExecutedPayloads()).as("executed").isEqualTo(executedPayloads);
+        assertThat(listWorklistPayloads()).as("on a worklist").isEqualTo(worklistPayloads);
     }
 
     /** Undoes all requests of {@code principal}, and returns the repair's id. */

@@ -10,11 +10,10 @@ import static dev.untaint.simulator.Scenario.B;
 import static dev.untaint.simulator.Scenario.USER;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.WithheldKind;
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.Instruction;
@@ -54,11 +53,11 @@ class RepeatedEffectsTest {
     void resubmissionOfANewRunExecutesOnlyItsCancelledEffect() {
         Program program = Program.createCommand(
                 A, READ_FIRST, READ_SECOND, emitPayout("deposit", 0), SLEEP, emitPayout("rest", DELAY_MILLIS));
-        abortRun(program, FIRST);
-        completeRun(program);
+        incidents.abortRun(program, FIRST);
+        incidents.completeRun(program);
         incidents.runResubmission(incidents.runRepair(SECOND));
 
-        assertEffects(List.of("deposit", "rest"), List.of());
+        incidents.assertEffects(List.of("deposit", "rest"), List.of());
     }
 
     @Test
@@ -71,16 +70,45 @@ class RepeatedEffectsTest {
                 callKey(B, requireFlag("pays"), emitPayout("pay", 0)),
                 READ_FIRST,
                 SLEEP);
-        abortRun(program, FIRST);
+        incidents.abortRun(program, FIRST);
         scenario.runCommand(SECOND, B, setFlag("pays", false));
-        completeRun(program);
+        incidents.completeRun(program);
         incidents.runResubmission(incidents.runRepair(SECOND));
 
         scenario.assertPromisesHold();
         assertThat(incidents.listExecutedPayloads()).containsExactly("pay");
         assertThat(incidents.streamRecords(StreamRecord.Withheld.class))
                 .extracting(StreamRecord.Withheld::kind)
-                .containsExactly(WithheldKind.CHANGED_EFFECT);
+                .containsExactly(WithheldKind.UNCHANGED_EFFECT);
+    }
+
+    /** The second repair undoes the new run's child before it has repeated the payout. */
+    @Test
+    void resubmittedChildOfANewRunRecognizesTheEffectOfTheAbortedRun() {
+        Program program = Program.createCommand(
+                A, READ_FIRST, sendChild(B, 0, READ_SECOND, new Instruction.Sleep(1_000), emitPayout("pay", 0)), SLEEP);
+        incidents.abortRun(program, FIRST);
+        ClientRequest newRun = incidents.submitWithKey(program, "key");
+        scenario.runFor(100);
+        incidents.runResubmission(incidents.runRepair(SECOND));
+
+        assertThat(scenario.waitForOutcome(newRun)).isEqualTo(Outcome.OK);
+        incidents.assertEffects(List.of("pay"), List.of());
+    }
+
+    @Test
+    void resubmissionOfANewRunExecutesADeferredEffectThatWasCancelled() {
+        Program program = Program.createCommand(
+                A,
+                READ_FIRST,
+                SLEEP,
+                callKey(B, requireFlag(SECOND), emitPayout("88", DELAY_MILLIS)),
+                callKey(B, emitPayout("fee", DELAY_MILLIS)));
+        incidents.abortRun(program, FIRST);
+        incidents.completeRun(program);
+        incidents.runResubmission(incidents.runRepair(SECOND));
+
+        incidents.assertEffects(List.of("fee"), List.of());
     }
 
     @Test
@@ -97,9 +125,9 @@ class RepeatedEffectsTest {
         assertThat(incidents.listExecutedPayloads()).containsExactly("pay");
         incidents.runRepair(SECOND);
         assertThat(scenario.waitForOutcome(aborted)).isEqualTo(Outcome.REQUEST_UNDONE);
-        completeRun(program);
+        incidents.completeRun(program);
 
-        assertEffects(List.of("pay"), List.of());
+        incidents.assertEffects(List.of("pay"), List.of());
     }
 
     @ParameterizedTest
@@ -114,11 +142,11 @@ class RepeatedEffectsTest {
         selectAmount(USER, lastAmount);
         selectAmount(SECOND, "88");
         selectAmount(FIRST, "500");
-        abortRun(program, FIRST);
-        abortRun(program, SECOND);
-        completeRun(program);
+        incidents.abortRun(program, FIRST);
+        incidents.abortRun(program, SECOND);
+        incidents.completeRun(program);
 
-        assertEffects(List.of("88"), List.of(lastAmount));
+        incidents.assertEffects(List.of("88"), List.of(lastAmount));
     }
 
     @Test
@@ -131,10 +159,10 @@ class RepeatedEffectsTest {
                 callKey(B, requireFlag(FIRST), emitPayout("pay", 0)),
                 callKey(other, requireFlag("pays"), emitPayout("pay", 0)),
                 SLEEP);
-        abortRun(program, FIRST);
-        completeRun(program);
+        incidents.abortRun(program, FIRST);
+        incidents.completeRun(program);
 
-        assertEffects(List.of("pay"), List.of("pay"));
+        incidents.assertEffects(List.of("pay"), List.of("pay"));
     }
 
     @Test
@@ -143,10 +171,10 @@ class RepeatedEffectsTest {
         Instruction pay = emitPayout("pay", 0);
         Program program =
                 Program.createCommand(A, READ_FIRST, callKey(B, pay), SLEEP, callKey(other, pay), callKey(B, pay));
-        abortRun(program, FIRST);
-        completeRun(program);
+        incidents.abortRun(program, FIRST);
+        incidents.completeRun(program);
 
-        assertEffects(List.of("pay", "pay", "pay"), List.of());
+        incidents.assertEffects(List.of("pay", "pay", "pay"), List.of());
     }
 
     @ParameterizedTest
@@ -155,14 +183,14 @@ class RepeatedEffectsTest {
         Program program = Program.createCommand(
                 A, READ_FIRST, emitPayout("charge", 3 * DELAY_MILLIS), emitPayout("charge", 0), SLEEP);
         if (runsAnew) {
-            abortRun(program, FIRST);
-            completeRun(program);
+            incidents.abortRun(program, FIRST);
+            incidents.completeRun(program);
         } else {
-            completeRun(program);
+            incidents.completeRun(program);
             incidents.runResubmission(incidents.runRepair(FIRST));
         }
 
-        assertEffects(List.of("charge"), List.of("charge"));
+        incidents.assertEffects(List.of("charge"), List.of("charge"));
     }
 
     @ParameterizedTest
@@ -181,8 +209,8 @@ class RepeatedEffectsTest {
                 callKey(B, requireFlag(FIRST), emitPayout("88", 0)),
                 callKey(other, requireFlag("honest"), emitPayout("80", 0)),
                 SLEEP);
-        abortRun(program, FIRST);
-        completeRun(program);
+        incidents.abortRun(program, FIRST);
+        incidents.completeRun(program);
 
         scenario.assertPromisesHold();
         assertThat(incidents.listExecutedPayloads()).containsExactly("88");
@@ -195,28 +223,22 @@ class RepeatedEffectsTest {
         assertChangedChargeIsListed(runsAnew, "41");
     }
 
-    @Test
-    void resubmissionListsAChangedChargeThatEqualsACancelledInstalment() {
-        assertChangedChargeIsListed(false, "40");
-        assertThat(incidents.listWorklistPayloads()).containsExactly("40");
-    }
-
-    @Test
-    @ExpectedFailure(message = "the charges before the second instalment is due.*\"88\", \"40\"")
-    void newRunListsAChangedChargeThatEqualsACancelledInstalment() {
-        assertChangedChargeIsListed(true, "40");
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void changedChargeIsListedIfItEqualsACancelledInstalment(boolean runsAnew) {
+        assertChangedChargeIsListed(runsAnew, "40");
     }
 
     @Test
     void resubmissionListsACancelledInstalmentThatEqualsAForgedCharge() {
-        completeRun(Program.createCommand(
+        incidents.completeRun(Program.createCommand(
                 A,
                 callKey(B, requireFlag(FIRST), emitPayout("40", 0)),
                 callKey(B, emitPayout("40", 3 * DELAY_MILLIS)),
                 SLEEP));
         incidents.runResubmission(incidents.runRepair(FIRST));
 
-        assertEffects(List.of("40"), List.of("40"));
+        incidents.assertEffects(List.of("40"), List.of("40"));
     }
 
     /** The forgery raises the immediate instalment from 40 to 88. The second instalment is due after an hour. */
@@ -230,10 +252,10 @@ class RepeatedEffectsTest {
                 callKey(B, emitPayout(delayedPayload, 3_600_000)),
                 SLEEP);
         if (runsAnew) {
-            abortRun(program, FIRST);
-            completeRun(program);
+            incidents.abortRun(program, FIRST);
+            incidents.completeRun(program);
         } else {
-            completeRun(program);
+            incidents.completeRun(program);
             incidents.runResubmission(incidents.runRepair(FIRST));
         }
         scenario.runFor(DELAY_MILLIS);
@@ -241,66 +263,11 @@ class RepeatedEffectsTest {
         assertThat(incidents.listExecutedPayloads())
                 .as("the charges before the second instalment is due")
                 .containsExactly("88");
-        assertThat(incidents.listWorklistPayloads()).contains("40");
-    }
-
-    @Test
-    void newRunWaitsOnlyOnceForAShardThatDoesNotAnswer() {
-        Program program = Program.createCommand(
-                A,
-                READ_FIRST,
-                callKey(A, emitPayout("deposit", 0)),
-                new Instruction.Sleep(2_000),
-                callKey(A, emitPayout("rest", 0)));
-        abortRun(program, FIRST);
-        holdAnswersOfOtherShard();
-
-        ClientRequest request = incidents.submitWithKey(program, "key");
-        scenario.runFor(5_000);
-
-        assertThat(request.isAcknowledged()).isTrue();
-        assertEffects(List.of("deposit"), List.of("rest"));
-    }
-
-    @Test
-    @ExpectedFailure(message = "(?s).*the new run has ended.*")
-    void newRunWithoutEmitsDoesNotWaitForAShardThatDoesNotAnswer() {
-        Program program = Program.createCommand(A, READ_FIRST, new Instruction.Sleep(2_000));
-        abortRun(program, FIRST);
-        holdAnswersOfOtherShard();
-
-        ClientRequest request = incidents.submitWithKey(program, "key");
-        scenario.runFor(3_000);
-
-        assertThat(request.isAcknowledged()).as("the new run has ended").isTrue();
-    }
-
-    @Test
-    void delayedChildOfANewRunExecutesItsEffect() {
-        completeNewRunWithDelayedChild();
-        scenario.runFor(4 * DELAY_MILLIS);
-
-        assertEffects(List.of("pay"), List.of());
-    }
-
-    @Test
-    void delayedChildOfANewRunExecutesItsEffectDespiteAnOutageOfAnotherShard() {
-        completeNewRunWithDelayedChild();
-        Scenario.Hold answers = holdAnswersOfOtherShard();
-        scenario.runFor(DELAY_MILLIS + 5_000);
-        answers.release();
-        scenario.runFor(3 * DELAY_MILLIS);
-
-        assertThat(incidents.listExecutedPayloads())
-                .as("the effects executed after the outage")
-                .containsExactly("pay");
-    }
-
-    /** The aborted run has neither emitted nor sent anything. */
-    private void completeNewRunWithDelayedChild() {
-        Program program = Program.createCommand(A, READ_FIRST, SLEEP, sendChild(A, DELAY_MILLIS, emitPayout("pay", 0)));
-        abortRun(program, FIRST);
-        completeRun(program);
+        assertThat(incidents.listWorklistPayloads()).containsExactly("40");
+        assertThat(incidents.streamRecords(StreamRecord.Step.class).flatMap(step -> step.ops().stream()))
+                .filteredOn(op -> op instanceof Op.Emit emit && emit.delayMillis() > 0)
+                .as("the cancelled instalment and its replacement")
+                .hasSize(2);
     }
 
     @Test
@@ -326,7 +293,7 @@ class RepeatedEffectsTest {
     }
 
     @Test
-    void newRunListsAnAdditionalEffectOnlyOnce() {
+    void newRunsExecuteAnAdditionalEffectOnlyOnce() {
         scenario.runCommand(USER, A, setFlag("points", true));
         scenario.runCommand(FIRST, A, setFlag("points", false));
         Program program = Program.createCommand(
@@ -335,11 +302,11 @@ class RepeatedEffectsTest {
                 callKey(A, requireFlag("points"), emitPayout("voucher", 0)),
                 emitPayout("receipt", 0),
                 SLEEP);
-        abortRun(program, FIRST);
-        abortRun(program, SECOND);
-        completeRun(program);
+        incidents.abortRun(program, FIRST);
+        incidents.abortRun(program, SECOND);
+        incidents.completeRun(program);
 
-        assertEffects(List.of("receipt"), List.of("voucher"));
+        incidents.assertEffects(List.of("receipt", "voucher"), List.of());
     }
 
     @Test
@@ -352,7 +319,7 @@ class RepeatedEffectsTest {
         assertThat(incidents.listWorklistPayloads()).containsExactly("instalment");
         incidents.runResubmission(incidents.runRepair(SECOND));
 
-        assertEffects(List.of("instalment"), List.of("instalment"));
+        incidents.assertEffects(List.of("instalment"), List.of("instalment"));
     }
 
     /** The first call takes over the attempted effect, and the second call still emits one if it {@code addsEffect}. */
@@ -369,7 +336,7 @@ class RepeatedEffectsTest {
         scenario.runFor(1_000);
         incidents.runResubmission(incidents.runRepair(FIRST));
 
-        assertEffects(List.of("voucher"), addsEffect ? List.of("voucher") : List.of());
+        incidents.assertEffects(List.of("voucher"), addsEffect ? List.of("voucher") : List.of());
     }
 
     @Test
@@ -385,7 +352,7 @@ class RepeatedEffectsTest {
         scenario.runFor(1_000);
         incidents.runResubmission(incidents.runRepair(FIRST));
 
-        assertEffects(List.of("50"), List.of("900"));
+        incidents.assertEffects(List.of("50"), List.of("900"));
     }
 
     @Test
@@ -395,7 +362,7 @@ class RepeatedEffectsTest {
         scenario.runFor(2 * DELAY_MILLIS);
         incidents.runResubmission(incidents.runRepair(SECOND));
 
-        assertEffects(List.of("pay"), List.of());
+        incidents.assertEffects(List.of("pay"), List.of());
     }
 
     @ParameterizedTest
@@ -423,13 +390,13 @@ class RepeatedEffectsTest {
     void worklistVersionChangesOnlyWhenANewRunListsAnEffect() {
         Program program = Program.createCommand(
                 A, callKey(B, requireFlag(FIRST), emitPayout("500", 0)), SLEEP, callKey(B, emitPayout("80", 0)));
-        abortRun(program, FIRST);
+        incidents.abortRun(program, FIRST);
         List<Object> cachedVersion = getWorklistVersion();
         scenario.runCommand(USER, B, emitPayout("unrelated", 0));
         scenario.runFor(1_000);
         assertThat(getWorklistVersion()).isEqualTo(cachedVersion);
 
-        completeRun(program);
+        incidents.completeRun(program);
         scenario.runFor(1_000);
         assertThat(getWorklistVersion()).isNotEqualTo(cachedVersion);
     }
@@ -442,12 +409,6 @@ class RepeatedEffectsTest {
                 .getWorklistVersion(1);
     }
 
-    private Scenario.Hold holdAnswersOfOtherShard() {
-        int nodeId = scenario.getShard(incidents.findKeyOnOtherShard(A)).getNodeId();
-        return scenario.holdMessages(
-                envelope -> envelope.sender() == nodeId && envelope.message() instanceof CallMessage.UnpairedEffects);
-    }
-
     private void selectAmount(String principal, String amount) {
         scenario.runCommand(
                 principal,
@@ -455,23 +416,5 @@ class RepeatedEffectsTest {
                 Stream.of("500", "88", "80")
                         .map(field -> setFlag(field, field.equals(amount)))
                         .toArray(Instruction[]::new));
-    }
-
-    private void abortRun(Program program, String forger) {
-        ClientRequest request = incidents.submitWithKey(program, "key");
-        scenario.runFor(1_500);
-        incidents.runRepair(forger);
-        assertThat(scenario.waitForOutcome(request)).isEqualTo(Outcome.REQUEST_UNDONE);
-    }
-
-    private void completeRun(Program program) {
-        assertThat(scenario.waitForOutcome(incidents.submitWithKey(program, "key")))
-                .isEqualTo(Outcome.OK);
-    }
-
-    private void assertEffects(List<String> executedPayloads, List<String> worklistPayloads) {
-        scenario.assertPromisesHold();
-        assertThat(incidents.listExecutedPayloads()).as("executed").isEqualTo(executedPayloads);
-        assertThat(incidents.listWorklistPayloads()).as("on a worklist").isEqualTo(worklistPayloads);
     }
 }

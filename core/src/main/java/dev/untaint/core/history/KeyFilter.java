@@ -14,6 +14,7 @@ public record KeyFilter(Predicate<String> isSelected) {
         return switch (record) {
             case StreamRecord.Step step -> isSelected.test(step.key()) ? step : null;
             case StreamRecord.Compensated compensated -> isSelected.test(compensated.key()) ? compensated : null;
+            case StreamRecord.EmitsDeferred deferred -> isSelected.test(deferred.key()) ? deferred : null;
             case StreamRecord.QueryBatch batch ->
                 new StreamRecord.QueryBatch(
                         QueryReads.encode(QueryReads.decode(batch.compressedReads()).stream()

@@ -195,15 +195,18 @@ public sealed interface CallMessage extends ShardMessage {
     record Dependents(long lookupId, BoundedIds requests) implements CallMessage {}
 
     /**
-     * Asks a shard of the same service for the attempted effects that the aborted runs of a command have on other keys
-     * than {@code key}, and that {@code run} has not paired. The receiver must have finished the repair {@code epoch}.
+     * Asks a shard for the attempted effects of a command's aborted runs that {@code run} has not consumed, and whether
+     * {@code requestId} or the root of {@code run} is running. The receiver must have finished the repair {@code
+     * epoch}.
      */
     @Tag(95)
-    record FindUnpairedEffects(long lookupId, int layoutVersion, int epoch, KeyedRun run, String key)
+    record FindUnpairedEffects(long lookupId, int layoutVersion, int epoch, KeyedRun run, long requestId)
             implements Request {}
 
+    /** A shard of another service gets no {@code types}. */
     @Tag(96)
-    record UnpairedEffects(long lookupId, List<UnpairedType> types) implements CallMessage {}
+    record UnpairedEffects(long lookupId, long requestId, List<UnpairedType> types, boolean running)
+            implements CallMessage {}
 
     /** {@code runId} is the last run that has such an effect of {@code type}. */
     record UnpairedType(String type, long runId) {}

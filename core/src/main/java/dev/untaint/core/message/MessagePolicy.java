@@ -94,7 +94,7 @@ public final class MessagePolicy {
                     CallMessage.RunningRequests _,
                     CallMessage.FindDependents _,
                     CallMessage.Dependents _ -> true;
-            case CallMessage.FindUnpairedEffects _, CallMessage.UnpairedEffects _ -> isSameService(senderId, nodeId);
+            case CallMessage.FindUnpairedEffects _, CallMessage.UnpairedEffects _ -> true;
             // These carry a client's principal, or name another node as the sender.
             case CallMessage.Forward _, CallMessage.RedirectedForward _, CallMessage.RedirectedInvoke _ ->
                 isSameService(senderId, nodeId);

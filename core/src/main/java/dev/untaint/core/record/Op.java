@@ -52,5 +52,9 @@ public sealed interface Op {
             implements Op {}
 
     @Tag(7)
-    record Emit(long effectId, String type, byte[] payload, long delayMillis) implements Op {}
+    record Emit(long effectId, String type, byte[] payload, long delayMillis) implements Op {
+        public long getDueMillis() {
+            return Ids.getTimeMillis(effectId) + delayMillis;
+        }
+    }
 }

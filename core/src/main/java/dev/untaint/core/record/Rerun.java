@@ -80,6 +80,7 @@ public record Rerun(
      * @param typeDigest covers the service and the effect type
      * @param site a digest of the request's site, the call, the type and the number of the call's earlier emits of it
      * @param scope a digest of the request's site and the key
+     * @param dueMillis 0 if it is not known
      */
     public record PriorEffect(
             long typeDigest,
@@ -87,7 +88,13 @@ public record Rerun(
             EffectStatus status,
             @Since(5) long effectId,
             @Since(5) long site,
-            @Since(5) long scope) {
+            @Since(5) long scope,
+            @Since(6) long dueMillis) {
+        public PriorEffect(
+                long typeDigest, long payloadDigest, EffectStatus status, long effectId, long site, long scope) {
+            this(typeDigest, payloadDigest, status, effectId, site, scope, 0);
+        }
+
         /** Payloads are attacker-controlled, so the digest is cryptographic. */
         public static long computeDigest(byte[] payload) {
             try {
@@ -99,7 +106,11 @@ public record Rerun(
         }
 
         public PriorEffect withSite(long newSite, long newScope) {
-            return new PriorEffect(typeDigest, payloadDigest, status, effectId, newSite, newScope);
+            return new PriorEffect(typeDigest, payloadDigest, status, effectId, newSite, newScope, dueMillis);
+        }
+
+        public PriorEffect withDueMillis(long newDueMillis) {
+            return new PriorEffect(typeDigest, payloadDigest, status, effectId, site, scope, newDueMillis);
         }
     }
 

@@ -55,7 +55,11 @@ public record StepDetails(
 
     /** Returns the details of a step for which no handler ran. */
     public static StepDetails create(@Nullable KeyedRun keyedRun) {
-        return new StepDetails(0, null, List.of(), true, null, null, List.of(), keyedRun, null);
+        return create(keyedRun, List.of());
+    }
+
+    public static StepDetails create(@Nullable KeyedRun keyedRun, List<PairedEmit> pairedEmits) {
+        return new StepDetails(0, null, List.of(), true, null, null, pairedEmits, keyedRun, null);
     }
 
     /**
@@ -85,7 +89,7 @@ public record StepDetails(
             return pairing == null ? effectId : pairing.partnerId;
         }
 
-        /** Returns whether the emit is on the worklist, under {@code effectId}. */
+        /** Returns whether the emit is on the worklist, under {@code effectId}, or is deferred. */
         public boolean isListed() {
             return withheld && effectId != getPartnerId();
         }

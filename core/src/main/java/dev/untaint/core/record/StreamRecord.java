@@ -66,6 +66,11 @@ public sealed interface StreamRecord {
                     Timestamps.NONE,
                     StepDetails.NONE);
         }
+
+        /** Returns false if the shard has recorded the step in the request's name. */
+        public boolean hasHandlerRun() {
+            return !callPath.equals(Rerun.SENDER_PATH) && !callPath.equals(EmitsDeferred.EMIT_PATH);
+        }
     }
 
     /** Steps of queries, compressed together. {@code lostCount} earlier ones were dropped at the buffer's limit. */
@@ -207,6 +212,22 @@ public sealed interface StreamRecord {
     /** The next step of a child request's call has been started {@code attemptCount} times without ending. */
     @Tag(57)
     record StepAttempted(long requestId, String callPath, String key, int attemptCount) implements StreamRecord {}
+
+    /**
+     * Follows a step of a new run, whose ops lack these emits. Each later gets a {@link Withheld} record, or a step
+     * with the call path {@link #EMIT_PATH}.
+     *
+     * @param epoch that of the step
+     */
+    @Tag(63)
+    record EmitsDeferred(
+            String key, String handler, RequestInfo request, KeyedRun run, int epoch, List<DeferredEmit> emits)
+            implements StreamRecord {
+        public static final String EMIT_PATH = "-2";
+    }
+
+    /** {@code partnerRunId} is the run whose cancelled effect {@code emit} repeats, or {@link Ids#NONE}. */
+    record DeferredEmit(Op.Emit emit, long partnerRunId) {}
 
     record FieldChange(String field, Value before, Value after) {}
 }

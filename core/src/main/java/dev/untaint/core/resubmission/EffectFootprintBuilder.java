@@ -49,7 +49,11 @@ final class EffectFootprintBuilder {
             }
             Op output = outputs.removeFirst();
             if (output instanceof Op.Emit emit) {
-                addEmit(service, emit.type(), PriorEffect.computeDigest(emit.payload()), emit.effectId(), sites);
+                long digest = PriorEffect.computeDigest(emit.payload());
+                PriorEffect effect = createEffect(service, emit.type(), digest, emit.effectId(), sites)
+                        .withDueMillis(emit.getDueMillis());
+                // A deferred emit has its site in the step of its handler.
+                emitted.add(step.hasHandlerRun() ? effect : effect.withSite(0, 0));
             } else if (output instanceof Op.Send send) {
                 sent.add(new EffectFootprint.Sent(
                         send.childId(),
@@ -68,7 +72,7 @@ final class EffectFootprintBuilder {
         long typeDigest = Terms.ofKey(service, pairing.type());
         if (pairing.partnerId() != Ids.NONE) {
             partnerIds.add(pairing.partnerId());
-            if (isNewRun && paired.isListed()) {
+            if (isNewRun && paired.isListed() && !paired.samePayload()) {
                 emitted.add(new PriorEffect(
                         typeDigest,
                         pairing.partnerPayloadDigest(),
@@ -88,18 +92,19 @@ final class EffectFootprintBuilder {
         if (pairing == null) {
             addUnidentifiedEffect(EffectRule.ANY_TYPE);
         } else {
-            addEmit(service, pairing.type(), pairing.payloadDigest(), paired.effectId(), sites);
+            emitted.add(createEffect(service, pairing.type(), pairing.payloadDigest(), paired.effectId(), sites));
         }
     }
 
-    private void addEmit(String service, String type, long payloadDigest, long effectId, EmitSites sites) {
-        emitted.add(new PriorEffect(
+    private static PriorEffect createEffect(
+            String service, String type, long payloadDigest, long effectId, EmitSites sites) {
+        return new PriorEffect(
                 Terms.ofKey(service, type),
                 payloadDigest,
                 EffectStatus.UNKNOWN,
                 effectId,
                 sites.createNextSite(type),
-                sites.getScope()));
+                sites.getScope());
     }
 
     /** No emit can be paired with this effect, so all changed payloads of its type go on the worklist. */

@@ -1,5 +1,6 @@
 package dev.untaint.core.resubmission;
 
+import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Rerun.PriorEffect;
@@ -92,11 +93,14 @@ public final class EffectRule {
         if (equal != null && equal.status() != EffectStatus.CANCELLED) {
             return pairByPayload(equal);
         }
-        if (equal != null) {
-            // An emit at a new site may be an attempted effect with a changed payload, and with another delay.
-            return !sites.contains(emit.site()) && hasAttemptedEffects(emit.typeDigest())
+        if (equal != null && !hasAttemptedEffects(emit.typeDigest())) {
+            return replaceCancelledEffect(emit, equal);
+        } else if (equal != null) {
+            // An emit that is due earlier, or has a new site, may be an attempted effect with a changed payload.
+            PriorEffect partner = findFirst(getEqualEffects(emit), isCandidate.and(effect -> isDueBy(effect, emit)));
+            return partner == null || !sites.contains(emit.site())
                     ? listEmit(WithheldKind.CHANGED_EFFECT, null)
-                    : replaceCancelledEffect(emit, equal);
+                    : replaceCancelledEffect(emit, partner);
         }
         Set<PriorEffect> equalEffects = getEqualEffects(emit);
         if (!equalEffects.isEmpty() && equalEffects.stream().allMatch(EffectRule::isAttemptWithoutId)) {
@@ -116,29 +120,34 @@ public final class EffectRule {
 
     /**
      * Decides about an emit of a command that runs anew, which also executes what the aborted runs did not reach. The
-     * rule has only the effects of the emit's key. The partner of a listed emit is never a cancelled effect.
-     *
-     * @param attemptedElsewhere another key may have an attempted effect of the type that this run has not consumed
+     * rule has only the effects of the emit's key, so a verdict without a kind is conditional: the run must consume all
+     * attempted effects of the type, or, if the partner is cancelled, those of all runs after the partner's. A
+     * cancelled partner has the emit's payload.
      */
-    public Verdict classifyNewRunEmit(PriorEffect emit, boolean attemptedElsewhere) {
+    public Verdict classifyNewRunEmit(PriorEffect emit) {
         PriorEffect equal = findFirst(getEqualEffects(emit), _ -> true);
-        if (equal != null) {
-            return equal.status() == EffectStatus.CANCELLED && attemptedContents.contains(new Content(emit))
-                    ? listEmit(WithheldKind.CHANGED_EFFECT, null)
-                    : pairByPayload(equal);
+        if (equal != null && equal.status() != EffectStatus.CANCELLED) {
+            return pairByPayload(equal);
+        } else if (equal != null && attemptedContents.contains(new Content(emit))) {
+            return listEmit(WithheldKind.CHANGED_EFFECT, null);
         }
-        Set<PriorEffect> unpaired = getSet(unpairedByType, emit.typeDigest());
-        if (attemptedElsewhere || hasAttemptedEffects(emit.typeDigest())) {
-            return listEmit(
-                    WithheldKind.CHANGED_EFFECT,
-                    findFirst(unpaired, effect -> effect.status() != EffectStatus.CANCELLED));
-        }
-        PriorEffect partner = findFirst(unpaired, _ -> true);
-        return partner == null ? new Verdict(null, null) : consumeEffect(null, partner);
+        PriorEffect cancelled = findFirst(getEqualEffects(emit), effect -> isDueBy(effect, emit));
+        return cancelled != null
+                ? consumeEffect(null, cancelled)
+                : listEmit(
+                        null,
+                        findFirst(
+                                getSet(unpairedByType, emit.typeDigest()),
+                                effect -> effect.status() != EffectStatus.CANCELLED));
+    }
+
+    /** A handler may compute a delay from its own clock, to reach a fixed time. */
+    private static boolean isDueBy(PriorEffect effect, PriorEffect emit) {
+        return effect.dueMillis() <= emit.dueMillis() + ClusterClock.MAX_SKEW_MILLIS;
     }
 
     /** Returns whether an effect of the type is neither cancelled nor consumed. */
-    public boolean hasAttemptedEffects(long typeDigest) {
+    private boolean hasAttemptedEffects(long typeDigest) {
         return !getSet(attemptedByType, typeDigest).isEmpty();
     }
 
@@ -169,7 +178,7 @@ public final class EffectRule {
         return new Verdict(kind, partner);
     }
 
-    private Verdict listEmit(WithheldKind kind, @Nullable PriorEffect partner) {
+    private Verdict listEmit(@Nullable WithheldKind kind, @Nullable PriorEffect partner) {
         if (partner != null) {
             getSet(unpairedByType, partner.typeDigest()).remove(partner);
         }

@@ -7,7 +7,6 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
-import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.ResubmissionResult.SkipReason;
 import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
@@ -110,7 +109,7 @@ public final class PlanEntryLister {
                 entries.add(describeMember(request, epoch, stored, ownStep));
             }
             if (ownStep
-                    && !step.callPath().equals(Rerun.SENDER_PATH)
+                    && step.hasHandlerRun()
                     && (step.input() != null || !step.ops().isEmpty())) {
                 var key = new ShardKey(stored.shardId(), step.key());
                 offsetsByKey.computeIfAbsent(key, _ -> new LongArrayList(1)).add(stored.offset());

@@ -85,15 +85,22 @@ final class TreeEffects {
                     if (effect.effectId() == Ids.NONE) {
                         effects.add(effect);
                     } else {
-                        effectsById.merge(effect.effectId(), effect, (old, next) -> old.site() == 0 ? next : old);
+                        effectsById.merge(effect.effectId(), effect, TreeEffects::mergeEmits);
                     }
                 });
         for (PriorEffect effect : resolved) {
-            effectsById.merge(effect.effectId(), effect, (old, next) -> next.withSite(old.site(), old.scope()));
+            effectsById.merge(
+                    effect.effectId(),
+                    effect,
+                    (old, next) -> next.withSite(old.site(), old.scope()).withDueMillis(old.dueMillis()));
         }
         effectsById.values().removeIf(effect -> effect.status().isReversed() && partnerIds.contains(effect.effectId()));
         effects.addAll(effectsById.values());
         return List.copyOf(effects);
+    }
+
+    private static PriorEffect mergeEmits(PriorEffect old, PriorEffect next) {
+        return (old.site() == 0 ? next : old).withDueMillis(Math.max(old.dueMillis(), next.dueMillis()));
     }
 
     private PriorEffect resolveSites(Emitted entry) {

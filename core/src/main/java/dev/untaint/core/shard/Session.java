@@ -96,7 +96,8 @@ final class Session extends SessionScope {
 
     @Override
     protected void onRecovered(RecoveredState state) {
-        Runnable restoreEffects = () -> effects.restore(() -> finishRecovery(state));
+        Runnable restoreEffects =
+                () -> effects.restore(() -> calls.deferredEffects.restore(() -> finishRecovery(state)));
         outbox.restore(
                 state,
                 () -> calls.inbox.markers.restore(state, () -> outbox.interruptedChildren.restore(restoreEffects)));
@@ -149,7 +150,11 @@ final class Session extends SessionScope {
 
     @Override
     protected @Nullable StreamSummary createSummary() {
-        return recovered ? repair.createSummary(outbox.getPendingCount(), effects.getPendingCount()) : null;
+        return recovered ? repair.createSummary(outbox.getPendingCount(), countPendingEffects()) : null;
+    }
+
+    long countPendingEffects() {
+        return effects.getPendingCount() + calls.deferredEffects.getPendingCount();
     }
 
     void onTick(long nowMillis) {
@@ -177,6 +182,7 @@ final class Session extends SessionScope {
         calls.inbox.markers.onTick(nowMillis);
         calls.outgoingAttempts.onTick(nowMillis);
         calls.trimJournal(nowMillis);
+        calls.deferredEffects.onTick(nowMillis);
         effects.onTick(nowMillis);
         repair.lookups.onTick(nowMillis);
         repair.onTick(nowMillis);
@@ -215,7 +221,7 @@ final class Session extends SessionScope {
             case CallMessage.FindDependents find -> calls.endReporter.onFindDependents(senderNodeId, find);
             case CallMessage.Dependents dependents -> effects.holds.onDependents(senderNodeId, dependents);
             case CallMessage.FindUnpairedEffects question -> calls.effectLookups.onQuestion(senderNodeId, question);
-            case CallMessage.UnpairedEffects answer -> calls.effectLookups.onAnswer(senderNodeId, answer);
+            case CallMessage.UnpairedEffects answer -> calls.deferredEffects.onAnswer(senderNodeId, answer);
             case CallMessage.ChildWaiting waiting -> outbox.onChildWaiting(waiting);
             case CallMessage.Deliver delivery -> calls.inbox.onDeliver(delivery);
             case CallMessage.ChildEnded ended -> outbox.onChildEnded(ended);

@@ -340,7 +340,7 @@ public final class Shard {
                 session.outbox.getWaitingCount(CallMessage.WaitCause.BLOCKED),
                 session.calls.outgoingAttempts.getWaitingCount(),
                 session.outbox.interruptedChildren.getCount(),
-                session.effects.getPendingCount(),
+                session.countPendingEffects(),
                 session.effects.holds.getHeldCount(),
                 session.outbox.getHeapBytes()
                         + session.effects.getHeapBytes()

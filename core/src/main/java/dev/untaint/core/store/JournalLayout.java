@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  *                                                                          KeyedEffect that the run emitted or paired
  * | UNREVERSED_EFFECT | effect id |                                        key; until it is cancelled or compensated
  * | OPEN_STEP         | request id | call path |                           key, attempt count; until the step ends
+ * | DEFERRED_EMIT     | effect id |                                        EmitsDeferred with one emit; until its
+ * decision
  * </pre>
  *
  * <p>A resubmitted request, and each of its descendants, also has its pairings as a first run of its own.
@@ -43,7 +45,10 @@ public final class JournalLayout {
             Table.IDEMPOTENCY_KEY,
             Table.KEYED_EFFECT,
             Table.UNREVERSED_EFFECT,
-            Table.OPEN_STEP);
+            Table.OPEN_STEP,
+            Table.DEFERRED_EMIT);
+    private static final Codec<StreamRecord.EmitsDeferred> DEFERRED_CODEC =
+            Codecs.get(StreamRecord.EmitsDeferred.class);
     private static final Codec<String> KEY_CODEC = Codecs.get(String.class);
 
     private JournalLayout() {}
@@ -114,6 +119,20 @@ public final class JournalLayout {
         return (int) reader.readUnsigned();
     }
 
+    /** Only for the value of an entry of {@link Table#DEFERRED_EMIT}. */
+    public static StreamRecord.EmitsDeferred parseDeferred(byte[] value) {
+        return DEFERRED_CODEC.decode(value);
+    }
+
+    static void addDeferredEmits(StreamRecord.EmitsDeferred record, Consumer<Mutation> sink) {
+        for (StreamRecord.DeferredEmit deferred : record.emits()) {
+            var single = new StreamRecord.EmitsDeferred(
+                    record.key(), record.handler(), record.request(), record.run(), record.epoch(), List.of(deferred));
+            sink.accept(new Mutation(
+                    Table.DEFERRED_EMIT.createKey(deferred.emit().effectId()), DEFERRED_CODEC.encode(single)));
+        }
+    }
+
     static Mutation createOpenStep(StreamRecord.StepAttempted step) {
         ByteWriter value = new ByteWriter();
         value.writeString(step.key());
@@ -133,7 +152,8 @@ public final class JournalLayout {
             addEffects(step, run, sink);
         }
         if (step.request().rerun() != null) {
-            addPairings(step, KeyedRun.create(step.request().id()), sink);
+            addPairings(
+                    step, KeyedRun.create(step.request().id()), step.request().id(), sink);
         }
     }
 
@@ -167,14 +187,18 @@ public final class JournalLayout {
         for (Op op : step.ops()) {
             if (op instanceof Op.Emit emit) {
                 long digest = Rerun.PriorEffect.computeDigest(emit.payload());
-                addEffect(run, emit.effectId(), new KeyedEffect(step.key(), emit.type(), digest), sink);
+                addEffect(
+                        run,
+                        emit.effectId(),
+                        new KeyedEffect(step.key(), emit.type(), digest, emit.getDueMillis()),
+                        sink);
             }
         }
         // A person may execute what is on the worklist, so a later run treats it as attempted.
         for (StepDetails.PairedEmit paired : step.details().pairedEmits()) {
             StepDetails.PairedEmit.Pairing pairing = paired.pairing();
             if (pairing != null && paired.isListed()) {
-                var effect = new KeyedEffect(step.key(), pairing.type(), pairing.payloadDigest());
+                var effect = new KeyedEffect(step.key(), pairing.type(), pairing.payloadDigest(), 0);
                 addEffect(run, paired.effectId(), effect, sink);
             }
         }
@@ -182,7 +206,7 @@ public final class JournalLayout {
         long runId = step.request().rerun() == null
                 ? run.requestId()
                 : step.request().id();
-        addPairings(step, new KeyedRun(run.firstRequestId(), runId), sink);
+        addPairings(step, new KeyedRun(run.firstRequestId(), runId), run.requestId(), sink);
     }
 
     private static void addEffect(KeyedRun run, long effectId, KeyedEffect effect, Consumer<Mutation> sink) {
@@ -190,10 +214,11 @@ public final class JournalLayout {
         sink.accept(new Mutation(Table.UNREVERSED_EFFECT.createKey(effectId), KEY_CODEC.encode(effect.key())));
     }
 
-    private static void addPairings(StreamRecord.Step step, KeyedRun run, Consumer<Mutation> sink) {
+    private static void addPairings(StreamRecord.Step step, KeyedRun run, long consumerRunId, Consumer<Mutation> sink) {
         for (StepDetails.PairedEmit paired : step.details().pairedEmits()) {
             if (paired.getPartnerId() != Ids.NONE) {
-                KeyedEffect pairing = KeyedEffect.createPairing(step.key(), paired.samePayload() || !paired.withheld());
+                boolean consuming = paired.samePayload() || !paired.withheld();
+                KeyedEffect pairing = KeyedEffect.createPairing(step.key(), consuming ? consumerRunId : Ids.NONE);
                 sink.accept(createEffectEntry(run, paired.getPartnerId(), pairing));
             }
         }
@@ -201,8 +226,7 @@ public final class JournalLayout {
 
     private static Mutation createEffectEntry(KeyedRun run, long effectId, KeyedEffect effect) {
         return new Mutation(
-                appendIds(createEffectPrefix(run, effect.key()), effectId, run.requestId()),
-                KeyedEffect.CODEC.encode(effect));
+                appendIds(createEffectPrefix(run, effect.key()), effectId, run.requestId()), effect.encode());
     }
 
     private static byte[] createStateKey(CallOwner owner, long requestId, String callPath) {

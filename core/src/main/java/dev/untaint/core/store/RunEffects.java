@@ -1,5 +1,6 @@
 package dev.untaint.core.store;
 
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.KeyedRun;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,19 +22,20 @@ public final class RunEffects {
 
     private RunEffects(Store store, KeyedRun run, byte[] prefix, Predicate<String> keyFilter) {
         List<Map.Entry<byte[], KeyedEffect>> rows = new ArrayList<>();
-        store.scan(prefix, (entryKey, value) -> rows.add(Map.entry(entryKey, KeyedEffect.CODEC.decode(value))));
+        store.scan(prefix, (entryKey, value) -> rows.add(Map.entry(entryKey, KeyedEffect.decode(value))));
         rows.removeIf(row -> !keyFilter.test(row.getValue().key()));
         for (Map.Entry<byte[], KeyedEffect> row : rows) {
             KeyedEffect effect = row.getValue();
             long id = JournalLayout.parseEffectId(row.getKey());
             long runId = JournalLayout.parseRunId(row.getKey());
-            if (runId == run.requestId()) {
-                if (effect.isPairing()) {
-                    consumedById.put(id, effect.isConsuming());
+            if (effect.isPairing()) {
+                // The entry of a resubmitted descendant has that request's id in place of the run's.
+                if (runId == run.requestId() || effect.getConsumerRunId() == run.requestId()) {
+                    consumedById.merge(id, effect.getConsumerRunId() != Ids.NONE, Boolean::logicalOr);
+                } else {
+                    replacedIds.add(id);
                 }
-            } else if (effect.isPairing()) {
-                replacedIds.add(id);
-            } else {
+            } else if (runId != run.requestId()) {
                 entries.add(new Entry(id, runId, effect, store.get(Table.UNREVERSED_EFFECT.createKey(id)) != null));
             }
         }
@@ -48,7 +50,7 @@ public final class RunEffects {
         var effects = new RunEffects(store, run, Table.KEYED_EFFECT.createKey(run.firstRequestId()), keyFilter);
         Map<String, Long> runIdsByType = new TreeMap<>();
         for (Entry entry : effects.entries) {
-            if (entry.attempted && !effects.consumedById.getOrDefault(entry.id, false)) {
+            if (effects.isUnrepeated(entry)) {
                 runIdsByType.merge(entry.effect.type(), entry.runId, Math::max);
             }
         }
@@ -63,6 +65,11 @@ public final class RunEffects {
     /** Returns the effects that the run has paired, and whether it has consumed them. */
     public Map<Long, Boolean> getConsumedById() {
         return consumedById;
+    }
+
+    /** Returns whether the effect is attempted, and the run has not consumed it. */
+    public boolean isUnrepeated(Entry entry) {
+        return entry.attempted && !consumedById.getOrDefault(entry.id, false);
     }
 
     /** Returns whether another run has paired an emit with the effect. */

@@ -74,6 +74,7 @@ public final class StoreLayout {
                 sink.accept(new Mutation(
                         Table.INTERRUPTED.createKey(request.id()), new InterruptedRequest(request, reason).encode()));
             case StreamRecord.StepAttempted step -> sink.accept(JournalLayout.createOpenStep(step));
+            case StreamRecord.EmitsDeferred deferred -> JournalLayout.addDeferredEmits(deferred, sink);
             case StreamRecord.TimestampsReserved(long limitMillis) ->
                 sink.accept(createNumber(Table.CLOCK, CLOCK_LIMIT_MILLIS, limitMillis));
             case StreamRecord.CodeDeployed(long timestamp, String version) ->

@@ -26,6 +26,7 @@ public enum Table {
     KEYED_EFFECT('Y'),
     UNREVERSED_EFFECT('X'),
     OPEN_STEP('N'),
+    DEFERRED_EMIT('D'),
     /** By one of the {@code CLOCK_} constants of {@link StoreLayout}: a number. */
     CLOCK('L'),
     /** By the timestamp of its deployment: a version of the service, in UTF-8. */

@@ -56,7 +56,7 @@ class SchemaCompatibilityTest {
                 StoredEffect.class,
                 StoredMarker.class,
                 StoredCall.class,
-                KeyedEffect.class)) {
+                KeyedEffect.Content.class)) {
             describeType(type, Layout.POSITIONAL, Layout.EVOLVABLE);
         }
         for (Class<?> type : List.of(

@@ -14,6 +14,7 @@ import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Rerun.PriorEffect;
 import dev.untaint.core.record.WithheldKind;
+import dev.untaint.core.resubmission.EffectRule.Verdict;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -72,26 +73,38 @@ class EffectRuleTest {
         assertThat(classifyPayout(laterStep, 2, 5)).isEqualTo(CHANGED_EFFECT);
 
         EffectRule newRun = createRule(createPayout(1, 5, CANCELLED), createPayout(2, 5, UNKNOWN));
-        assertThat(classifyNewRunPayout(newRun, 5, false)).isEqualTo(UNCHANGED_EFFECT);
-        assertThat(classifyNewRunPayout(newRun, 5, false)).isEqualTo(CHANGED_EFFECT);
+        assertThat(classifyNewRunPayout(newRun, 5).kind()).isEqualTo(UNCHANGED_EFFECT);
+        assertThat(classifyNewRunPayout(newRun, 5).kind()).isEqualTo(CHANGED_EFFECT);
     }
 
     @Test
-    void newRunExecutesAnotherPayloadOnlyAfterAllAttemptedEffectsAreRepeated() {
-        EffectRule rule = createRule(createPayout(1, 7, CANCELLED), createPayout(2, 88, UNKNOWN));
-        assertThat(classifyNewRunPayout(rule, 80, false)).isEqualTo(CHANGED_EFFECT);
-        assertThat(classifyNewRunPayout(rule, 81, false)).isEqualTo(CHANGED_EFFECT);
-        assertThat(classifyNewRunPayout(rule, 88, false)).isEqualTo(UNCHANGED_EFFECT);
-        assertThat(classifyNewRunPayout(rule, 82, true)).isEqualTo(CHANGED_EFFECT);
-        assertThat(classifyNewRunPayout(rule, 83, false)).isNull();
-        assertThat(classifyNewRunPayout(rule, 84, false)).isNull();
+    void newRunConsumesOnlyEffectsWithThePayloadOfItsEmit() {
+        PriorEffect cancelled = createPayout(1, 7, CANCELLED);
+        PriorEffect attempted = createPayout(2, 88, UNKNOWN);
+        EffectRule rule = createRule(cancelled, attempted);
+        assertThat(classifyNewRunPayout(rule, 80)).isEqualTo(new Verdict(null, attempted));
+        assertThat(classifyNewRunPayout(rule, 81)).isEqualTo(new Verdict(null, null));
+        assertThat(classifyNewRunPayout(rule, 7)).isEqualTo(new Verdict(null, cancelled));
+        assertThat(classifyNewRunPayout(rule, 7)).isEqualTo(new Verdict(null, null));
+        assertThat(classifyNewRunPayout(rule, 88)).isEqualTo(new Verdict(UNCHANGED_EFFECT, attempted));
+        assertThat(classifyNewRunPayout(rule, 88)).isEqualTo(new Verdict(null, null));
     }
 
     @Test
-    void newRunExecutesACancelledEffectWithItsPayload() {
-        EffectRule rule = createRule(createPayout(1, 7, CANCELLED), createPayout(2, 88, UNKNOWN));
-        assertThat(classifyNewRunPayout(rule, 7, true)).isNull();
-        assertThat(classifyNewRunPayout(rule, 7, false)).isEqualTo(CHANGED_EFFECT);
+    void pairsNoEmitWithACancelledEffectThatWasDueLaterWhileAnAttemptedOneIsUnconsumed() {
+        PriorEffect attempted = createPayout(1, 88, IRREVERSIBLE);
+        PriorEffect instalment = createPayout(2, 40, CANCELLED).withDueMillis(60_000);
+        PriorEffect immediate = createPayout(1, 40, UNKNOWN).withDueMillis(5_000);
+        PriorEffect delayed = createPayout(2, 40, UNKNOWN).withDueMillis(59_999);
+
+        EffectRule resubmission = createRule(attempted, instalment);
+        assertThat(resubmission.classifyResubmittedEmit(immediate).kind()).isEqualTo(CHANGED_EFFECT);
+        assertThat(resubmission.classifyResubmittedEmit(delayed)).isEqualTo(new Verdict(null, instalment));
+        assertThat(createRule(instalment).classifyResubmittedEmit(immediate)).isEqualTo(new Verdict(null, instalment));
+
+        EffectRule newRun = createRule(attempted, instalment);
+        assertThat(newRun.classifyNewRunEmit(immediate).partner()).isEqualTo(attempted);
+        assertThat(newRun.classifyNewRunEmit(delayed).partner()).isEqualTo(instalment);
     }
 
     @Test
@@ -141,9 +154,8 @@ class EffectRuleTest {
         return new EffectRule(List.of(effects), Map.of());
     }
 
-    private static @Nullable WithheldKind classifyNewRunPayout(EffectRule rule, int cents, boolean attemptedElsewhere) {
-        return rule.classifyNewRunEmit(createPayout(0, cents, UNKNOWN), attemptedElsewhere)
-                .kind();
+    private static Verdict classifyNewRunPayout(EffectRule rule, int cents) {
+        return rule.classifyNewRunEmit(createPayout(0, cents, UNKNOWN));
     }
 
     private static @Nullable WithheldKind classifyPayout(EffectRule rule, long site, int cents) {

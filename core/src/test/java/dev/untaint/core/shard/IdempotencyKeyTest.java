@@ -174,9 +174,9 @@ class IdempotencyKeyTest extends ShardFixture {
         "ac, ac, c, ''",
         "ca, ca, c, ''",
         "ca, ax, x, ''",
-        "ca, xa, '', x",
+        "ca, xa, x, ''",
         "a, xb, '', xb",
-        "a, xa, '', x",
+        "a, xa, x, ''",
         "ab, ba, '', ''"
     })
     void commandThatCutoverHasAbortedRunsAnewWithoutItsAttemptedEffects(

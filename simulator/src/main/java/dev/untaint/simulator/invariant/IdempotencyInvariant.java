@@ -1,33 +1,37 @@
 package dev.untaint.simulator.invariant;
 
+import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.Rerun;
+import dev.untaint.core.record.StepDetails;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.simulator.cluster.DurableRecord;
 import dev.untaint.simulator.workload.ClientRequest;
-import dev.untaint.simulator.workload.ServiceKey;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
  * All attempts with one idempotency key get one response, and start another run only after one that changed nothing, or
- * that a repair undid before its end. A later run repeats each attempted effect of a key and type before it
- * executes one, unless only cancelled effects have that payload.
+ * that a repair undid before its end. A later run repeats each attempted or listed effect of a service and type before
+ * it executes one, unless only cancelled effects have that key and payload, of which one was due no later.
  */
 final class IdempotencyInvariant implements Invariant {
-    private record EmitTarget(ServiceKey key, String type) {}
+    private record EmitTarget(String service, String type) {}
 
-    private record Content(EmitTarget target, String payload) {}
+    private record Content(EmitTarget target, String key, long payloadDigest) {}
+
+    private record Effect(long id, Content content, long dueMillis, boolean attempted) {}
 
     @Override
     public String getPromise() {
@@ -55,7 +59,7 @@ final class IdempotencyInvariant implements Invariant {
         Map<String, Map<TraceId, List<DurableRecord>>> runsByKey = new TreeMap<>();
         run.forEachRecord(StreamRecord.Step.class, (durable, step) -> {
             String key = keysByTrace.get(step.request().traceId());
-            if (key != null && step.request().rerun() == null) {
+            if (key != null) {
                 runsByKey
                         .computeIfAbsent(key, _ -> new LinkedHashMap<>())
                         .computeIfAbsent(step.request().traceId(), _ -> new ArrayList<>())
@@ -67,6 +71,11 @@ final class IdempotencyInvariant implements Invariant {
         run.deliveries().stream()
                 .filter(delivery -> delivery.isCompensation() && delivery.isSuccessful())
                 .forEach(delivery -> attemptedIds.remove(delivery.effectId()));
+        run.forEachRecord(StreamRecord.Withheld.class, (_, withheld) -> {
+            if (withheld.kind().needsSignOff()) {
+                attemptedIds.add(withheld.effectId());
+            }
+        });
         runsByKey.forEach((key, runs) -> {
             runs.values().stream()
                     .limit(runs.size() - 1L)
@@ -79,6 +88,7 @@ final class IdempotencyInvariant implements Invariant {
     private static boolean mayRunAnew(RunRecord run, List<DurableRecord> records) {
         List<StreamRecord.Step> steps = records.stream()
                 .map(durable -> (StreamRecord.Step) durable.record())
+                .filter(step -> step.request().rerun() == null)
                 .toList();
         long requestId = steps.getFirst().request().id();
         return steps.stream()
@@ -91,35 +101,56 @@ final class IdempotencyInvariant implements Invariant {
 
     private static void checkEffects(
             String key, Collection<List<DurableRecord>> runs, Set<Long> attemptedIds, Consumer<String> report) {
-        Map<EmitTarget, Integer> attemptedCounts = new LinkedHashMap<>();
-        Map<Content, Boolean> attemptedByContent = new HashMap<>();
+        List<Effect> earlierEffects = new ArrayList<>();
         for (List<DurableRecord> records : runs) {
-            Map<Content, Boolean> earlierAttemptedByContent = new HashMap<>(attemptedByContent);
-            Map<EmitTarget, Integer> earlierCounts = new HashMap<>(attemptedCounts);
-            Map<ServiceKey, Long> withheldCounts = new HashMap<>();
+            List<Effect> effects = new ArrayList<>();
+            Set<Long> repeatedIds = new HashSet<>();
             for (DurableRecord durable : records) {
                 var step = (StreamRecord.Step) durable.record();
-                var serviceKey = new ServiceKey(durable.shard().service(), step.key());
-                long withheldCount = withheldCounts.merge(
-                        serviceKey,
-                        step.details().pairedEmits().stream()
-                                .filter(paired -> paired.withheld() && !paired.isListed())
-                                .count(),
-                        Long::sum);
+                for (StepDetails.PairedEmit paired : step.details().pairedEmits()) {
+                    StepDetails.PairedEmit.Pairing pairing = Objects.requireNonNull(paired.pairing());
+                    if (paired.withheld() && !paired.isListed()) {
+                        repeatedIds.add(paired.effectId());
+                    } else if (paired.withheld() && attemptedIds.contains(paired.effectId())) {
+                        Content content = createContent(durable, pairing.type(), pairing.payloadDigest());
+                        effects.add(new Effect(paired.effectId(), content, 0, true));
+                    }
+                }
                 for (Op op : step.ops()) {
                     if (op instanceof Op.Emit emit) {
-                        var target = new EmitTarget(serviceKey, emit.type());
-                        var content = new Content(target, Arrays.toString(emit.payload()));
-                        boolean isAttempted = attemptedIds.contains(emit.effectId());
-                        attemptedCounts.merge(target, isAttempted ? 1 : 0, Integer::sum);
-                        attemptedByContent.merge(content, isAttempted, Boolean::logicalOr);
-                        boolean wasOnlyCancelled = !earlierAttemptedByContent.getOrDefault(content, true);
-                        if (!wasOnlyCancelled && withheldCount < earlierCounts.getOrDefault(target, 0)) {
+                        var effect = new Effect(
+                                emit.effectId(),
+                                createContent(durable, emit.type(), Rerun.PriorEffect.computeDigest(emit.payload())),
+                                emit.getDueMillis(),
+                                attemptedIds.contains(emit.effectId()));
+                        effects.add(effect);
+                        if (step.request().rerun() == null && !mayExecute(effect, earlierEffects, repeatedIds)) {
                             report.accept(key + " repeats an attempted effect in " + durable);
                         }
                     }
                 }
             }
+            earlierEffects.addAll(effects);
         }
+    }
+
+    private static Content createContent(DurableRecord durable, String type, long payloadDigest) {
+        return new Content(
+                new EmitTarget(durable.shard().service(), type),
+                ((StreamRecord.Step) durable.record()).key(),
+                payloadDigest);
+    }
+
+    private static boolean mayExecute(Effect effect, List<Effect> earlierEffects, Set<Long> repeatedIds) {
+        List<Effect> equalEffects = earlierEffects.stream()
+                .filter(earlier -> earlier.content.equals(effect.content))
+                .toList();
+        boolean replacesCancelledEffect = equalEffects.stream().noneMatch(Effect::attempted)
+                && equalEffects.stream()
+                        .anyMatch(earlier -> earlier.dueMillis <= effect.dueMillis + ClusterClock.MAX_SKEW_MILLIS);
+        return replacesCancelledEffect
+                || earlierEffects.stream()
+                        .filter(earlier -> earlier.attempted && earlier.content.target.equals(effect.content.target))
+                        .allMatch(earlier -> repeatedIds.contains(earlier.id));
     }
 }

@@ -1,5 +1,6 @@
 package dev.untaint.simulator.invariant;
 
+import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.coordinator.Resubmission;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
@@ -117,8 +118,8 @@ final class ResubmissionInvariant implements Invariant {
 
     /**
      * The effects that a rerun executes, and those attempted before it, are at most as many as the first run had.
-     * It executes no payload that was attempted, and a changed payload only if it has withheld an equal emit for each
-     * attempted effect of the key and type.
+     * It executes no payload that was attempted, and a changed payload or an earlier due time only if it has withheld
+     * an equal emit for each attempted effect of the key and type.
      */
     private static void checkEffects(RunRecord run, RequestLineage lineage, Rerun rerun, Consumer<String> report) {
         Set<Long> deliveredIds =
@@ -147,10 +148,16 @@ final class ResubmissionInvariant implements Invariant {
                             > firstEffects.getOrDefault(target, List.of()).size()
                     || emits.stream()
                             .anyMatch(emit -> hasPayload(attempted, emit)
-                                    || (hasUnrepeatedAttempts && !hasPayload(earlier, emit)))) {
+                                    || (hasUnrepeatedAttempts && !hasPayload(listDueEmits(earlier, emit), emit)))) {
                 report.accept("request " + rerun.requestId() + " adds or repeats an effect: " + target);
             }
         });
+    }
+
+    private static List<Op.Emit> listDueEmits(List<Op.Emit> emits, Op.Emit emit) {
+        return emits.stream()
+                .filter(other -> other.getDueMillis() <= emit.getDueMillis() + ClusterClock.MAX_SKEW_MILLIS)
+                .toList();
     }
 
     private static boolean hasPayload(List<Op.Emit> emits, Op.Emit emit) {

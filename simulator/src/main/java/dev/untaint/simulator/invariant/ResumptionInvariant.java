@@ -3,7 +3,6 @@ package dev.untaint.simulator.invariant;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
-import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.ExecutedStep;
@@ -33,7 +32,7 @@ final class ResumptionInvariant implements Invariant {
     public void check(RunRecord run, Consumer<String> report) {
         Map<StepId, StreamRecord.Step> steps = new HashMap<>();
         run.forEachRecord(StreamRecord.Step.class, (durable, step) -> {
-            if (!step.callPath().equals(Rerun.SENDER_PATH)
+            if (step.hasHandlerRun()
                     && !ExecutedStep.isAborted(step)
                     && steps.put(
                                     new StepId(

@@ -31,10 +31,11 @@ final class SurvivingEmitInvariant implements Invariant {
 
     @Override
     public void check(RunRecord run, Consumer<String> report) {
+        checkDeferredEmits(run, report);
         Map<Long, Content> contentsById = collectEffects(run);
         Set<Long> usedIds = new HashSet<>();
         run.forEachOp(Op.Emit.class, (step, emit) -> {
-            if (!run.model().isMember(step.request().id())) {
+            if (step.hasHandlerRun() && !run.model().isMember(step.request().id())) {
                 usedIds.add(emit.effectId());
             }
         });
@@ -47,6 +48,25 @@ final class SurvivingEmitInvariant implements Invariant {
                     if (!content.equals(contentsById.get(paired.effectId())) || !usedIds.add(paired.effectId())) {
                         report.accept(paired + " is neither executed nor on a worklist: " + durable);
                     }
+                }
+            }
+        });
+    }
+
+    /** Each deferred emit is either executed or listed, once, also if its request is undone. */
+    private static void checkDeferredEmits(RunRecord run, Consumer<String> report) {
+        Map<Long, Integer> decisionCounts = new HashMap<>();
+        run.forEachOp(Op.Emit.class, (_, emit) -> decisionCounts.merge(emit.effectId(), 1, Integer::sum));
+        run.forEachRecord(StreamRecord.Withheld.class, (_, withheld) -> {
+            if (withheld.kind().needsSignOff()) {
+                decisionCounts.merge(withheld.effectId(), 1, Integer::sum);
+            }
+        });
+        run.forEachRecord(StreamRecord.EmitsDeferred.class, (durable, record) -> {
+            for (StreamRecord.DeferredEmit deferred : record.emits()) {
+                int count = decisionCounts.getOrDefault(deferred.emit().effectId(), 0);
+                if (count != 1) {
+                    report.accept(deferred + " has " + count + " decisions: " + durable);
                 }
             }
         });

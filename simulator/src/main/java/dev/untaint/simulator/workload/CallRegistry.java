@@ -1,7 +1,6 @@
 package dev.untaint.simulator.workload;
 
 import dev.untaint.core.record.CallId;
-import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.step.Invocation;
 import dev.untaint.simulator.cluster.DurableRecord;
@@ -60,7 +59,7 @@ public final class CallRegistry {
     public void onDurable(DurableRecord durable) {
         if (durable.record() instanceof StreamRecord.Step step
                 && !(step.ops().isEmpty() && step.details().pairedEmits().isEmpty())
-                && !step.callPath().equals(Rerun.SENDER_PATH)) {
+                && step.hasHandlerRun()) {
             CallId id = new CallId(step.request().id(), step.callPath());
             Deque<ExecutedStep> steps = unrecordedSteps.get(id);
             if (steps == null || steps.isEmpty()) {

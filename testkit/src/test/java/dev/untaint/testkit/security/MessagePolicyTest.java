@@ -51,6 +51,8 @@ class MessagePolicyTest {
                         CallMessage.OwnersEnded.class,
                         CallMessage.CheckRequests.class,
                         CallMessage.RequestsEnded.class,
+                        CallMessage.FindUnpairedEffects.class,
+                        CallMessage.UnpairedEffects.class,
                         CallMessage.ListRunning.class,
                         CallMessage.RunningRequests.class,
                         CallMessage.FindDependents.class,

@@ -47,7 +47,7 @@ final class ActiveStep implements StepSink {
                 ? call.transcript.observedTimeMillis
                 : context.clusterClock.getMillis(nowMillis);
         pairing = guard != null || (call.keyedRun != null && call.keyedRun.followsAbortedRun())
-                ? new EmitPairing(context, call, timeMillis, parts.effectLookups.takeResult(call))
+                ? new EmitPairing(context, call, timeMillis)
                 : null;
         executor = new StepExecutor(
                 key,
@@ -69,6 +69,11 @@ final class ActiveStep implements StepSink {
     /** Only after the step is closed. */
     List<StepDetails.PairedEmit> getPairedEmits() {
         return pairing == null ? List.of() : pairing.getPairedEmits();
+    }
+
+    /** Only after the step is closed. */
+    List<StreamRecord.DeferredEmit> getDeferredEmits() {
+        return pairing == null ? List.of() : pairing.getDeferredEmits();
     }
 
     /** Only once, after the step is closed. A step that failed withheld nothing but a conflicting write. */

@@ -21,6 +21,7 @@ public final class CallComponents {
     public final IncomingAttempts incomingAttempts;
     public final JournalCleaner cleaner;
     public final EffectLookups effectLookups;
+    public final DeferredEffects deferredEffects;
     public final GracefulStop stop;
     public final HoldStatistics holds;
     public final KeyHandover handover;
@@ -73,6 +74,7 @@ public final class CallComponents {
         journal = new CallJournal(session, context);
         resumption = new Resumption(this);
         effectLookups = new EffectLookups(this);
+        deferredEffects = new DeferredEffects(this);
         crashGuard = new CrashLoopGuard(this);
         cleaner = new JournalCleaner(this);
         keyExpiry = new KeyedCommandExpiry(this);

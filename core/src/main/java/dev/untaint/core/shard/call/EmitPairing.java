@@ -17,6 +17,7 @@ import dev.untaint.core.store.RunEffects;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,17 +32,17 @@ final class EmitPairing {
     private final ShardContext context;
     private final Call call;
     private final long timeMillis;
-    private final EffectLookups.Result otherKeys;
     private final List<PairedEmit> pairedEmits = new ArrayList<>();
     private final List<StreamRecord.Withheld> records = new ArrayList<>();
+    private final List<StreamRecord.DeferredEmit> deferredEmits = new ArrayList<>();
     private final Set<Long> storedDigests = new HashSet<>();
+    private final Map<Long, Long> runIdsByCancelledId = new HashMap<>();
     private @Nullable EffectRule rule;
 
-    EmitPairing(ShardContext context, Call call, long timeMillis, EffectLookups.Result otherKeys) {
+    EmitPairing(ShardContext context, Call call, long timeMillis) {
         this.context = context;
         this.call = call;
         this.timeMillis = timeMillis;
-        this.otherKeys = otherKeys;
     }
 
     List<PairedEmit> getPairedEmits() {
@@ -52,7 +53,11 @@ final class EmitPairing {
         return records;
     }
 
-    /** Returns {@link Ids#NONE} if {@code emit} is to be executed, and otherwise the id that the handler gets. */
+    List<StreamRecord.DeferredEmit> getDeferredEmits() {
+        return deferredEmits;
+    }
+
+    /** Returns {@link Ids#NONE} if the step's ops get {@code emit}, and otherwise the id that the handler gets. */
     long withholdEmit(Op.Emit emit, int outputIndex) {
         if (rule == null) {
             rule = loadRule();
@@ -66,11 +71,11 @@ final class EmitPairing {
                 EffectStatus.UNKNOWN,
                 emit.effectId(),
                 0,
-                0);
-        boolean attemptedElsewhere = otherKeys.findLastRunId(emit.type()) != Ids.NONE;
+                0,
+                emit.getDueMillis());
         RerunGuard guard = call.guard;
         EffectRule.Verdict verdict = guard == null
-                ? rule.classifyNewRunEmit(effect, attemptedElsewhere)
+                ? rule.classifyNewRunEmit(effect)
                 : rule.classifyResubmittedEmit(
                         effect.withSite(guard.createNextSite(emit.type()), mayLackPairings() ? 0 : guard.getScope()));
         WithheldKind kind = verdict.kind();
@@ -80,26 +85,30 @@ final class EmitPairing {
                 ? partner.effectId()
                 : kind == WithheldKind.UNCHANGED_EFFECT ? emit.effectId() : Ids.NONE;
         long effectId = kind == WithheldKind.UNCHANGED_EFFECT ? partnerId : emit.effectId();
-        boolean hasOtherAttempts = guard == null
-                && kind != WithheldKind.UNCHANGED_EFFECT
-                && (attemptedElsewhere || rule.hasAttemptedEffects(effect.typeDigest()));
-        if (kind != null || partner != null || hasOtherAttempts) {
+        boolean isDeferred = guard == null
+                && kind == null
+                && !KeyedCommandExpiry.mayHaveExpiredEffects(Objects.requireNonNull(call.keyedRun), timeMillis);
+        boolean isWithheld = kind != null || isDeferred;
+        if (isWithheld || partner != null) {
             pairedEmits.add(new PairedEmit(
                     outputIndex,
                     effectId,
-                    kind != null,
+                    isWithheld,
                     partner != null && partner.payloadDigest() == effect.payloadDigest(),
                     new PairedEmit.Pairing(
                             emit.type(),
                             payloadDigest,
                             partnerId,
                             partner == null ? 0 : partner.payloadDigest(),
-                            hasOtherAttempts)));
+                            guard == null && kind == WithheldKind.CHANGED_EFFECT)));
         }
         if (kind != null) {
             records.add(createRecord(kind, emit, effectId));
+        } else if (isDeferred) {
+            deferredEmits.add(
+                    new StreamRecord.DeferredEmit(emit, runIdsByCancelledId.getOrDefault(partnerId, Ids.NONE)));
         }
-        return kind == null ? Ids.NONE : effectId;
+        return isWithheld ? effectId : Ids.NONE;
     }
 
     /** A new run does not know which repair has aborted its predecessor, and takes the newest. */
@@ -124,10 +133,37 @@ final class EmitPairing {
         Rerun rerun = call.request.rerun();
         KeyedRun run = rerun == null ? Objects.requireNonNull(call.keyedRun) : KeyedRun.create(call.request.id());
         RunEffects stored = RunEffects.readKey(context.store, run, call.key);
-        return new EffectRule(rerun == null ? listAbortedEffects(stored) : rerun.effects(), stored.getConsumedById());
+        return new EffectRule(
+                rerun == null ? listAbortedEffects(stored) : listOriginalEffects(rerun), stored.getConsumedById());
     }
 
-    /** Omits each cancelled effect in whose place a later run may have attempted another, on any key. */
+    /**
+     * The original of a resubmitted request may belong to a new run, and may not have repeated all attempted effects of
+     * the aborted runs. Its footprint lacks those, or has them without a site. Any request of the run can consume them.
+     */
+    private List<PriorEffect> listOriginalEffects(Rerun rerun) {
+        KeyedRun run = call.keyedRun;
+        if (run == null || !run.followsAbortedRun()) {
+            return rerun.effects();
+        }
+        RunEffects stored = RunEffects.readKey(context.store, run, call.key);
+        Map<Long, RunEffects.Entry> entriesById = new LinkedHashMap<>();
+        stored.getEntries().forEach(entry -> entriesById.put(entry.id(), entry));
+        List<PriorEffect> effects = new ArrayList<>(rerun.effects());
+        effects.removeIf(effect -> effect.site() == 0 && entriesById.containsKey(effect.effectId()));
+        effects.forEach(effect -> entriesById.remove(effect.effectId()));
+        long scope = Objects.requireNonNull(call.guard).getScope();
+        // The rule prefers later attempted effects, and only this request can consume those with its scope.
+        effects.addAll(
+                0,
+                entriesById.values().stream()
+                        .filter(stored::isUnrepeated)
+                        .map(entry -> convertEntry(entry).withSite(0, scope))
+                        .toList());
+        return effects;
+    }
+
+    /** Omits each cancelled effect in whose place a later run may have attempted another on this key. */
     private List<PriorEffect> listAbortedEffects(RunEffects stored) {
         List<RunEffects.Entry> entries = new ArrayList<>(stored.getEntries());
         Map<String, Long> lastRunIdsByType = new HashMap<>();
@@ -136,18 +172,25 @@ final class EmitPairing {
                 .forEach(entry -> lastRunIdsByType.merge(entry.effect().type(), entry.runId(), Math::max));
         entries.removeIf(entry -> !entry.attempted()
                 && (stored.isReplaced(entry.id())
-                        || lastRunIdsByType.getOrDefault(entry.effect().type(), Ids.NONE) > entry.runId()
-                        || otherKeys.findLastRunId(entry.effect().type()) > entry.runId()));
-        entries.forEach(entry -> storedDigests.add(entry.effect().payloadDigest()));
-        return entries.stream()
-                .map(entry -> new PriorEffect(
-                        getTypeDigest(entry.effect().type()),
-                        entry.effect().payloadDigest(),
-                        entry.attempted() ? EffectStatus.UNKNOWN : EffectStatus.CANCELLED,
-                        entry.id(),
-                        0,
-                        0))
-                .toList();
+                        || lastRunIdsByType.getOrDefault(entry.effect().type(), Ids.NONE) > entry.runId()));
+        for (RunEffects.Entry entry : entries) {
+            storedDigests.add(entry.effect().payloadDigest());
+            if (!entry.attempted()) {
+                runIdsByCancelledId.put(entry.id(), entry.runId());
+            }
+        }
+        return entries.stream().map(this::convertEntry).toList();
+    }
+
+    private PriorEffect convertEntry(RunEffects.Entry entry) {
+        return new PriorEffect(
+                getTypeDigest(entry.effect().type()),
+                entry.effect().payloadDigest(),
+                entry.attempted() ? EffectStatus.UNKNOWN : EffectStatus.CANCELLED,
+                entry.id(),
+                0,
+                0,
+                entry.effect().dueMillis());
     }
 
     private long getTypeDigest(String type) {

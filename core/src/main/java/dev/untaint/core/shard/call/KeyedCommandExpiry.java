@@ -3,6 +3,7 @@ package dev.untaint.core.shard.call;
 import dev.untaint.core.record.CallId;
 import dev.untaint.core.record.CallOwner;
 import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
@@ -22,6 +23,9 @@ final class KeyedCommandExpiry {
     private static final long INTERVAL_MILLIS = 60_000;
     /** No lookup finds a command for this long before its deletion, even if the clock steps back a little. */
     private static final long MARGIN_MILLIS = 600_000;
+
+    /** Effects are ordered by a command's first run, and the key of a later run is valid for longer. */
+    private static final long EFFECT_LIFETIME_MILLIS = 2 * CallJournal.KEY_LIFETIME_MILLIS;
 
     /** One table, whose entries are in the order of their requests' ids. */
     private final class Cursor {
@@ -89,8 +93,7 @@ final class KeyedCommandExpiry {
     private final SessionScope session;
     private final ShardContext context;
     private final Cursor commands = new Cursor(Table.KEYED_COMMAND, CallJournal.KEY_LIFETIME_MILLIS);
-    /** Effects are ordered by a command's first run, and the key of a later run is valid for longer. */
-    private final Cursor effects = new Cursor(Table.KEYED_EFFECT, 2 * CallJournal.KEY_LIFETIME_MILLIS);
+    private final Cursor effects = new Cursor(Table.KEYED_EFFECT, EFFECT_LIFETIME_MILLIS);
 
     private final Cursor openSteps = new Cursor(Table.OPEN_STEP, 0);
 
@@ -98,6 +101,13 @@ final class KeyedCommandExpiry {
         this.parts = parts;
         session = parts.session;
         context = parts.context;
+    }
+
+    /**
+     * Returns whether a store may lack effects of the runs before {@code run}, at the cluster time {@code timeMillis}.
+     */
+    static boolean mayHaveExpiredEffects(KeyedRun run, long timeMillis) {
+        return timeMillis - Ids.getTimeMillis(run.firstRequestId()) >= EFFECT_LIFETIME_MILLIS;
     }
 
     /** Only while the shard is dispatching. */

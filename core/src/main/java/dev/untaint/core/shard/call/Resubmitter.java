@@ -212,8 +212,11 @@ public final class Resubmitter {
         int shardEpoch = parts.repair.getEpoch();
         var send = new Op.Send(
                 requestId, context.info.service(), candidate.key(), candidate.handler(), candidate.input(), 0);
-        // The command of a child may still run anew, and must then know the effects of this request.
-        KeyedRun keyedRun = parent == null ? null : candidate.keyedRun();
+        // The command of a child may still run anew, and must then know the effects of this request. That in turn must
+        // know the effects of the command's aborted runs.
+        KeyedRun originalRun = candidate.keyedRun();
+        KeyedRun keyedRun =
+                parent != null || (originalRun != null && originalRun.followsAbortedRun()) ? originalRun : null;
         long position = session.stream.append(new StreamRecord.Step(
                 sender,
                 Rerun.SENDER_PATH,

@@ -218,7 +218,6 @@ public final class Resumption {
     }
 
     void onAttemptEnded(Call call, Attempt attempt) {
-        parts.effectLookups.takeResult(call);
         if (attempt.activeKey != null) {
             activeKeys.remove(attempt.activeKey);
         }

@@ -25,6 +25,7 @@ import dev.untaint.core.store.StoredEffect;
 import dev.untaint.core.store.StoredSend;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Commits a step that has ended: its record, its writes in the cache, and its sends and emits in the outboxes. */
@@ -66,6 +67,12 @@ final class StepRecorder {
             call.transcript.observedTimeMillis = 0;
             for (StreamRecord.Withheld record : step.takeWithheld(failed)) {
                 call.writePosition = parts.policy.appendWithheld(record);
+                if (call.guard == null) {
+                    context.count(Counter.EFFECTS_NOT_REPEATED);
+                }
+            }
+            if (!failed && !step.getDeferredEmits().isEmpty()) {
+                recordDeferredEmits(call, step.getDeferredEmits());
             }
         } else if (!ops.isEmpty() && trackingEnabled) {
             call.underRepair |= parts.repair.isUnderRepair(call.key, ops);
@@ -159,7 +166,7 @@ final class StepRecorder {
             parts.journal.add(record, point, position);
         }
         if (!details.pairedEmits().isEmpty()) {
-            onEmitsPaired(call, details.pairedEmits(), position);
+            onEmitsPaired(call, position);
         }
         if (resumable && call.isRoot() && output != null) {
             recordRequestEnd(call, output);
@@ -167,17 +174,20 @@ final class StepRecorder {
         applyOps(step, record, position);
     }
 
-    private void onEmitsPaired(Call call, List<StepDetails.PairedEmit> pairedEmits, long position) {
+    private void onEmitsPaired(Call call, long position) {
         if (call.guard != null) {
             parts.effectLookups.onEmitsPaired(call.request.id(), position);
-        } else if (call.keyedRun != null) {
-            parts.effectLookups.onEmitsPaired(call.keyedRun.requestId(), position);
-            context.count(
-                    Counter.EFFECTS_NOT_REPEATED,
-                    pairedEmits.stream()
-                            .filter(StepDetails.PairedEmit::withheld)
-                            .count());
         }
+        if (call.keyedRun != null && call.keyedRun.followsAbortedRun()) {
+            parts.effectLookups.onEmitsPaired(call.keyedRun.requestId(), position);
+        }
+    }
+
+    private void recordDeferredEmits(Call call, List<StreamRecord.DeferredEmit> emits) {
+        var record = new StreamRecord.EmitsDeferred(
+                call.key, call.handler, call.request, Objects.requireNonNull(call.keyedRun), call.epoch, emits);
+        call.writePosition = session.stream.appendAttached(record);
+        parts.deferredEffects.addEmits(record, call.writePosition);
     }
 
     /**

@@ -201,7 +201,7 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
             if (entry == null) {
                 return State.EXECUTED;
             }
-            boolean mayHaveLostAttempt = PendingEffect.getFirstDueMillis(entry.stored) <= context.lossMillis;
+            boolean mayHaveLostAttempt = entry.stored.emit().getDueMillis() <= context.lossMillis;
             return entry.state == State.NOT_ATTEMPTED && mayHaveLostAttempt ? State.ATTEMPTED : entry.state;
         } catch (RuntimeException error) {
             session.onStoreError(error);

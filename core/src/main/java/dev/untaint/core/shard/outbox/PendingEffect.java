@@ -2,7 +2,6 @@ package dev.untaint.core.shard.outbox;
 
 import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.codec.ByteWriter;
-import dev.untaint.core.record.Ids;
 import dev.untaint.core.store.Store;
 import dev.untaint.core.store.StoredEffect;
 import dev.untaint.core.store.Table;
@@ -25,16 +24,12 @@ final class PendingEffect extends DueQueue.Entry {
     PendingEffect(StoredEffect stored) {
         super(
                 stored.emit().effectId(),
-                getFirstDueMillis(stored),
+                stored.emit().getDueMillis(),
                 OVERHEAD_BYTES
                         + stored.emit().payload().length
                         + stored.key().length()
                         + stored.principal().length());
         this.stored = stored;
-    }
-
-    static long getFirstDueMillis(StoredEffect stored) {
-        return Ids.getTimeMillis(stored.emit().effectId()) + stored.emit().delayMillis();
     }
 
     /** Returns the effect whose entry in {@link Table#EFFECT} has {@code value}. */

@@ -1,0 +1,186 @@
+package dev.untaint.simulator;
+
+import static dev.untaint.simulator.EffectScenario.callKey;
+import static dev.untaint.simulator.EffectScenario.emitPayout;
+import static dev.untaint.simulator.EffectScenario.requireFlag;
+import static dev.untaint.simulator.EffectScenario.sendChild;
+import static dev.untaint.simulator.EffectScenario.setFlag;
+import static dev.untaint.simulator.Scenario.A;
+import static dev.untaint.simulator.Scenario.B;
+import static dev.untaint.simulator.Scenario.USER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.core.cluster.LayoutChange;
+import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.core.message.CallMessage;
+import dev.untaint.simulator.environment.SimulatedStore;
+import dev.untaint.simulator.workload.ClientRequest;
+import dev.untaint.simulator.workload.Instruction;
+import dev.untaint.simulator.workload.Program;
+import dev.untaint.simulator.workload.ServiceKey;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The emits of a new run are executed or listed after their steps, once all shards of the service have answered. */
+class DeferredEffectsTest {
+    private static final String FIRST = "first";
+    private static final String SECOND = "second";
+    private static final Instruction READ_FIRST = new Instruction.Get(FIRST);
+    private static final Instruction SLEEP = new Instruction.Sleep(3_000);
+
+    /** What happens while an emit has no decision. */
+    enum Event {
+        NONE,
+        RESTART,
+        MOVE,
+        SPLIT,
+        UNRELATED_REPAIR
+    }
+
+    private final EffectScenario incidents = new EffectScenario();
+    private final Scenario scenario = incidents.scenario;
+
+    /** A split of its shard moves this key. */
+    private final ServiceKey key = IntStream.range(0, 100)
+            .mapToObj(index -> new ServiceKey(B.service(), "k" + index))
+            .filter(candidate -> Topology.getSplitHash(candidate.key()) > Integer.MAX_VALUE / 2)
+            .findFirst()
+            .orElseThrow();
+
+    @BeforeEach
+    void forgeValues() {
+        scenario.runCommand(USER, key, setFlag("honest", true));
+        scenario.runCommand(FIRST, key, setFlag("honest", false), setFlag(FIRST, true));
+        scenario.runCommand(FIRST, A, setFlag(FIRST, true));
+        scenario.runCommand(SECOND, A, setFlag(SECOND, true));
+    }
+
+    @ParameterizedTest
+    @EnumSource(Event.class)
+    void newRunEndsWithoutAShardAndExecutesItsEffectOnceThatAnswers(Event event) {
+        Program program = Program.createCommand(
+                A, READ_FIRST, callKey(key, emitPayout("deposit", 0)), SLEEP, callKey(key, emitPayout("rest", 0)));
+        incidents.abortRun(program, FIRST);
+        Scenario.Hold answers = holdAnswersOfOtherShard();
+
+        ClientRequest request = incidents.submitWithKey(program, "key");
+        scenario.runFor(3_500);
+        assertThat(request.isAcknowledged()).as("the new run has ended").isTrue();
+        runEvent(event);
+        scenario.runFor(70_000);
+        assertThat(incidents.listExecutedPayloads()).containsExactly("deposit");
+        answers.release();
+
+        incidents.assertEffects(List.of("deposit", "rest"), List.of());
+    }
+
+    @ParameterizedTest
+    @EnumSource(Event.class)
+    void changedEffectIsListedOnceAllShardsAnswer(Event event) {
+        Program program = Program.createCommand(
+                A,
+                callKey(key, requireFlag(FIRST), emitPayout("88", 0)),
+                callKey(key, requireFlag("honest"), emitPayout("80", 0)),
+                SLEEP);
+        incidents.abortRun(program, FIRST);
+        Scenario.Hold answers = holdAnswersOfOtherShard();
+        incidents.completeRun(program);
+        runEvent(event);
+        answers.release();
+        scenario.runFor(10_000);
+
+        assertThat(incidents.listWorklistPayloads()).containsExactly("80");
+        incidents.assertEffects(List.of("88"), List.of("80"));
+    }
+
+    @Test
+    void delayedChildExecutesItsEffectDespiteAnOutageOfAnotherShard() {
+        Program program = Program.createCommand(A, READ_FIRST, SLEEP, sendChild(key, 10_000, emitPayout("pay", 0)));
+        incidents.abortRun(program, FIRST);
+        incidents.completeRun(program);
+        Scenario.Hold answers = holdAnswersOfOtherShard();
+        scenario.runFor(15_000);
+        answers.release();
+
+        incidents.assertEffects(List.of("pay"), List.of());
+    }
+
+    @Test
+    void emitOfARequestThatIsUndoneBeforeTheDecisionIsListed() {
+        Program program = Program.createCommand(
+                A, READ_FIRST, new Instruction.Get(SECOND), SLEEP, callKey(key, emitPayout("pay", 0)));
+        incidents.abortRun(program, FIRST);
+        Scenario.Hold answers = holdAnswersOfOtherShard();
+        incidents.completeRun(program);
+        incidents.runResubmission(incidents.runRepair(SECOND));
+        answers.release();
+
+        incidents.assertEffects(List.of(), List.of("pay"));
+    }
+
+    /** The root call is on another service. The aborted run has executed only the receipt. */
+    @ParameterizedTest
+    @ValueSource(longs = {20_000, 70_000})
+    void additionalEffectWaitsAMinuteForTheRepetitionOfAnAttemptedOne(long sleepMillis) {
+        Program program = Program.createCommand(
+                A,
+                callKey(
+                        key,
+                        requireFlag("honest"),
+                        emitPayout("voucher", 0),
+                        new Instruction.Sleep(sleepMillis / 2),
+                        new Instruction.Sleep(sleepMillis / 2)),
+                callKey(incidents.findKeyOnOtherShard(key), emitPayout("receipt", 0)),
+                SLEEP);
+        incidents.abortRun(program, FIRST);
+        incidents.submitWithKey(program, "key");
+        scenario.runFor(sleepMillis + 5_000);
+
+        if (sleepMillis < 60_000) {
+            incidents.assertEffects(List.of("receipt", "voucher"), List.of());
+        } else {
+            incidents.assertEffects(List.of("receipt"), List.of("voucher"));
+        }
+    }
+
+    private void runEvent(Event event) {
+        int shardId = scenario.getShard(key).getNodeId();
+        Topology topology = scenario.getCluster().getDurableState().getTopology();
+        switch (event) {
+            case NONE -> {}
+            case RESTART -> {
+                scenario.getShard(key).getProcess().crash();
+                scenario.getShard(key).restart(SimulatedStore.Recovery.INTACT);
+            }
+            case MOVE ->
+                changeLayout(new LayoutChange.MoveStream(
+                        shardId, 1 - topology.getShard(shardId).group()));
+            case SPLIT -> {
+                changeLayout(topology.createSplit(
+                        shardId,
+                        scenario.getCluster().startShard(key.service(), 1).getInfo()));
+                assertThat(scenario.getShard(key).getNodeId()).isNotEqualTo(shardId);
+            }
+            case UNRELATED_REPAIR -> incidents.runRepair(SECOND);
+        }
+    }
+
+    private void changeLayout(LayoutChange change) {
+        scenario.getSimulation().getAdministrator().submitAfter(0, new MetadataCommand.ChangeLayout(change));
+        scenario.waitUntil(
+                change + " is complete",
+                () -> scenario.getCluster().getDurableState().getTopology().getVersion() > 0);
+    }
+
+    private Scenario.Hold holdAnswersOfOtherShard() {
+        int nodeId = scenario.getShard(incidents.findKeyOnOtherShard(key)).getNodeId();
+        return scenario.holdMessages(
+                envelope -> envelope.sender() == nodeId && envelope.message() instanceof CallMessage.UnpairedEffects);
+    }
+}
