@@ -23,9 +23,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -331,7 +334,7 @@ public final class AdminClient implements AutoCloseable {
 
     /** As {@link #openList}, with the headers. */
     public HttpResponse<InputStream> openListResponse(String path) throws InterruptedException {
-        return send("GET", path, null, LIST_TIMEOUT, Map.of());
+        return send("GET", path, null, LIST_TIMEOUT, Map.of(), () -> {});
     }
 
     @Override
@@ -341,22 +344,52 @@ public final class AdminClient implements AutoCloseable {
 
     /** The coordinator refuses an attempt with 412 if it has accepted a change since the sequence was read. */
     private JsonNode sendChange(String method, String path, @Nullable Object body) throws InterruptedException {
+        long sequence = getAuditSequence();
+        long firstSequence = sequence;
+        AtomicBoolean mayHaveRun = new AtomicBoolean();
         while (true) {
-            String sequence = get("/v1/audit-sequence").path("sequence").asString();
+            Map<String, String> headers = Map.of("Untaint-Audit-Sequence", Long.toString(sequence));
             try {
-                return readJson(
-                        path, send(method, path, body, CALL_TIMEOUT, Map.of("Untaint-Audit-Sequence", sequence)));
+                return readJson(path, send(method, path, body, CALL_TIMEOUT, headers, () -> mayHaveRun.set(true)));
             } catch (ApiException e) {
                 if (e.getStatus() != HttpURLConnection.HTTP_PRECON_FAILED) {
                     throw e;
+                }
+                sequence = getAuditSequence();
+                if (mayHaveRun.get() && mayHaveChangedATargetTwice(firstSequence)) {
+                    throw new ApiException(
+                            HttpURLConnection.HTTP_PRECON_FAILED,
+                            method + " " + path + " got no response and may have taken effect. It is not repeated,"
+                                    + " since that could revert a later change: see the audit log after entry "
+                                    + firstSequence);
                 }
             }
         }
     }
 
+    private long getAuditSequence() throws InterruptedException {
+        return get("/v1/audit-sequence").path("sequence").asLong();
+    }
+
+    /** The first of two changes of one target may be an unanswered attempt of this client. */
+    private boolean mayHaveChangedATargetTwice(long afterSequence) throws InterruptedException {
+        Set<String> targets = new HashSet<>();
+        JsonNode page = get("/v1/audit?limit=1000");
+        for (JsonNode entry : page.path("items")) {
+            if (entry.path("sequence").asLong() <= afterSequence) {
+                return false;
+            } else if (entry.path("outcome").asString().equals("accepted")
+                    && !entry.path("action").asString().equals("export")
+                    && !targets.add(entry.path("target").asString())) {
+                return true;
+            }
+        }
+        return page.hasNonNull("next_cursor");
+    }
+
     private JsonNode call(String method, String path, @Nullable Object body, Duration timeout)
             throws InterruptedException {
-        return readJson(path, send(method, path, body, timeout, Map.of()));
+        return readJson(path, send(method, path, body, timeout, Map.of(), () -> {}));
     }
 
     private static JsonNode readJson(String path, HttpResponse<InputStream> response) {
@@ -368,7 +401,12 @@ public final class AdminClient implements AutoCloseable {
     }
 
     private HttpResponse<InputStream> send(
-            String method, String path, @Nullable Object body, Duration timeout, Map<String, String> headers)
+            String method,
+            String path,
+            @Nullable Object body,
+            Duration timeout,
+            Map<String, String> headers,
+            Runnable onRetry)
             throws InterruptedException {
         Instant deadline = Instant.now().plus(retryTimeout);
         for (int attemptCount = 1; ; attemptCount++) {
@@ -385,6 +423,7 @@ public final class AdminClient implements AutoCloseable {
                     throw e;
                 }
             }
+            onRetry.run();
             urlIndex.compareAndSet(index, (index + 1) % urls.size());
             Thread.sleep(RETRY_INTERVAL);
         }

@@ -3,6 +3,7 @@ package dev.untaint.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -19,6 +20,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AdminClientTest {
     private final List<HttpServer> servers = new ArrayList<>();
@@ -77,6 +80,27 @@ class AdminClientTest {
             admin.post("/v1/containments/lift", Map.of("principal", "mallory"));
         }
         assertThat(sequences).containsExactly("1", "2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"mallory, 2", "eve, 3"})
+    void repeatsAnUnansweredChangeUnlessItsTargetHasChangedAgain(String laterTarget, int expectedAttemptCount)
+            throws Exception {
+        URI url = startServer(200, """
+                {"items": [{"sequence": 3, "action": "containment.create", "target": "%s", "outcome": "accepted"},
+                           {"sequence": 2, "action": "containment.lift", "target": "mallory", "outcome": "accepted"}]}
+                """.formatted(laterTarget), 0);
+        AtomicInteger attemptCount = new AtomicInteger();
+        servers.getFirst().createContext("/v1/containments/lift", exchange -> {
+            exchange.sendResponseHeaders(List.of(503, 412, 200).get(attemptCount.getAndIncrement()), -1);
+            exchange.close();
+        });
+        try (AdminClient admin = createClient(url)) {
+            Throwable failure = catchThrowable(() -> admin.post("/v1/containments/lift", Map.of()));
+
+            assertThat(attemptCount).hasValue(expectedAttemptCount);
+            assertThat(failure instanceof ApiException).isEqualTo(expectedAttemptCount == 2);
+        }
     }
 
     @Test

@@ -209,6 +209,39 @@ class ChildRequestsTest extends ShardFixture {
         assertThat(countJournalEntries()).isZero();
     }
 
+    @Test
+    void clientCommandThatEndsEachProcessStopsNoChild() {
+        List<String> crashes = new ArrayList<>();
+        service.define("crash", _ -> {
+            crashes.add("out of memory");
+            return null;
+        });
+        List<StepContext> slowSteps = new ArrayList<>();
+        service.define("slow", step -> {
+            step.add("n", 1);
+            slowSteps.add(step);
+            return null;
+        });
+        var harmless = createChildDelivery("k", "slow");
+        List<CallMessage.ChildEnded> ends = new ArrayList<>();
+        for (int round = 0; round < 10 && ends.isEmpty(); round++) {
+            int crashCount = crashes.size();
+            slowSteps.clear();
+            receiveFromRemote(harmless);
+            advance(100);
+            submit("h", "crash");
+            if (crashes.size() == crashCount) {
+                slowSteps.forEach(step -> step.end(DONE));
+                advance(100);
+            }
+            ends.addAll(takeMessages(CallMessage.ChildEnded.class));
+            crashAfterNextAppend();
+        }
+
+        assertThat(ends).extracting(CallMessage.ChildEnded::outcome).containsExactly(Outcome.OK);
+        assertValue("k", 1);
+    }
+
     private PendingResponse send(long delayMillis) {
         service.define("send", step -> createReturn(step.send("remote", "r", "increment", NO_INPUT, delayMillis)));
         return submit("k", "send");

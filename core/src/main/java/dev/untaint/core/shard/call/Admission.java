@@ -225,7 +225,10 @@ public final class Admission {
 
     private void startStep(Call call, long nowMillis) {
         Attempt attempt = call.attempt;
-        if (attempt != null && attempt.entry != null) {
+        if (parts.crashGuard.holdsCall(call, nowMillis)) {
+            parts.holds.endHold(call);
+            parked.add(call);
+        } else if (attempt != null && attempt.entry != null) {
             parts.holds.endHold(call);
             parts.resumption.resume(call, attempt, attempt.entry);
         } else if (attempt != null && !parts.effectLookups.canPairEmits(call, attempt)) {

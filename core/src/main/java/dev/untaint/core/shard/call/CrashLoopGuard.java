@@ -19,9 +19,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A new owner records the start and the end of each step that an earlier owner may have begun. A step that was open
  * at a crash then runs alone among those, so that the count of the step that causes the crashes grows, and no other.
+ * After two crashes it also starts apart from all other steps of the shard, since a client's request may cause them.
  */
 final class CrashLoopGuard {
     private static final int MAX_CRASH_COUNT = 4;
+    private static final int ISOLATION_CRASH_COUNT = 2;
+
+    /** An isolated step waits for the running ones for this long at most, and then holds new ones for as long. */
+    private static final long MAX_ISOLATION_MILLIS = 1_000;
+
     private static final int MAX_TIMEOUT_COUNT = 6;
 
     /** A step that is slow only at times, as on busy cores, is repeated for at least this long. */
@@ -53,6 +59,11 @@ final class CrashLoopGuard {
     private long watchEndMillis;
     private boolean exclusive;
 
+    /** Until {@code isolationEndMillis}, no other call starts a step. */
+    private @Nullable Call isolatedCall;
+
+    private long isolationEndMillis;
+
     /** The record of the last end of a step. */
     private long endPosition;
 
@@ -70,6 +81,12 @@ final class CrashLoopGuard {
 
     boolean isWatching() {
         return context.getMonotonicMillis() < watchEndMillis;
+    }
+
+    /** Returns whether {@code call} must not run any code now, because another call's step is isolated. */
+    @SuppressWarnings("ReferenceEquality")
+    boolean holdsCall(Call call, long nowMillis) {
+        return isolatedCall != null && isolatedCall != call && nowMillis < isolationEndMillis;
     }
 
     /** Returns false if the call must wait before its next step, or is no longer admitting. */
@@ -96,13 +113,33 @@ final class CrashLoopGuard {
                     + " failures of its process in a row";
             call.enterState(Call.State.WAITING);
             session.execute(() -> parts.resumption.stop(call, reason));
-        } else if (!exclusive && (crashCount == 0 || (openSteps.isEmpty() && session.stream.isDurable(endPosition)))) {
+        } else if (!exclusive
+                && (crashCount == 0 || (openSteps.isEmpty() && session.stream.isDurable(endPosition)))
+                && (crashCount < ISOLATION_CRASH_COUNT || tryIsolate(call))) {
             exclusive = crashCount > 0;
             long position = appendCount(call, crashCount + 1);
             openSteps.put(call, new OpenStep(crashCount, position, call.transcript.recordCount));
             session.stream.requestDurable(position);
         }
         return false;
+    }
+
+    /** Holds the other calls, and returns whether their running steps have ended or had their time. */
+    @SuppressWarnings("ReferenceEquality")
+    private boolean tryIsolate(Call call) {
+        long now = context.getMonotonicMillis();
+        if (isolatedCall == null || isolatedCall.hasEnded()) {
+            isolatedCall = call;
+            isolationEndMillis = now + MAX_ISOLATION_MILLIS;
+        } else if (isolatedCall != call) {
+            return false;
+        }
+        if (now < isolationEndMillis
+                && parts.runner.getCalls().stream().anyMatch(other -> other.getState() == Call.State.RUNNING)) {
+            return false;
+        }
+        isolationEndMillis = now + MAX_ISOLATION_MILLIS;
+        return true;
     }
 
     /** The call's step has ended in any way, or the call has ended before it. */
@@ -119,7 +156,10 @@ final class CrashLoopGuard {
         }
         endPosition = appendCount(call, recorded ? 0 : step.crashCount);
         if (step.crashCount > 0) {
-            session.stream.awaitDurable(endPosition, () -> exclusive = false);
+            session.stream.awaitDurable(endPosition, () -> {
+                exclusive = false;
+                isolatedCall = null;
+            });
         }
     }
 
