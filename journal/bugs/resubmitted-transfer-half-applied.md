@@ -15,7 +15,10 @@ must land after the later write.
 | Let an `add` pass the guard once its request has started | Built. The transfer is whole, but the `add` lands after a later `set`, which is wrong for a stock count, and which the documents rule out. `ResubmissionTest.countsARequestAsFailedIfItsChildFails` and `retriesAPartlyRunRequestOnceItsStepsAreUndone` failed. Reverted. |
 | Drop the credit, as a superseded write | Not built. The balances are the same as now, and the request would count as `completed`. |
 | Hold live writers until the request has ended | Not built. A step's writes are unknown before it runs, so every command on those keys would wait, also for delayed children. |
-| Undo the failed request with an automatic repair, bounded to its own tree | Not built, and the one left to try. It would commit a repair and run compensators without a review, and cannot help once a live request has read the debit. |
+| Undo the failed request with an automatic repair, bounded to its own tree | Built as a prototype: before `done`, the coordinator applied one such repair for each request with a conflict. On real processes the transfer was then absent. But the debit stayed once a live request had read it, and the runbook's retry steps broke: `--failed-ids` wrote an empty file, which `repair plan` refused, and the automatic repair's resubmission skipped the honest request as `marked`, with exit status 0. It would also run compensators without a review. Not kept. |
+
+No fix covers every case. Once a live request has read the debit and another has set the credited field, each outcome breaks a promise: the credit lands after a later
+`set`, the debit stays, or an acknowledged honest request is undone. Only holding those requests avoids that, and a sleep or a delayed child can outlast the limit of 2 s.
 
 Two causes that needed no late write are fixed: see [the child that passed the check](resubmission-overwrites-later-child-write.md) and
 [the delayed child](delayed-child-conflicts-with-earlier-write.md).

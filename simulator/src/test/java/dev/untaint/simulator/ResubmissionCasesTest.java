@@ -98,6 +98,24 @@ class ResubmissionCasesTest extends ResubmissionTestBase {
         scenario.assertPromisesHold();
     }
 
+    /** The new credit reads the write of a sale, which waits for a delivery. Neither needs the payout. */
+    @Test
+    void waitsForAReplacementThatHasReadOnlyTheWriteOfAnotherReader() {
+        runTainted(B, new Instruction.Get("sales"), add(100));
+        runTainted(B, new Instruction.Add("stock", 5));
+        long payout = runPayoutOfForgedCredit();
+        scenario.runCommand("eve", B, new Instruction.Add("stock", 50));
+        scenario.runCommand(USER, B, new Instruction.AtLeast("stock", 3, true), new Instruction.Add("sales", 1));
+        repairAndResubmit(FORGER);
+
+        repairAndResubmit("eve");
+        assertThat(getResult(payout)).isEqualTo("DEPENDENCY_SKIPPED");
+        resubmitRepair(2);
+
+        assertValue(B, 30);
+        scenario.assertPromisesHold();
+    }
+
     private long runPayoutOfForgedCredit() {
         scenario.runCommand("eve", B, add(1_000));
         return scenario.runCommand(USER, B, new Instruction.AtLeast(FIELD, 70, true), add(-70))

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +63,10 @@ final class EarlierWrites {
         return trackedWriters;
     }
 
-    /** Returns the ids of those of {@code nodes} that cannot run without a write of a tracked writer's reader. */
+    /**
+     * Returns the ids of those of {@code nodes} that cannot run without a write of a tracked writer's reader. It omits
+     * a tracked writer's replacement that needs no reader which waits for it in turn.
+     */
     LongSet findDependentIds(Collection<PlanNode> nodes) {
         LongSet dependentIds = new LongOpenHashSet();
         if (waitingReaders.isEmpty()) {
@@ -90,7 +94,58 @@ final class EarlierWrites {
                 }
             }
         }
+        LongSet replacementIds = new LongOpenHashSet();
+        trackedWriters.forEach(writer -> replacementIds.add(findUndoneReplacementRootId(writer.id)));
+        replacementIds.retainAll(dependentIds);
+        if (!replacementIds.isEmpty()) {
+            findMutuallyDependentNodes(nodes).forEach(node -> replacementIds.remove(node.id));
+            dependentIds.removeAll(replacementIds);
+        }
         return dependentIds;
+    }
+
+    /** Returns copies of the nodes on a cycle in which each needs a write of the previous one, or is replaced by it. */
+    private List<PlanNode> findMutuallyDependentNodes(Collection<PlanNode> nodes) {
+        Long2ObjectMap<PlanNode> copies = new Long2ObjectLinkedOpenHashMap<>();
+        List<PlanNode> originals =
+                Stream.concat(nodes.stream(), trackedWriters.stream()).toList();
+        originals.forEach(node -> copies.put(node.id, new PlanNode(node.id, node.shardId)));
+        Map<PlanNode.ValueChain, List<PlanNode>> barriersByChain = new HashMap<>();
+        for (PlanNode node : originals) {
+            PlanNode copy = copies.get(node.id);
+            for (PlanNode.ChainAccess access : node.accesses) {
+                PlanNode value = barriersByChain
+                        .computeIfAbsent(access.chain(), EarlierWrites::createBarriers)
+                        .get(access.index());
+                if (access.write()) {
+                    copy.addSuccessor(value, false);
+                } else {
+                    value.addSuccessor(copy, false);
+                }
+            }
+            PlanNode replacement = copies.get(findUndoneReplacementRootId(node.id));
+            if (replacement != null) {
+                replacement.addSuccessor(copy, false);
+            }
+        }
+        return CycleFinder.findCyclicNodes(copies.values());
+    }
+
+    /** Returns one barrier for the value at each access in {@code valueChain}. Each follows the previous one. */
+    private static List<PlanNode> createBarriers(PlanNode.ValueChain valueChain) {
+        List<PlanNode> barriers = Stream.generate(() -> new PlanNode(Ids.NONE, 0))
+                .limit(valueChain.length)
+                .toList();
+        for (int index = 1; index < barriers.size(); index++) {
+            barriers.get(index - 1).addSuccessor(barriers.get(index), false);
+        }
+        return barriers;
+    }
+
+    /** Returns the root of the last replacement of {@code originalId} if that is undone, else {@link Ids#NONE}. */
+    private long findUndoneReplacementRootId(long originalId) {
+        long id = requests.findLastReplacementId(originalId);
+        return id != originalId && requests.isUndone(id) ? requests.findRootId(id) : Ids.NONE;
     }
 
     private void startChain() {

@@ -44,10 +44,7 @@ public final class RerunTracker {
 
     /** A later repair may have undone the request, and its resubmission may have replaced it again. */
     private void addRequest(long requestId, long dueMillis) {
-        long id = requestId;
-        while (requests.isUndone(id) && requests.findReplacementId(id) != Ids.NONE) {
-            id = requests.findReplacementId(id);
-        }
+        long id = requests.findLastReplacementId(requestId);
         if (requests.isUndone(id)) {
             missing |= isRequired.test(id);
         } else {

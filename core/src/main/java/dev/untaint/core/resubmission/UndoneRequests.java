@@ -137,6 +137,15 @@ public final class UndoneRequests {
         return replacementIds.getOrDefault(originalId, Ids.NONE);
     }
 
+    /** Follows the replacements of {@code requestId} to one that survives, or has not run again. */
+    long findLastReplacementId(long requestId) {
+        long id = requestId;
+        while (isUndone(id) && findReplacementId(id) != Ids.NONE) {
+            id = findReplacementId(id);
+        }
+        return id;
+    }
+
     /** Visits the requests in scope that had run again, with whether their replacement had failed. */
     public void forEachReplaced(BiConsumer<Long, Boolean> action) {
         replacementIds.forEach((originalId, requestId) -> {
