@@ -6,8 +6,7 @@
 
 **Cause.** The withheld effects were read through the repair's closure, which expires with the repair's first records.
 
-**Fix.** The worklist reads them from the history by the repair's epoch. Each stays listed for the retention from its own step. Once the repair's
-own effects have expired, the worklist says that it is incomplete.
+**Fix.** The worklist reads them from the history by the repair's epoch. For what happens after their retention, see `open-worklist-expires.md`.
 
 **Not done.** Keeping the repair while descendants are pending would stop all expiry for a child that sends its successor.
 

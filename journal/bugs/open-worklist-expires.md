@@ -6,9 +6,10 @@
 
 **Cause.** The worklist is computed from the history. Only the sign-offs are stored apart from it.
 
-**Change.** The summary has `retained_until`, and the command line prints it while an effect is open.
+**Fix.** Before a range of the history expires, the group's leader copies the records of worklists into the replicated state. When a later closure expires, the copies note which requests it has undone.
+Keeping the history instead would let one forgotten effect fill the disks.
 
-**Still open.** The effects expire. Keeping the history for them would let one forgotten effect fill the disks, and a store of their own was not built.
-The console does not show the time.
+**Cost.** Up to 16 MiB of heap and of each checkpoint per log group, with payloads that outlast the retention. A group knows no sign-offs, so beyond that it drops the oldest records, also open ones, and
+their worklist says that it is incomplete. After a first repair, records expire 1 s later. One new command, and one component each in `Expire` and `GroupSnapshot`.
 
-**Test.** `LateWithheldEffectTest.openEffectOutlastsTheRetention` is an expected failure.
+**Tests.** `LateWithheldEffectTest.openEffectOutlastsTheRetention`, `RetainedWorklistsTest`.

@@ -12,11 +12,18 @@
 
 **Cost.** One component in `Reply`, and one flag in a step.
 
-**Still open.** A request reads the write of another that still runs, and that later reads a forged value. Two designs were considered, and neither was built.
-Waiting for the writers of all that a request has read must be transitive, since an ended writer may itself have read from a running one, and on a hot field that walk
-reaches back through the whole retention. Waiting for all running requests never ends under load. What remains is a forward trace that marks the running requests, repeated for each
-batch of effects. One interrupted command with an idempotency key could then hold most effects for 24 hours.
+**A request that read the write of a running request.** That one could later read a forged value. A check now asks all shards for their running commands, waits briefly for them, and has the groups
+follow the writes of the remaining ones forward. A request that this reaches waits. The backward walk from the effect's request was rejected, since on a hot field it reaches through the whole retention.
 
-`growth` also saw one release where members' adds cancelled out in the containment's trace but not in the repair's. That was not reproduced.
+It costs six message types, and one query to every shard per check. A check takes up to 250 ms longer, and 2 s once if a shard is down. If the search exceeds its limits, all of a shard's effects wait
+until the requests have ended that ran at their first check. A compromised service can prolong that during a containment, by reporting requests that never end.
 
-**Tests.** `HeldWorkTest.effectIsHeldWhile*`. `effectIsHeldWhileARequestRunsWhoseWriteItsRequestHasRead` is an expected failure.
+**Still open.**
+
+- The running request is on a shard that is down, and resumes later. Waiting for every shard would hold all effects while a compromised service is stopped.
+- The taint arrives through a request that started later. If each request writes a field, and then reads what its successor wrote, a forged read at any later time taints all of them. No effect is then
+  ever safe, so a containment cannot both release honest effects and cover this case.
+
+`growth` also saw one release where members' adds cancelled out in the containment's trace but not in the repair's. See `forged-revert-is-not-held.md`.
+
+**Tests.** `HeldWorkTest`. `effectIsHeldWhileAnInterruptedChildCanResumeWhoseWriteItsRequestHasRead` is an expected failure.

@@ -1,7 +1,9 @@
 package dev.untaint.simulator;
 
 import static dev.untaint.simulator.EffectScenario.emitPayout;
+import static dev.untaint.simulator.EffectScenario.sendChild;
 import static dev.untaint.simulator.Scenario.A;
+import static dev.untaint.simulator.Scenario.B;
 import static dev.untaint.simulator.Scenario.FIELD;
 import static dev.untaint.simulator.Scenario.FORGER;
 import static dev.untaint.simulator.Scenario.GET;
@@ -11,6 +13,7 @@ import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.record.Ids;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Responder;
@@ -35,14 +38,38 @@ class ContainmentScopeTest {
         scenario.runFor(10_000);
         containForger(0);
 
-        scenario.getCluster().setRetentionMillis(1_000);
-        scenario.getCluster()
-                .getMetadataNodes()
-                .forEach(node -> node.getProcess().crash());
-        scenario.getCluster().getMetadataNodes().forEach(node -> node.restart(SimulatedStore.Recovery.INTACT));
-        scenario.runFor(5_000);
+        changeRetention(1_000);
 
         assertThat(isEffectExecuted(GET)).isFalse();
+    }
+
+    @Test
+    void higherRetentionReleasesNoOwnWorkWhoseRecordHasExpired() {
+        scenario.runCommand(FORGER, A, emitPayout("receipt", 50_000), sendChild(B, 50_000, EMIT));
+        scenario.runFor(RETENTION_MILLIS + 10_000);
+        changeRetention(3_600_000);
+        containForger(0);
+        scenario.runFor(30_000);
+
+        assertThat(scenario.getSimulation().getSink().getDeliveries()).isEmpty();
+        assertThat(responder.listContainmentStatuses().getFirst())
+                .extracting("heldEffects", "heldChildren")
+                .containsExactly(1L, 1L);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the held children after the repair")
+    void repairOfThePrincipalDropsAHeldChildWhoseSenderHasExpired() {
+        scenario.runCommand(FORGER, A, sendChild(B, 40_000, EMIT));
+        scenario.runFor(RETENTION_MILLIS + 10_000);
+        containForger(0);
+        scenario.startRepair(RETENTION_MILLIS / 2);
+        scenario.waitForDone();
+        scenario.runFor(20_000);
+
+        assertThat(responder.listContainmentStatuses().getFirst().heldChildren())
+                .as("the held children after the repair")
+                .isZero();
     }
 
     @ParameterizedTest
@@ -85,6 +112,15 @@ class ContainmentScopeTest {
 
     private static Instruction createAtLeast(long threshold) {
         return new Instruction.AtLeast(FIELD, threshold, true);
+    }
+
+    private void changeRetention(long retentionMillis) {
+        scenario.getCluster().setRetentionMillis(retentionMillis);
+        scenario.getCluster()
+                .getMetadataNodes()
+                .forEach(node -> node.getProcess().crash());
+        scenario.getCluster().getMetadataNodes().forEach(node -> node.restart(SimulatedStore.Recovery.INTACT));
+        scenario.runFor(5_000);
     }
 
     private void containForger(long fromMillis) {

@@ -11,7 +11,6 @@ import dev.untaint.api.HandlerOption;
 import dev.untaint.api.Service;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.Selector;
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.launcher.ClusterSpec;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -69,7 +68,7 @@ class LateWithheldEffectTest {
     }
 
     @Test
-    void worklistHasTheEffectAndSaysThatItIsIncomplete() throws Exception {
+    void worklistHasAnEffectThatIsWithheldAfterTheExpiry() throws Exception {
         ClusterSpec.Builder spec =
                 ClusterSpec.builder("shop").service("shop", 1).settings(Map.of("retention_seconds", 10));
         try (TestCluster cluster = TestCluster.start(directory, new Shop(), spec)) {
@@ -91,9 +90,7 @@ class LateWithheldEffectTest {
 
             JsonNode summary = admin.getWorklistSummary(id);
             assertThat(summary.path("open").asInt()).isOne();
-            assertThat(summary.path("incomplete").asBoolean()).isTrue();
-            assertThat(Instant.parse(summary.path("retained_until").asString()))
-                    .isBetween(start.plusSeconds(10), Instant.now());
+            assertThat(summary.path("incomplete").asBoolean()).isFalse();
             assertThat(admin.getList(path + "/worklist"))
                     .map(row -> row.path("payload").asLong())
                     .containsExactly(80L);
@@ -103,7 +100,6 @@ class LateWithheldEffectTest {
     }
 
     @Test
-    @ExpectedFailure(message = "(?s).*the worklist with an open effect has expired.*")
     void openEffectOutlastsTheRetention() throws Exception {
         ClusterSpec.Builder spec =
                 ClusterSpec.builder("shop").service("shop", 1).settings(Map.of("retention_seconds", 10));
@@ -123,6 +119,12 @@ class LateWithheldEffectTest {
             assertThat(hasExpired(admin, path + "/worklist"))
                     .as("the worklist with an open effect has expired")
                     .isFalse();
+            assertThat(admin.getList(path + "/worklist?open=true"))
+                    .map(row -> row.path("status").asString() + " "
+                            + row.path("payload").asLong())
+                    .containsExactly("irreversible 9");
+            JsonNode signed = admin.post(path + "/worklist/sign-offs", Map.of("all", true, "note", "reversed"));
+            assertThat(signed.path("open").asInt()).isZero();
         }
     }
 

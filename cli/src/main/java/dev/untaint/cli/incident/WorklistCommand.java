@@ -85,10 +85,6 @@ final class WorklistCommand implements Callable<Integer> {
         out.printf(
                 "Open effects: %,d of %,d%n",
                 summary.path("open").asLong(), summary.path("total").asLong());
-        if (summary.path("open").asLong() > 0 && summary.hasNonNull("retained_until")) {
-            out.println("Open effects expire with the retention, from "
-                    + summary.path("retained_until").asString() + " on. Finish or export them before.");
-        }
         summary.path("incomplete_reasons").forEach(reason -> out.println("Incomplete: " + reason.asString()));
         if (!summary.path("categories").isEmpty()) {
             Table.of(summary.path("categories"), "service", "type", "status", "open", "total")

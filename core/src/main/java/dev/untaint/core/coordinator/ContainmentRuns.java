@@ -186,7 +186,10 @@ final class ContainmentRuns {
                 .flatMapToLong(Arrays::stream)
                 .sorted()
                 .toArray();
-        var scope = new ContainmentScope(containments, excludedIds, term.node.retentionMillis());
+        long expiredBeforeMillis = groups.streamReports()
+                .mapToLong(report -> report.policy().holds().expiredBeforeMillis())
+                .reduce(0, Math::max);
+        var scope = new ContainmentScope(containments, excludedIds, term.node.retentionMillis(), expiredBeforeMillis);
         var setup = new ControlMessage.RunSetup(
                 NO_REPAIR_ID, state.getEpoch() + 1, scope.createSelector(), 0, groups.getLeaders(), scope);
         var run = new RunControl(term.createStamp(), setup, groups, false, term.node.getMonotonicMillis());

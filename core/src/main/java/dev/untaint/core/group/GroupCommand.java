@@ -45,8 +45,16 @@ sealed interface GroupCommand {
     @Tag(6)
     record DiscardMembers(Stamp runId) implements GroupCommand {}
 
+    /** Earlier releases sent no {@link RetainWorklists} before it, and have no {@code hasRetainedWorklists}. */
     @Tag(7)
-    record Expire(long offset, long beforeMillis, int obsoleteEpoch) implements GroupCommand {}
+    record Expire(
+            long offset,
+            long beforeMillis,
+            int obsoleteEpoch,
+            @Since(6) boolean hasRetainedWorklists) implements GroupCommand {}
+
+    @Tag(60)
+    record RetainWorklists(RetainedWorklists added) implements GroupCommand {}
 
     /** Changes nothing. Its commit proves that the leader's state was current. */
     @Tag(8)

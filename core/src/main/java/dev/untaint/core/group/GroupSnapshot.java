@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param commits every committed repair
  * @param committed the committed repairs whose closures are still needed
  * @param expiredBeforeMillis records from this time on have not expired
+ * @param worklists null if an earlier release has written the snapshot
  */
 @Evolvable
 public record GroupSnapshot(
@@ -31,7 +32,8 @@ public record GroupSnapshot(
         Policy policy,
         @Since(4) LineageState.@Nullable Snapshot lineage,
         @Since(4) List<StreamLineages.Entry> streamLineages,
-        @Since(4) List<StreamOwners.Entry> streamOwners) {
+        @Since(4) List<StreamOwners.Entry> streamOwners,
+        @Since(6) @Nullable RetainedWorklists worklists) {
     public static final GroupSnapshot EMPTY = new GroupSnapshot(
             List.of(),
             List.of(),
@@ -45,7 +47,8 @@ public record GroupSnapshot(
             Policy.EMPTY,
             null,
             List.of(),
-            List.of());
+            List.of(),
+            RetainedWorklists.EMPTY);
 
     public GroupSnapshot withClosures(
             List<PreparedRepair> repairs, @Nullable PreparedRepair undecided, List<MemberBatch> batches) {
@@ -62,6 +65,7 @@ public record GroupSnapshot(
                 policy,
                 lineage,
                 streamLineages,
-                streamOwners);
+                streamOwners,
+                worklists);
     }
 }

@@ -46,6 +46,7 @@ final class GroupState {
     private long expiredOffset;
     private long expiredBeforeMillis;
     private Policy policy;
+    private RetainedWorklists worklists;
 
     /** Not part of a checkpoint, whose records are assumed to include steps. */
     private boolean hasSteps;
@@ -68,6 +69,9 @@ final class GroupState {
         lineage = new LineageState(group, snapshot.lineage());
         streamLineages = new StreamLineages(this, snapshot.streamLineages());
         streamOwners = new StreamOwners(snapshot.streamOwners());
+        RetainedWorklists savedWorklists = snapshot.worklists();
+        worklists =
+                savedWorklists != null ? savedWorklists : RetainedWorklists.EMPTY.markIncomplete(findExpiredEpoch());
     }
 
     GroupSnapshot createSnapshot() {
@@ -84,7 +88,8 @@ final class GroupState {
                 policy,
                 lineage.createSnapshot(),
                 streamLineages.createSnapshot(),
-                streamOwners.createSnapshot());
+                streamOwners.createSnapshot(),
+                worklists);
     }
 
     void apply(GroupCommand command) {
@@ -135,6 +140,7 @@ final class GroupState {
                 }
             }
             case GroupCommand.Expire expiry -> applyExpiry(expiry);
+            case GroupCommand.RetainWorklists(RetainedWorklists added) -> worklists = worklists.addRecords(added);
             case GroupCommand.LayoutCommand layoutCommand -> {
                 hasSteps |= layoutCommand instanceof GroupCommand.AddCopy;
                 layout.apply(layoutCommand);
@@ -199,7 +205,30 @@ final class GroupState {
         expiredBeforeMillis = Math.max(expiredBeforeMillis, expiry.beforeMillis());
         history.expire(expiredOffset);
         layout.removeExpiredRanges(expiredOffset);
+        for (Closure closure : getSavedClosures()) {
+            if (isObsolete(closure, expiry.obsoleteEpoch())) {
+                worklists = worklists.markUndone(closure);
+            }
+        }
         committed.removeIf(repair -> isObsolete(repair.closure(), expiry.obsoleteEpoch()));
+        if (!expiry.hasRetainedWorklists()) {
+            worklists = worklists.markIncomplete(findExpiredEpoch());
+        }
+    }
+
+    /** Returns the last epoch of which a record may have expired, or 0. */
+    private int findExpiredEpoch() {
+        int epoch = getEpoch();
+        for (Closure closure : getSavedClosures().reversed()) {
+            if (closure.epoch() == epoch && closure.endOffset() >= expiredOffset) {
+                epoch--;
+            }
+        }
+        return epoch;
+    }
+
+    RetainedWorklists getWorklists() {
+        return worklists;
     }
 
     boolean isObsolete(Closure closure, int obsoleteEpoch) {

@@ -1,5 +1,6 @@
 package dev.untaint.core.group;
 
+import dev.untaint.core.history.History;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.repair.Closure;
 import java.util.Collection;
@@ -16,6 +17,11 @@ final class HistoryExpiry {
     private final GroupTerm term;
     private long checkedMillis;
     private long proposedBeforeMillis;
+
+    /** The records of worklists before this offset are retained, so the history may expire up to it. */
+    private long retainedOffset;
+
+    private boolean isRetaining;
 
     HistoryExpiry(GroupTerm term) {
         this.term = term;
@@ -46,13 +52,44 @@ final class HistoryExpiry {
                         state.getPolicy(), directive.policy().policy())
                 .mapToLong(policy -> ContainmentTraces.select(policy, runs).getPinnedMillis())
                 .reduce(directive.expireBeforeMillis(), Math::min);
-        long offset = Closure.findRequiredOffset(closures, state.getHistory().findFirstOffset(expireBeforeMillis));
+        long dueOffset = state.getHistory().findFirstOffset(expireBeforeMillis);
+        retainWorklists(dueOffset);
+        long offset = Closure.findRequiredOffset(closures, Math.min(dueOffset, retainedOffset));
         if (offset > state.getExpiredOffset()
                 || closures.stream().anyMatch(closure -> state.isObsolete(closure, directive.obsoleteEpoch()))) {
             long beforeMillis = offset > 0 ? expireBeforeMillis : 0;
             proposedBeforeMillis = Math.max(proposedBeforeMillis, beforeMillis);
-            term.propose(new GroupCommand.Expire(offset, beforeMillis, directive.obsoleteEpoch()), () -> {});
+            term.propose(new GroupCommand.Expire(offset, beforeMillis, directive.obsoleteEpoch(), true), () -> {});
         }
+    }
+
+    /** Starts to move {@link #retainedOffset} to {@code toOffset}. */
+    private void retainWorklists(long toOffset) {
+        int epoch = term.state.getEpoch();
+        retainedOffset = Math.max(retainedOffset, epoch == 0 ? toOffset : term.state.getExpiredOffset());
+        if (isRetaining || toOffset <= retainedOffset) {
+            return;
+        }
+        isRetaining = true;
+        RetainedWorklists worklists = term.state.getWorklists();
+        History history = term.state.getHistory();
+        long fromOffset = retainedOffset;
+        Runnable onRetained = () -> {
+            isRetaining = false;
+            retainedOffset = toOffset;
+        };
+        term.submitRead(
+                () -> worklists.collectRecords(history, epoch, fromOffset, toOffset),
+                added -> {
+                    if (added.equals(RetainedWorklists.EMPTY)) {
+                        onRetained.run();
+                    } else {
+                        term.propose(new GroupCommand.RetainWorklists(added), onRetained);
+                    }
+                },
+                error -> {
+                    throw error;
+                });
     }
 
     /**

@@ -233,6 +233,24 @@ public final class LogGroup implements ReplicatedStateMachine {
         return state.getExpiredBeforeMillis();
     }
 
+    /** Returns the epoch of the last committed repair. */
+    public int getEpoch() {
+        return state.getEpoch();
+    }
+
+    public RetainedWorklists getRetainedWorklists() {
+        return state.getWorklists();
+    }
+
+    /** Returns whether expiry or an accepted loss may have removed records of the worklist of {@code epoch}. */
+    public boolean mayLackWorklistRecords(int epoch) {
+        long lossMillis = state.getLineage().getAcceptance().timeMillis();
+        return epoch <= state.getWorklists().incompleteEpoch()
+                || state.getCommitsAfter(epoch - 1).stream()
+                        .limit(1)
+                        .anyMatch(commit -> commit.selectorEndMillis() < lossMillis);
+    }
+
     /** Returns each retained closure once, in epoch order. */
     public List<Closure> getSavedClosures() {
         return state.getSavedClosures();

@@ -87,7 +87,12 @@ final class PolicyParticipant {
                 uncounted.add(session.describe());
             }
         }
-        return new ControlMessage.HoldReport(effectCount, childCount, uncounted, holdChecks.getOldestMemberMillis());
+        return new ControlMessage.HoldReport(
+                effectCount,
+                childCount,
+                uncounted,
+                holdChecks.getOldestMemberMillis(),
+                term.state.getExpiredBeforeMillis());
     }
 
     ControlMessage.PolicyReport createReport() {

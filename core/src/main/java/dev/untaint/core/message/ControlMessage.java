@@ -235,8 +235,14 @@ public sealed interface ControlMessage extends Message {
      *
      * @param uncountedShards those that are missing from the counts
      * @param oldestMemberMillis the time of the oldest tainted request, or {@link Long#MAX_VALUE}
+     * @param expiredBeforeMillis the time from which none of the group's records has expired
      */
-    record HoldReport(long effectCount, long childCount, List<String> uncountedShards, long oldestMemberMillis) {}
+    record HoldReport(
+            long effectCount,
+            long childCount,
+            List<String> uncountedShards,
+            long oldestMemberMillis,
+            long expiredBeforeMillis) {}
 
     /** A message between the scheduler of a resubmission and a group. */
     sealed interface ResubmissionMessage extends ControlMessage {}

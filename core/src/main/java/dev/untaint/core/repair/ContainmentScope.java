@@ -11,8 +11,10 @@ import java.util.List;
  * Decides which requests a run marks for one or more containments.
  *
  * @param excludedIds sorted; the requests that committed repairs have excluded as honest
+ * @param expiredBeforeMillis the time from which no record of any group had expired at the start of the run
  */
-public record ContainmentScope(List<Containment> containments, long[] excludedIds, long retentionMillis) {
+public record ContainmentScope(
+        List<Containment> containments, long[] excludedIds, long retentionMillis, long expiredBeforeMillis) {
     /** History keeps expiring between the creation of a containment and its arrival at a log group. */
     private static final long MAX_EXPIRY_MARGIN_MILLIS = 60_000;
 
@@ -76,7 +78,10 @@ public record ContainmentScope(List<Containment> containments, long[] excludedId
     private boolean mayHaveExpired(Containment containment, long requestId) {
         long retainedMillis = containment.getRetentionMillis(retentionMillis);
         long marginMillis = Math.min(retainedMillis / 2, MAX_EXPIRY_MARGIN_MILLIS);
-        return Ids.getTimeMillis(requestId) < containment.createdMillis() - retainedMillis + marginMillis;
+        long requestMillis = Ids.getTimeMillis(requestId);
+        // The retention may have been lower before the containment was created.
+        return requestMillis < containment.createdMillis() - retainedMillis + marginMillis
+                || requestMillis < Math.min(expiredBeforeMillis, containment.createdMillis());
     }
 
     private boolean isExcluded(long requestId) {

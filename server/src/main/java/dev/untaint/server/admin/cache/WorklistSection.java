@@ -39,7 +39,12 @@ public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) 
 
     public static final String EPOCH_MEMBER = "epoch";
 
-    /** A delayed child can withhold an effect long after the repair, so such a row outlasts the repair's records. */
+    /** Lists the effects of the repair of {@code epoch} after its records have begun to expire. */
+    public static final String EXPIRED_PART = "worklist/expired";
+
+    /** A row of {@link #EXPIRED_PART} with this member is no effect, and says that the group may lack some. */
+    public static final String INCOMPLETE_MEMBER = "incomplete";
+
     static WorklistSection build(GroupCalls groups, Report.Subject subject, RowFile rows, ReportMemory memory)
             throws Exception {
         EffectIdStorage storage = new EffectIdStorage(memory);
@@ -47,8 +52,14 @@ public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) 
         ReportGaps gaps = new ReportGaps();
         boolean hasExpired = !addRepairEffects(groups, subject.repairId(), worklist, rows, gaps);
         if (hasExpired) {
-            gaps.addReason("the records of repair " + subject.repairId()
-                    + " have expired, so only the effects that were withheld within the retention are listed");
+            mergePart(groups, subject, EXPIRED_PART).forEachRow(row -> {
+                if (row.has(INCOMPLETE_MEMBER)) {
+                    gaps.addReason("the records of repair " + subject.repairId()
+                            + " have expired, and a log group may not have kept all its effects");
+                } else if (worklist.addEffect(getCategory(row), getEffectId(row))) {
+                    rows.addLine(Json.MAPPER.writeValueAsBytes(row));
+                }
+            });
         }
         addWithheldEffects(groups, subject, worklist, rows, storage);
         rows.finish();

@@ -1,21 +1,14 @@
 package dev.untaint.server.admin.report;
 
 import dev.untaint.core.cluster.ShardInfo;
-import dev.untaint.core.cluster.Topology;
-import dev.untaint.core.group.LogGroup;
-import dev.untaint.core.history.History;
-import dev.untaint.core.history.Index;
-import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.ResubmissionResult;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.WithheldKind;
-import dev.untaint.core.repair.Closure;
 import dev.untaint.core.report.scan.GroupClosure;
 import dev.untaint.core.selection.GroupHistory;
 import dev.untaint.server.admin.access.AuditEndpoints;
-import dev.untaint.server.admin.cache.WorklistSection;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Lists;
 import dev.untaint.server.admin.format.Parameters;
@@ -31,7 +24,6 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -58,8 +50,6 @@ public final class ResubmissionLists {
     public void register(RoutesConfig routes) {
         registerPart(routes, REQUESTS, StreamRecord.Resubmitted.class, ResubmissionLists::convertResult);
         registerPart(routes, WITHHELD, StreamRecord.Withheld.class, ResubmissionLists::convertWithheld);
-        registerWorklistPart(routes, WorklistSection.RESUBMISSION_PART, false, WithheldKind::needsSignOff);
-        registerWorklistPart(routes, WorklistSection.REPEATED_PART, true, WithheldKind.UNCHANGED_EFFECT::equals);
         registerList(routes, REQUESTS, "handler", "status", "reason", RequestRows.UNDOING_REPAIR_COLUMN);
         registerList(routes, WITHHELD, "kind", "field", "effect_id", "type", "payload");
     }
@@ -90,41 +80,6 @@ public final class ResubmissionLists {
                             Json.writeLine(json, row);
                         }
                     });
-                }));
-    }
-
-    /** Needs no closure of the repair, which may have expired. */
-    private void registerWorklistPart(
-            RoutesConfig routes, String name, boolean includesLaterEpochs, Predicate<WithheldKind> kindFilter) {
-        routes.get(
-                AccessControl.INTERNAL_PATH + "repairs/{id}/" + name,
-                services.routing().asGroupList(context -> {
-                    int ownEpoch =
-                            context.queryParamAsClass("epoch", Integer.class).get();
-                    int lastEpoch = services.local().readGroup(LogGroup::getSavedClosures).stream()
-                            .filter(_ -> includesLaterEpochs)
-                            .mapToInt(Closure::epoch)
-                            .reduce(ownEpoch, Math::max);
-                    History history = services.local().readGroup(LogGroup::getHistory);
-                    Topology topology = services.local().readGroup(LogGroup::getTopology);
-                    GroupHistory repairs = services.openHistory();
-                    return json -> IntStream.rangeClosed(1, lastEpoch)
-                            .forEach(epoch -> history.find(
-                                    Index.REPAIR, Terms.ofRepair(epoch), 0, history.getEndOffset(), stored -> {
-                                        if (stored.record() instanceof StreamRecord.Withheld record
-                                                && record.epoch() == epoch
-                                                && kindFilter.test(record.kind())) {
-                                            ObjectNode row = convertWithheld(
-                                                            topology.getShard(stored.shardId()), record)
-                                                    .put("status", Json.formatConstant(record.kind()))
-                                                    .put(WorklistSection.EPOCH_MEMBER, epoch);
-                                            Json.writeLine(
-                                                    json,
-                                                    RequestRows.addUndoingRepair(
-                                                            row, repairs.findUndoingRepairId(record.requestId())));
-                                        }
-                                        return true;
-                                    }));
                 }));
     }
 
@@ -196,7 +151,7 @@ public final class ResubmissionLists {
                 : row;
     }
 
-    private static ObjectNode convertWithheld(ShardInfo shard, StreamRecord.Withheld record) {
+    static ObjectNode convertWithheld(ShardInfo shard, StreamRecord.Withheld record) {
         boolean effect = record.kind().isEffect();
         return createRow(record.originalId(), record.requestId(), shard, record.key())
                 .put("kind", Json.formatConstant(record.kind()))

@@ -71,6 +71,7 @@ public final class WorklistEndpoints {
     }
 
     public void register(RoutesConfig routes) {
+        new WorklistParts(services).register(routes);
         Routing routing = services.routing();
         routes.get(
                 PATH,
@@ -101,13 +102,9 @@ public final class WorklistEndpoints {
 
     private void getSummary(Context context) throws InterruptedException {
         WorklistSection section = getWorklist(context);
-        long retainedUntilMillis =
-                local.getStatus(Parameters.getRepairId(context)).repair().createdMillis()
-                        + services.replicas().getContext().retentionMillis();
         Json.respond(
                 context,
-                section.convertResponse(createView(context, section.worklist()).createSummary())
-                        .put("retained_until", Json.formatTime(retainedUntilMillis)));
+                section.convertResponse(createView(context, section.worklist()).createSummary()));
     }
 
     private void listItems(Context context) throws Exception {

@@ -1,0 +1,108 @@
+package dev.untaint.server.admin.report;
+
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.group.LogGroup;
+import dev.untaint.core.group.RetainedWorklists;
+import dev.untaint.core.history.History;
+import dev.untaint.core.history.Index;
+import dev.untaint.core.history.Terms;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.WithheldKind;
+import dev.untaint.core.repair.EffectBatch;
+import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.report.block.ReportRow;
+import dev.untaint.core.selection.GroupHistory;
+import dev.untaint.server.admin.cache.WorklistSection;
+import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.format.RequestRows;
+import dev.untaint.server.admin.format.RowJson;
+import dev.untaint.server.admin.routing.AccessControl;
+import dev.untaint.server.admin.routing.AdminServices;
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import java.util.function.Predicate;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A group's parts of a worklist. They need no closure of the repair, and also have the records that have expired. */
+final class WorklistParts {
+    private interface RecordVisitor {
+        /** {@code undoingRepairId} is that of {@link RetainedWorklists.Entry}, or 0. */
+        void visitRecord(ShardInfo shard, StreamRecord record, long undoingRepairId);
+    }
+
+    private final AdminServices services;
+
+    WorklistParts(AdminServices services) {
+        this.services = services;
+    }
+
+    void register(RoutesConfig routes) {
+        registerWithheld(routes, WorklistSection.RESUBMISSION_PART, false, WithheldKind::needsSignOff);
+        registerWithheld(routes, WorklistSection.REPEATED_PART, true, WithheldKind.UNCHANGED_EFFECT::equals);
+        routes.get(getPath(WorklistSection.EXPIRED_PART), services.routing().asGroupList(context -> {
+            int epoch = getEpoch(context);
+            return json -> {
+                forEachRecord(
+                        epoch,
+                        epoch,
+                        (shard, record, _) -> EffectBatch.forEachStatus(
+                                record, resolved -> Json.writeLine(json, convertResolved(shard, resolved))));
+                if (services.local().readGroup(group -> group.mayLackWorklistRecords(epoch))) {
+                    Json.writeLine(json, Json.createObject().put(WorklistSection.INCOMPLETE_MEMBER, true));
+                }
+            };
+        }));
+    }
+
+    private void registerWithheld(
+            RoutesConfig routes, String name, boolean includesLaterEpochs, Predicate<WithheldKind> kindFilter) {
+        routes.get(getPath(name), services.routing().asGroupList(context -> {
+            int lastEpoch = includesLaterEpochs ? services.local().readGroup(LogGroup::getEpoch) : getEpoch(context);
+            GroupHistory repairs = services.openHistory();
+            return json -> forEachRecord(1, lastEpoch, (shard, record, undoingRepairId) -> {
+                if (record instanceof StreamRecord.Withheld withheld && kindFilter.test(withheld.kind())) {
+                    ObjectNode row = ResubmissionLists.convertWithheld(shard, withheld)
+                            .put("status", Json.formatConstant(withheld.kind()))
+                            .put(WorklistSection.EPOCH_MEMBER, withheld.epoch());
+                    long repairId =
+                            undoingRepairId != 0 ? undoingRepairId : repairs.findUndoingRepairId(withheld.requestId());
+                    Json.writeLine(json, RequestRows.addUndoingRepair(row, repairId));
+                }
+            });
+        }));
+    }
+
+    /** A record is retained before it expires, so this order omits none. It may visit one twice. */
+    private void forEachRecord(int firstEpoch, int lastEpoch, RecordVisitor visitor) {
+        History history = services.local().readGroup(LogGroup::getHistory);
+        Topology topology = services.local().readGroup(LogGroup::getTopology);
+        for (int epoch = firstEpoch; epoch <= lastEpoch; epoch++) {
+            history.find(Index.REPAIR, Terms.ofRepair(epoch), 0, history.getEndOffset(), stored -> {
+                visitor.visitRecord(topology.getShard(stored.shardId()), stored.record(), 0);
+                return true;
+            });
+        }
+        for (RetainedWorklists.Entry entry :
+                services.local().readGroup(LogGroup::getRetainedWorklists).entries()) {
+            if (firstEpoch <= entry.epoch() && entry.epoch() <= lastEpoch) {
+                visitor.visitRecord(topology.getShard(entry.shardId()), entry.decodeRecord(), entry.undoingRepairId());
+            }
+        }
+    }
+
+    private static ObjectNode convertResolved(ShardInfo shard, StreamRecord.EffectResolved resolved) {
+        var effect = new FeedItem.MemberEffect(
+                resolved.effectId(), resolved.requestId(), resolved.type(), resolved.payload());
+        return Json.parseRow(RowJson.encodeRow(
+                new ReportRow.Effect(shard.service(), effect, ReportRow.Effect.formatStatus(resolved.status()))));
+    }
+
+    private static String getPath(String name) {
+        return AccessControl.INTERNAL_PATH + "repairs/{id}/" + name;
+    }
+
+    private static int getEpoch(Context context) {
+        return context.queryParamAsClass("epoch", Integer.class).get();
+    }
+}
