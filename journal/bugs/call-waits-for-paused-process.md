@@ -1,7 +1,8 @@
-# `ServiceClient.call` waits 60 s for a paused process (open)
+# `ServiceClient.call` waited 60 s for a paused process
 
 - **Found by** a model, from reading.
-- **Symptom:** A call without an idempotency key to a paused process ends only at its timeout. Later calls avoid that process.
-- **Cause:** Such a call cannot be repeated, and may still succeed, so the client does not abandon it.
-- **Fix:** Not attempted. The health check of `callIdempotently` would end it early, but would give a command an unknown outcome after any pause of 3 s.
-- **Test:** `ServiceClientTest.callWithoutAnIdempotencyKeyEndsSoonOnAPausedProcess`, expected to fail.
+- **Symptom:** A call without an idempotency key to a paused process ended only at its timeout.
+- **Cause:** Such a call cannot be repeated, and may still succeed, so the client did not abandon it.
+- **Fix:** It gets the health checks of `callIdempotently`, with a timeout of 12 s. The 3 s of that method would fail calls that succeed today, since a large step may stall a process for 11 s without a failover.
+- **Cost:** Two virtual threads per call.
+- **Test:** `ServiceClientTest.callWithoutAnIdempotencyKeyEndsSoonOnAPausedProcess`.

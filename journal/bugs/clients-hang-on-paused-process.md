@@ -10,7 +10,6 @@ A log node that forwarded a selection to a paused coordinator had the same flaw.
 
 **Fix.** `ProbedCalls` checks `/health/live` each second while a call waits for headers or body, as log nodes already did for bodies. It gives up after a probe of 6 s, or 3 s for
 `callIdempotently`. Nodes without a response do not end an admin call before each URL was tried. `ServiceClient` has a connect timeout, and tries a process that has timed out last for 10 s.
-A call without an idempotency key still waits for 60 s, since it cannot be repeated.
 
 **Cost.** Two virtual threads per such call, and a health check per second of waiting. A list breaks off if its node stalls for 7 s.
 

@@ -1,17 +1,20 @@
-# Keyed commands with large outputs exhaust the owner's heap
+# Keyed commands with large outputs exhausted the owner's heap
 
-**Found by** a model-written test of the fixes. **Only partly fixed.**
+**Found by** a model-written test of the fixes.
 
 **Symptom.** With a heap of 256 MiB, 150 clients repeated commands with an `Idempotency-Key` and a response of 3.6 MB. The owner exited with `OutOfMemoryError`.
 
-**Cause.** A resumable call records its output. Those records counted only against the backlogs for the log and the store, whose limits of 48 MiB did not scale with the heap.
-In a heap dump, the log's backlog held 110 MiB: 62 in batches, 28 in their copies in appends, and 20 in the outputs of calls that waited for them.
+**Causes**, from three heap dumps. A resumable call records its output and its callees' replies.
 
-**Partial fix.** The limit of each backlog is a sixteenth of the heap, between 16 and 48 MiB. Commands are refused at two thirds of it, as before.
+1. The backlogs for the log and the store had limits of 48 MiB that did not scale with the heap.
+2. A reply counted against `CallMemory` only once its caller's next step ran, and that step waited for the backlog.
+3. The backlog was checked only before a step, and any number of steps run at once.
 
-**Cost.** With a heap below 768 MiB, a slow log or disk causes refusals earlier.
+**Fix.** Each backlog's limit is a sixteenth of the heap, between 16 and 48 MiB. A reply counts from its arrival: without the memory, a resumable caller is deferred, and any other gets a failure.
+A step that has ended waits for the backlog before it is recorded.
 
-**Still open.** The script crashed the owner in 4 of 4 runs before, and in 2 of 5 after. A second heap dump had 45 MiB of batches despite the limit of 16 MiB, probably because the limit is checked
-before a step runs, and many run at once. Another 41 MiB were callees' outputs in `Call.callOutputs`. No test shows these two. Each repetition also reads its own copy of the recorded output (`Resumption.resume`), outside `CallMemory`. That did not fill the heap here.
+**Attempts that failed.** With only the first fix, the script still ended the owner in 2 of 5 runs. With the second it passed 4 of 4, but a variant with 150 keys in place of 8 failed 3 of 3.
 
-**Tests.** `RecordedOutputMemoryTest.logBacklogScalesWithTheHeap`, and the expected failure `concurrentRepetitionsStayWithinTheCallBudget`.
+**Cost.** With a heap below 768 MiB, a slow log or disk causes refusals earlier. A step that waits for the backlog holds its key.
+
+**Tests.** `RecordedOutputMemoryTest`, `ChildDeferralTest`. An earlier test counted the copies of one output in the responses of repetitions. Only that test retained them: the HTTP server bounds unread responses.

@@ -1,0 +1,7 @@
+# A new member changed the order of a resumed child's JSON
+
+- **Found by** a model-written test of the clients: 10 of 10 children were interrupted between their debit and their credit by a graceful deployment.
+- **Causes.** A set is sorted by its elements' JSON, and `1}` follows `12}` while `1,` precedes `12,`. And an older version appended a member that it kept, where the newer one writes it at its own position.
+- **Fix.** For the comparison with the record, `DefaultMembers` sorts each array that was sorted again, without the default members. A kept member keeps its position.
+- **Not covered.** A set that an older version has rewritten is in that version's order. If the kept members order it differently, a newer version that repeats that step stops, and lists the request.
+- **Tests.** `DefaultMembersTest`, `UnknownMembersTest`.

@@ -1,0 +1,16 @@
+# An older version swapped or erased the new members of elements
+
+- **Found by** a model-written test of the clients, in five forms. Each got status 200.
+
+| an older version | result | cause |
+|---|---|---|
+| rewrote a value with a `Set` whose elements have maps | two payees swapped IBANs | The lookup of an element used another element as its template, and fell back to the index. |
+| rewrote a `Set` with elements that differ only in the new member | one element and all IBANs were gone | An array whose size changed in decoding was skipped. |
+| moved an element to another list | its IBAN was gone | Each array was examined alone. |
+| replaced an object with a list's element | the element got the object's IBAN | The member kept its path. |
+| rewrote a value with `-0.0` | all new members were gone | `BigDecimal` has no negative zero, so no candidate read back. |
+
+- **Fix.** `ElementMatcher` matches elements by the members that both versions have, and never by index. An unchanged array whose elements it cannot match keeps its stored form.
+  An object that has left its path is looked up in the whole value. Where that is not certain, the write is refused or deferred, like a change of an element.
+- **Cost.** More writes of a version that lacks a member get 422, such as one that removes an element and adds one of the same type to another list.
+- **Test.** `UnknownMembersTest`.
