@@ -12,10 +12,13 @@ import dev.untaint.simulator.invariant.Violation;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.DrainWorkload;
 import dev.untaint.simulator.workload.GrowthWorkload;
+import dev.untaint.simulator.workload.JoinWorkload;
 import dev.untaint.simulator.workload.RandomWorkload;
+import dev.untaint.simulator.workload.RetirementWorkload;
 import dev.untaint.simulator.workload.ServiceKey;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -27,6 +30,8 @@ public final class RandomRun {
     /** The promise of a violation that is an exception in a state machine. */
     public static final String NO_EXCEPTION = "no exception";
 
+    private static final String RETIREMENT = "retirement";
+    private static final long MAX_RETIREMENT_MILLIS = 120_000;
     private static final double HEAVY_PROBABILITY = 0.02;
     private static final double MAX_CLOCK_DRIFT = 0.05;
     private static final int MAX_MILESTONE_BURSTS = 40;
@@ -50,6 +55,8 @@ public final class RandomRun {
         SMALL,
         /** As {@link #SMALL} at first. Then log groups and shards are added, and streams move. */
         GROWING,
+        /** As {@link #GROWING}. Also, processes join, and a service is retired and reinstated. */
+        MEMBERSHIP,
         /** 30 log groups and 1,800 shards, of which some are always slow or down until the faults are healed. */
         LARGE
     }
@@ -72,8 +79,8 @@ public final class RandomRun {
     public RunResult run() {
         List<Violation> violations;
         try {
-            runWithFaults();
-            violations = simulation.finish();
+            violations = new ArrayList<>(runWithFaults());
+            violations.addAll(simulation.finish());
         } catch (RuntimeException | AssertionError error) {
             StringWriter stackTrace = new StringWriter();
             error.printStackTrace(new PrintWriter(stackTrace));
@@ -128,15 +135,13 @@ public final class RandomRun {
                 .toList();
     }
 
-    private void runWithFaults() {
+    /** Returns the violations that {@link Simulation#finish} does not check. */
+    private List<Violation> runWithFaults() {
         RandomGenerator random = events.getRandom();
         Cluster cluster = simulation.getCluster();
+        List<ServiceKey> keys = createKeys();
         var workload = new RandomWorkload(
-                cluster,
-                simulation.getClients(),
-                simulation.getAdministrator(),
-                simulation.getResponder(),
-                createKeys());
+                cluster, simulation.getClients(), simulation.getAdministrator(), simulation.getResponder(), keys);
         long durationMicros = events.drawMicros(1_500, 10_000);
         int requestCount = scale == Scale.LARGE
                 ? 5_000
@@ -145,8 +150,15 @@ public final class RandomRun {
         workload.start(durationMicros, requestCount);
         DrainWorkload.start(cluster, simulation.getAdministrator(), durationMicros);
         GrowthWorkload growth = new GrowthWorkload(cluster, simulation.getAdministrator());
-        if (scale == Scale.GROWING) {
+        if (scale == Scale.GROWING || scale == Scale.MEMBERSHIP) {
             growth.start(durationMicros);
+        }
+        RetirementWorkload retirement = null;
+        if (scale == Scale.MEMBERSHIP) {
+            JoinWorkload.start(cluster, simulation.getAdministrator(), durationMicros);
+            retirement = new RetirementWorkload(
+                    cluster, simulation.getAdministrator(), simulation.getClients(), events.drawElement(keys));
+            retirement.start(durationMicros);
         }
 
         FaultInjector faults =
@@ -180,5 +192,15 @@ public final class RandomRun {
         if (rollback != null) {
             rollback.injectFault(workload::submitBurst);
         }
+        return retirement == null ? List.of() : finishRetirement(retirement);
+    }
+
+    private List<Violation> finishRetirement(RetirementWorkload retirement) {
+        if (!events.runUntil(retirement::isFinished, MAX_RETIREMENT_MILLIS)) {
+            return List.of(new Violation(RETIREMENT, "the service was not retired and reinstated"));
+        }
+        return retirement.getAcceptedProbes().stream()
+                .map(request -> new Violation(RETIREMENT, "a retired service acknowledged " + request))
+                .toList();
     }
 }

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes, logs and network of one simulation. The constructor starts every node. */
@@ -48,6 +49,7 @@ public final class Cluster {
     private final ReplicaSet<Coordinator> metadataLog;
     private final List<LogNode> logNodes = new ArrayList<>();
     private final List<ShardNode> shardNodes = new ArrayList<>();
+    private final List<ShardNode> joinedNodes = new ArrayList<>();
     private final List<String> earlyGrants = new ArrayList<>();
     private long retentionMillis;
     private @Nullable Supplier<SpillFile> spillFiles;
@@ -78,10 +80,20 @@ public final class Cluster {
 
     /** Starts a shard that is not part of the layout yet. */
     public ShardNode startShard(String service, int group) {
-        shardNodes.add(new ShardNode(
-                this,
-                new ShardInfo(shardNodes.size(), service, getShardNodes(service).size(), group)));
+        long index = shardNodes.stream()
+                .filter(node -> node.getInfo().service().equals(service))
+                .count();
+        shardNodes.add(new ShardNode(this, new ShardInfo(shardNodes.size(), service, (int) index, group)));
         return shardNodes.getLast();
+    }
+
+    /** Starts a process without a home shard. The log nodes refuse it while the metadata group lacks its member. */
+    public ShardNode startJoinedNode(String service) {
+        int nodeId = NodeIds.FIRST_JOINED_NODE + joinedNodes.size();
+        network.addPartition((sender, receiver) ->
+                sender == nodeId && NodeIds.isLogNode(receiver) && !durableState.hasMember(nodeId));
+        joinedNodes.add(new ShardNode(this, new ShardInfo(nodeId, service, nodeId, 0)));
+        return joinedNodes.getLast();
     }
 
     /** Starts the nodes of the next log group. */
@@ -194,12 +206,15 @@ public final class Cluster {
         return logNodes.subList(0, NodeIds.REPLICA_COUNT);
     }
 
+    /** Returns the home machines in the order of their shards, and then those of the joined processes. */
     public List<ShardNode> getShardNodes() {
-        return shardNodes;
+        return joinedNodes.isEmpty()
+                ? shardNodes
+                : Stream.concat(shardNodes.stream(), joinedNodes.stream()).toList();
     }
 
     public List<ShardNode> getShardNodes(String service) {
-        return shardNodes.stream()
+        return getShardNodes().stream()
                 .filter(node -> node.getInfo().service().equals(service))
                 .toList();
     }
@@ -242,6 +257,9 @@ public final class Cluster {
     }
 
     public Node getNode(int nodeId) {
+        if (NodeIds.isJoinedNode(nodeId)) {
+            return joinedNodes.get(nodeId - NodeIds.FIRST_JOINED_NODE);
+        }
         return NodeIds.isLogNode(nodeId) ? logNodes.get(nodeId - NodeIds.ofLogNode(0, 0)) : shardNodes.get(nodeId);
     }
 

@@ -254,6 +254,18 @@ public final class DurableState {
         return coordinator.getLayoutStatus().topology();
     }
 
+    /** Returns whether each group of the layout has all of its changes. */
+    public boolean isLayoutFollowed() {
+        Topology topology = getTopology();
+        return groups.stream()
+                .limit(topology.getGroupCount())
+                .allMatch(group -> group.getTopology().getVersion() >= topology.getVersion());
+    }
+
+    public boolean hasMember(int nodeId) {
+        return coordinator.hasMember(nodeId);
+    }
+
     public List<Move> getMoves() {
         return coordinator.getPlacementStatus().state().moves();
     }

@@ -1,5 +1,6 @@
 package dev.untaint.simulator.cluster;
 
+import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.host.ShardHost;
 import dev.untaint.core.placement.Member;
@@ -15,7 +16,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 
-/** The home machine of a shard. A replacement can start while the previous process still runs and takes requests. */
+/**
+ * The home machine of a shard, or that of a joined process. A replacement can start while the previous process still
+ * runs and takes requests.
+ */
 public final class ShardNode implements Node {
     private final Cluster cluster;
     private final ShardInfo info;
@@ -49,25 +53,17 @@ public final class ShardNode implements Node {
 
     private void startInstance(SimulatedDisk disk) {
         SimulatedProcess process = new SimulatedProcess(cluster.getEvents(), clock);
-        var self = new Member(
-                info.id(),
-                info.getName(),
-                info.service(),
-                info.getName(),
-                1,
-                "",
-                info.getName(),
-                1,
-                Member.State.ACTIVE);
         ShardHost host = new ShardHost(
-                self,
+                createMember(),
                 cluster.getTopology(),
                 cluster.getOptions().shardOptions(),
                 cluster.getNetwork().createEnvironment(info.id(), process),
                 cluster.createServiceCode(process),
                 disk,
                 _ -> {});
-        host.addHomeShard(info, disk.openStores(info.id()));
+        if (NodeIds.isShard(info.id())) {
+            host.addHomeShard(info, disk.openStores(info.id()));
+        }
         Consumer<Envelope> onMessage = envelope -> host.onMessage(envelope.sender(), envelope.toSentMessage());
         cluster.getNetwork().attach(info.id(), new SimulatedNetwork.Endpoint(process, onMessage, host::onDisconnect));
         instances.removeIf(instance -> instance.process().isCrashed());
@@ -75,6 +71,12 @@ public final class ShardNode implements Node {
         process.executeAfter(0, host::start);
     }
 
+    public Member createMember() {
+        String name = info.getName();
+        return new Member(info.id(), name, info.service(), name, 1, "", name, 1, Member.State.ACTIVE);
+    }
+
+    /** That of a joined process has its node id, and is of no shard. */
     public ShardInfo getInfo() {
         return info;
     }

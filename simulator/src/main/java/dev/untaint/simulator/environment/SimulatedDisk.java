@@ -2,6 +2,8 @@ package dev.untaint.simulator.environment;
 
 import dev.untaint.core.host.ShardStores;
 import dev.untaint.core.store.InMemoryStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -10,6 +12,7 @@ import java.util.TreeMap;
 public final class SimulatedDisk implements ShardStores {
     private final EventQueue events;
     private final Map<Integer, SimulatedStore> stores = new TreeMap<>();
+    private boolean isReadOnly;
 
     public SimulatedDisk(EventQueue events) {
         this.events = events;
@@ -25,6 +28,11 @@ public final class SimulatedDisk implements ShardStores {
         return stores.isEmpty() ? new SimulatedStore(events) : events.drawElement(List.copyOf(stores.values()));
     }
 
+    /** Makes the opening of any further store fail. */
+    public void setReadOnly(boolean isReadOnly) {
+        this.isReadOnly = isReadOnly;
+    }
+
     public void recover(SimulatedStore.Recovery recovery) {
         stores.values().forEach(store -> store.recover(recovery));
     }
@@ -36,6 +44,9 @@ public final class SimulatedDisk implements ShardStores {
 
     @Override
     public Stores openStores(int shardId) {
+        if (isReadOnly) {
+            throw new UncheckedIOException(new IOException("the simulated disk is read-only"));
+        }
         return new Stores(getStore(shardId), new InMemoryStore());
     }
 
