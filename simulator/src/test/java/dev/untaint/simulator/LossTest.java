@@ -368,6 +368,26 @@ class LossTest {
     }
 
     @Test
+    void streamMovesOnlyAfterItsShardHasAppliedALostRepairAgain() {
+        scenario.runCommand(FORGER, B, add(100));
+        GroupBackup old = GroupBackup.create(cluster, 1);
+        runRepair(1_000, 1);
+        old.restore();
+        assertStopped(B, 1);
+        scenario.getShard(B).getProcess().crash();
+        old.acceptLoss();
+        scenario.runFor(2_000);
+
+        submit(new MetadataCommand.ChangeLayout(new LayoutChange.MoveStream(1, 0)));
+        scenario.runFor(3_000);
+        scenario.getShard(B).restart(SimulatedStore.Recovery.INTACT);
+        scenario.waitUntil(
+                "the move is complete", () -> !cluster.getDurableState().hasTransfer());
+
+        assertValue(B, 10);
+    }
+
+    @Test
     void coordinatorKnowsWhetherAGroupRuns() {
         GroupBackup old = GroupBackup.create(cluster, 1);
         scenario.runCommand(USER, B, set(500));

@@ -63,7 +63,9 @@ final class CopySource {
         }
         long sequence = layout.getFollowed().sequence();
         LayoutChange change = layout.getTransfer().change();
-        if (change instanceof LayoutChange.SplitShard split) {
+        if (hasLostRepair(GroupLayout.getSourceShardId(change))) {
+            propose(new GroupCommand.AbortHandover(sequence));
+        } else if (change instanceof LayoutChange.SplitShard split) {
             decideSplit(
                     sequence,
                     Objects.requireNonNull(sessions.get(split.sourceShardId())).getStream());
@@ -72,6 +74,16 @@ final class CopySource {
             sessions.remove(GroupLayout.getSourceShardId(change));
             propose(new GroupCommand.SealCopy(sequence));
         }
+    }
+
+    /** After an accepted loss, only this group has the work of a repair that the coordinator lists as done. */
+    private boolean hasLostRepair(int shardId) {
+        PreparedRepair unfinished = term.state.findUnfinished();
+        return term.state.getLineage().isResuming()
+                || (unfinished != null
+                        && unfinished.shardsWithWork().contains(shardId)
+                        && term.state.getStream(shardId).summary().finishedEpoch()
+                                < unfinished.closure().epoch());
     }
 
     private void decideSplit(long sequence, StreamSession session) {

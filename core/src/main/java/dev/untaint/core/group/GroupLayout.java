@@ -315,6 +315,10 @@ final class GroupLayout {
         for (LayoutChange change : topology.getChanges()) {
             if (change instanceof LayoutChange.AddService added) {
                 added.shards().forEach(shard -> history.registerStream(shard.id(), added.service()));
+            } else if (change instanceof LayoutChange.SplitShard split) {
+                // A target that has lost its copy stores the stream under the shard's own id.
+                history.registerStream(
+                        split.shardId(), topology.getShard(split.shardId()).service());
             }
         }
     }
