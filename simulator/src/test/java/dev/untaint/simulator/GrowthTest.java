@@ -1,6 +1,7 @@
 package dev.untaint.simulator;
 
 import static dev.untaint.simulator.Scenario.A;
+import static dev.untaint.simulator.Scenario.B;
 import static dev.untaint.simulator.Scenario.FORGER;
 import static dev.untaint.simulator.Scenario.GET;
 import static dev.untaint.simulator.Scenario.USER;
@@ -15,6 +16,7 @@ import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.shard.stream.ShardOptions;
 import dev.untaint.simulator.cluster.ClusterOptions;
@@ -216,6 +218,34 @@ class GrowthTest {
         scenario.waitUntil("the split is complete", () -> !durableState.hasTransfer());
         assertThat(longCall.isAcknowledged()).isTrue();
         assertThat(scenario.getShard(key).getNodeId()).isEqualTo(2);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void abortedHandoverOfASplitInterruptsNoChildThatHasFinished() {
+        startScenario(ClusterOptions.LONG_RETENTION_MILLIS);
+        ServiceKey key = findKeyOfNewShard();
+        var drains =
+                scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.ShardDirective directive
+                        && directive.layout().drain() != null);
+        scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.KeysDrained);
+        submitSplit();
+        drains.waitForMessage();
+        var acks = scenario.holdMessages(
+                envelope -> envelope.receiver() == 0 && envelope.message() instanceof StreamMessage.AppendAck);
+        scenario.runCommand(USER, B, new Instruction.Send(Program.createCommand(key, add(1)), 0));
+        scenario.runFor(50);
+
+        drains.release();
+        scenario.runFor(200);
+        acks.release();
+        scenario.waitUntil("the handover is aborted", () -> !durableState.isHandingOver());
+        submitCommand(new MetadataCommand.CancelLayoutChange());
+        scenario.runFor(5_000);
+
+        assertThat(scenario.listDurableRecords(B, StreamRecord.SendCompleted.class))
+                .extracting(StreamRecord.SendCompleted::outcome)
+                .containsExactly(Outcome.OK);
         scenario.assertPromisesHold();
     }
 

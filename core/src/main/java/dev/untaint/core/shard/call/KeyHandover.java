@@ -132,7 +132,8 @@ public final class KeyHandover {
                 .toList();
         HandoverRule rule = createRule();
         long now = context.getMonotonicMillis();
-        if (!calls.stream().allMatch(call -> rule.canLeaveCall(call, now))
+        // A child whose handler has ended has no journal, so this shard could not resume it if the split is aborted.
+        if (!calls.stream().allMatch(call -> !call.executionEnded && rule.canLeaveCall(call, now))
                 || (!isOverdue() && parts.effects.isAttempting(this::isDraining))) {
             return false;
         }
