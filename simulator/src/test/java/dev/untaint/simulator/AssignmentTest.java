@@ -51,6 +51,23 @@ class AssignmentTest {
     }
 
     @Test
+    void passesOverAProcessThatCannotOpenAStore() {
+        ShardNode broken = cluster.startJoinedNode(B.service());
+        broken.getNewestInstance().disk().setReadOnly(true);
+        submit(new MetadataCommand.SaveMember(broken.createMember()));
+        scenario.runFor(2_000);
+
+        listHosts(home).forEach(node -> node.getProcess().crash());
+        scenario.runFor(20_000);
+
+        assertThat(cluster.listServingInstances(home.getInfo())).hasSize(1);
+        assertThat(broken.getNewestInstance().host().findReadinessError()).isPresent();
+        broken.getNewestInstance().disk().setReadOnly(false);
+        scenario.runFor(5_000);
+        assertThat(broken.getNewestInstance().host().findReadinessError()).isEmpty();
+    }
+
+    @Test
     void replacesAStandbyOnlyAfterTheTimeOfARestart() {
         listHosts(home).stream()
                 .filter(node -> !node.equals(home))

@@ -23,6 +23,7 @@ import dev.untaint.core.shard.ShardMetrics;
 import dev.untaint.core.shard.call.PendingReplies;
 import dev.untaint.core.shard.stream.Counter;
 import dev.untaint.core.shard.stream.ShardOptions;
+import dev.untaint.core.shard.stream.StoreWriter;
 import dev.untaint.core.step.ServiceCode;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.EnumMap;
@@ -31,8 +32,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -89,8 +92,8 @@ public final class ShardHost {
     private final Set<Integer> requestedShardIds = new TreeSet<>();
     /** The shards whose stores are being opened or deleted. */
     private final Set<Integer> busyShardIds = new HashSet<>();
-    /** The shards whose stores could not be opened at the last attempt. */
-    private final Set<Integer> failedShardIds = new HashSet<>();
+    /** The shards whose stores could not be opened at the last attempt, with the time of the first failure. */
+    private final Map<Integer, Long> failureMillisByShard = new TreeMap<>();
     /** The counts of the shards that are no longer hosted. */
     private final Map<Counter, Long> earlierCounts = new EnumMap<>(Counter.class);
 
@@ -242,7 +245,8 @@ public final class ShardHost {
         if (member != null && member.state() == Member.State.REMOVED) {
             return Optional.of("the process has been removed");
         }
-        if (shards.values().stream().anyMatch(hosted -> hosted.shard.isStoreFailing())) {
+        if (shards.values().stream().anyMatch(hosted -> hosted.shard.isStoreFailing())
+                || reportUnopenedShards().findAny().isPresent()) {
             return Optional.of("a store keeps failing, so the disk may be full or broken");
         }
         if (countShards(ShardReport.Role.SERVING) == 0
@@ -334,7 +338,7 @@ public final class ShardHost {
 
     private PlacementMessage.Readiness prepareTakeover(int shardId) {
         HostedShard hosted = shards.get(shardId);
-        if (host.stopping || !NodeIds.isShard(shardId) || failedShardIds.contains(shardId)) {
+        if (host.stopping || !NodeIds.isShard(shardId) || failureMillisByShard.containsKey(shardId)) {
             return PlacementMessage.Readiness.UNAVAILABLE;
         }
         requestedShardIds.add(shardId);
@@ -387,10 +391,20 @@ public final class ShardHost {
                             host.self,
                             processId,
                             host.stopping,
-                            shards.values().stream()
-                                    .map(hosted -> hosted.createReport(nowMillis))
+                            Stream.concat(
+                                            shards.values().stream().map(hosted -> hosted.createReport(nowMillis)),
+                                            reportUnopenedShards())
                                     .toList()));
         }
+    }
+
+    /** Returns a report for each store that has kept failing to open. */
+    private Stream<ShardReport> reportUnopenedShards() {
+        return failureMillisByShard.entrySet().stream()
+                .filter(failure ->
+                        host.getMonotonicMillis() - failure.getValue() >= StoreWriter.PERSISTENT_FAILURE_MILLIS)
+                .map(failure ->
+                        new ShardReport(failure.getKey(), ShardReport.Role.UNAVAILABLE, 0, false, 0, true, false));
     }
 
     private void addShard(int shardId) {
@@ -405,7 +419,7 @@ public final class ShardHost {
                     .submit(
                             () -> stores.openStores(shardId),
                             opened -> {
-                                failedShardIds.remove(shardId);
+                                failureMillisByShard.remove(shardId);
                                 busyShardIds.remove(shardId);
                                 ShardOptions options = host.options.withFeedMemoryBytes(
                                         host.options.feedMemoryBytes() / GUEST_FEED_DIVISOR);
@@ -415,7 +429,7 @@ public final class ShardHost {
                                 hosted.shard.startAsStandby();
                             },
                             error -> {
-                                failedShardIds.add(shardId);
+                                failureMillisByShard.putIfAbsent(shardId, host.getMonotonicMillis());
                                 onStoreFailure(shardId, error);
                             });
         }

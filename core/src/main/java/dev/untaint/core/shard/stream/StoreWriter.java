@@ -37,7 +37,7 @@ public final class StoreWriter {
     /** Failures with longer gaps between them are unrelated. */
     private static final long MAX_FAILURE_GAP_MILLIS = 2_000;
 
-    private static final long PERSISTENT_FAILURE_MILLIS = 3_000;
+    public static final long PERSISTENT_FAILURE_MILLIS = 3_000;
 
     /** A task that takes this long is taken as hung. It is far above a write stall of a slow disk. */
     private static final long HUNG_TASK_MILLIS = 45_000;
