@@ -7,3 +7,4 @@
 - **Left:** If the log and all those homes start empty, the group serves until a standby or a joined process reports. Only a wait at every first start would cover that. A witness that is silent for more than 5 s is missed too.
 - **Cost:** A restart of a whole cluster takes up to 5 s longer, and so does a first start with a process down.
 - **Test:** `LossWitnessTest.emptyLogServesNothingBeforeARunningProcessHasReportedTheLoss`, `oldLogServesNothingBeforeTheLatestOwnerHasReportedTheLoss` and `firstStartWaitsOnlyForAProcessThatIsDown`.
+  `emptyLogAndHomesServeNothingBeforeAJoinedProcessHasReportedTheLoss` is expected to fail.

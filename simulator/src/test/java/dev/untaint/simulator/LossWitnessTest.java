@@ -13,9 +13,11 @@ import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.coordinator.CommandResult;
 import dev.untaint.core.coordinator.Coordinator;
 import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.core.lineage.Branch;
 import dev.untaint.core.lineage.HistoryMark;
 import dev.untaint.core.lineage.StreamReceipt;
 import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.placement.Member;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.shard.stream.ShardOptions;
@@ -26,6 +28,7 @@ import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.cluster.GroupBackup;
 import dev.untaint.simulator.cluster.LogNode;
 import dev.untaint.simulator.cluster.ShardNode;
+import dev.untaint.simulator.environment.Envelope;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.ServiceKey;
 import java.util.ArrayList;
@@ -290,6 +293,59 @@ class LossWitnessTest {
         scenario.runFor(5_000);
 
         assertThat(hasGroupStopped(cluster)).as("the group has stopped").isFalse();
+    }
+
+    @Test
+    void claimUnderTheIdOfAJoinedProcessStopsNoGroup() {
+        scenario.runCommand(USER, B, set(500));
+        var mark = new HistoryMark(1, new Branch(1, Long.MAX_VALUE, 0), 1);
+        var claim = new StreamMessage.CheckReceipt(new StreamReceipt(mark, 0, Long.MAX_VALUE));
+
+        cluster.getLogNodes()
+                .forEach(node ->
+                        cluster.getNetwork().inject(new Envelope(NodeIds.FIRST_JOINED_NODE, node.getNodeId(), claim)));
+        scenario.runFor(1_000);
+
+        assertThat(hasGroupStopped(cluster)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptanceKeepsARemovalThatARunningProcessRemembers(boolean isJoinLost) {
+        GroupBackup beforeJoin = GroupBackup.create(cluster, 0);
+        Member member = cluster.startJoinedNode(B.service()).createMember();
+        submit(new MetadataCommand.SaveMember(member));
+        GroupBackup old = isJoinLost ? beforeJoin : GroupBackup.create(cluster, 0);
+        submit(new MetadataCommand.SetMemberState(member.name(), Member.State.REMOVED));
+        scenario.runCommand(USER, B, set(500));
+        scenario.runFor(2_000);
+
+        old.restore();
+        scenario.waitUntil("the group stops", () -> hasGroupStopped(cluster));
+        scenario.runFor(1_000);
+        old.acceptLoss();
+        scenario.runFor(10_000);
+
+        assertThat(cluster.getMetadataNodes().getFirst().getCoordinator().findMemberConflict(member))
+                .contains("has been removed");
+    }
+
+    @Test
+    @ExpectedFailure(message = "a home with an empty store serves")
+    void emptyLogAndHomesServeNothingBeforeAJoinedProcessHasReportedTheLoss() {
+        scenario.runCommand(USER, B, set(500));
+        ShardNode standby = cluster.startJoinedNode(B.service());
+        submit(new MetadataCommand.SaveMember(standby.createMember()));
+        scenario.runFor(5_000);
+
+        GroupBackup.createEmpty(cluster, 0).restore();
+        restartShard(A, new InMemoryStore());
+        restartShard(B, new InMemoryStore());
+        boolean hasServed = cluster.getEvents().runUntil(() -> isServing(B), 4_000);
+        submit(new MetadataCommand.SaveMember(standby.createMember()));
+
+        scenario.waitUntil("the group stops", () -> hasGroupStopped(cluster));
+        assertThat(hasServed).as("a home with an empty store serves").isFalse();
     }
 
     /** Replaces the messages of the shard of {@link Scenario#B} with a receipt that the log has never given. */

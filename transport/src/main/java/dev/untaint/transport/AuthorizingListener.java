@@ -1,5 +1,6 @@
 package dev.untaint.transport;
 
+import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.MessagePolicy;
 import dev.untaint.core.message.Routed;
@@ -18,7 +19,7 @@ final class AuthorizingListener implements TransportListener {
     private final NodeDirectory directory;
     private final MessagePolicy policy;
 
-    /** An id never changes its service, so the entries stay valid. */
+    /** Has no joined process, since another one may get its id after an accepted loss. */
     private final Int2ObjectMap<String> servicesById = new Int2ObjectOpenHashMap<>();
 
     private long refusedCount;
@@ -64,6 +65,9 @@ final class AuthorizingListener implements TransportListener {
     }
 
     private @Nullable String findService(int id) {
+        if (NodeIds.isJoinedNode(id)) {
+            return directory.findService(id);
+        }
         String service = servicesById.get(id);
         if (service == null && (service = directory.findService(id)) != null) {
             servicesById.put(id, service);

@@ -85,8 +85,15 @@ public final class NodeDirectory {
         return NodeIds.isLogNode(nodeId) ? getClusterFile().getSpareNodes() : List.of();
     }
 
+    /** A removal is final, also if the metadata group has lost it. */
     public void putMember(Member member) {
-        members.put(member.nodeId(), member);
+        members.merge(
+                member.nodeId(),
+                member,
+                (previous, next) -> previous.state() == Member.State.REMOVED
+                                && previous.name().equals(next.name())
+                        ? previous
+                        : next);
     }
 
     /** Returns the service of a node id or a shard id, or null if there is none. */

@@ -133,6 +133,7 @@ class TransportTest extends TransportTestBase {
 
         Member member = cluster.getServiceNodes().getFirst().toMember();
         receiver.transport.getDirectory().putMember(member.withState(Member.State.REMOVED));
+        receiver.transport.getDirectory().putMember(member); // The metadata group has lost the removal.
         removed.send(1, 2, 0);
 
         await().during(Duration.ofMillis(500)).until(() -> !receiver.receivedIds.contains(2L));

@@ -2,6 +2,7 @@ package dev.untaint.core.cluster;
 
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.Routed;
+import dev.untaint.core.message.StreamMessage;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 
 /**
@@ -26,7 +27,9 @@ public final class ShardAddresses {
     public void deliverMessage(int nodeId, Message message, Receiver receiver) {
         senderNodeId = nodeId;
         try {
-            if (!(message instanceof Routed routed)) {
+            if (message instanceof StreamMessage.FromShard && !NodeIds.isShard(nodeId)) {
+                return; // A joined process has no stream of its own.
+            } else if (!(message instanceof Routed routed)) {
                 senderShardId = nodeId;
                 receiver.onMessage(nodeId, message);
             } else if (NodeIds.isShard(routed.senderId())) {

@@ -2,6 +2,7 @@ package dev.untaint.core.coordinator;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.cluster.Topology;
@@ -41,6 +42,9 @@ final class PlacementControl {
 
     private static final long MIN_TABLE_TERM_MILLIS = 10_000;
 
+    /** For this long after an accepted loss, nodes may report the removals that it has lost. */
+    private static final long LOST_REMOVAL_MILLIS = 600_000;
+
     private final CoordinatorTerm term;
     private final PlacementState state;
     private final PlacementTable table;
@@ -49,6 +53,7 @@ final class PlacementControl {
     private final Map<Integer, Long> subscribers = new TreeMap<>();
 
     private final Map<Integer, Member> unsavedMembers = new TreeMap<>();
+    private final Map<String, Member> lostRemovalsByName = new TreeMap<>();
     private final Map<String, Long> nextBalanceMillisByService = new HashMap<>();
     private Stamp sentVersion;
     private int sentLayoutVersion;
@@ -73,6 +78,7 @@ final class PlacementControl {
         MemberReport report = heartbeat.report();
         tableLost |= heartbeat.tableVersion().isAfter(table.getVersion());
         subscribers.put(senderNodeId, term.node.getMonotonicMillis());
+        addLostRemovals(senderNodeId, heartbeat.lostRemovals());
         if (report == null || report.member().nodeId() != senderNodeId) {
             return;
         }
@@ -87,6 +93,30 @@ final class PlacementControl {
         monitor.addReport(report);
         urgent |= report.shards().stream()
                 .anyMatch(shard -> isNewOwner(senderNodeId, shard, table.getAssignment(shard.shardId())));
+    }
+
+    /** A service's process is trusted only for its own service. */
+    private void addLostRemovals(int senderNodeId, List<Member> removals) {
+        Member sender = table.findMember(senderNodeId);
+        for (Member removed : removals) {
+            if (NodeIds.isJoinedNode(removed.nodeId())
+                    && lostRemovalsByName.size() < NodeIds.MAX_JOINED_NODES
+                    && (NodeIds.isLogNode(senderNodeId)
+                            || (sender != null && sender.service().equals(removed.service())))) {
+                lostRemovalsByName.put(removed.name(), removed);
+            }
+        }
+    }
+
+    /** The removal is refused while the process owns a shard. It is drained meanwhile, and the reports are repeated. */
+    private void repeatRemoval(Member removed) {
+        long acceptanceMillis = term.state.getLineage().getAcceptance().timeMillis();
+        if (term.getClusterMillis() - acceptanceMillis < LOST_REMOVAL_MILLIS
+                && state.findConflict(removed).isEmpty()) {
+            propose(new MetadataCommand.SaveMember(removed));
+            propose(new MetadataCommand.SetMemberState(removed.name(), Member.State.DRAINING));
+            propose(new MetadataCommand.SetMemberState(removed.name(), Member.State.REMOVED));
+        }
     }
 
     /** Returns whether a member lacks a report, and has not had the time for one in this term. */
@@ -131,6 +161,8 @@ final class PlacementControl {
         tableLost = false;
         unsavedMembers.values().forEach(member -> propose(new MetadataCommand.SaveMember(member)));
         unsavedMembers.clear();
+        lostRemovalsByName.values().forEach(this::repeatRemoval);
+        lostRemovalsByName.clear();
         planAssignments(now);
     }
 

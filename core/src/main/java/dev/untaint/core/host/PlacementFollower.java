@@ -6,6 +6,8 @@ import dev.untaint.core.message.PlacementMessage;
 import dev.untaint.core.placement.Member;
 import dev.untaint.core.placement.MemberReport;
 import dev.untaint.core.placement.PlacementTable;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,7 @@ public final class PlacementFollower {
     private final Network network;
     private final Consumer<Member> onMember;
     private final PlacementTable table = new PlacementTable();
+    private final List<Member> lostRemovals = new ArrayList<>();
     /** The leader that has answered the last heartbeat. */
     private int leaderNodeId = Member.NONE;
 
@@ -30,7 +33,8 @@ public final class PlacementFollower {
     }
 
     public void sendHeartbeat(int layoutVersion, @Nullable MemberReport report) {
-        var heartbeat = new PlacementMessage.Heartbeat(table.getVersion(), layoutVersion, report);
+        var heartbeat =
+                new PlacementMessage.Heartbeat(table.getVersion(), layoutVersion, report, List.copyOf(lostRemovals));
         for (int replica = 0; replica < NodeIds.REPLICA_COUNT; replica++) {
             int nodeId = NodeIds.ofLogNode(NodeIds.METADATA_GROUP, replica);
             if (leaderNodeId == Member.NONE || leaderNodeId == nodeId) {
@@ -45,10 +49,22 @@ public final class PlacementFollower {
         if (update.fromLeader()) {
             leaderNodeId = senderNodeId;
         }
+        List<Member> removed = update.delta().version().term()
+                        > table.getVersion().term()
+                ? table.streamMembers().filter(PlacementFollower::isRemoved).toList()
+                : List.of();
         boolean changed = table.applyDelta(update.delta());
         if (changed) {
+            lostRemovals.addAll(removed);
+            lostRemovals.removeIf(lost -> table.streamMembers()
+                    .anyMatch(member -> isRemoved(member) && member.name().equals(lost.name())));
             update.delta().members().forEach(onMember);
         }
         return changed;
+    }
+
+    /** A node of the cluster file that has got another id is listed as removed too. */
+    private static boolean isRemoved(Member member) {
+        return member.state() == Member.State.REMOVED && NodeIds.isJoinedNode(member.nodeId());
     }
 }

@@ -3,6 +3,7 @@ package dev.untaint.core.message;
 import dev.untaint.core.cluster.LayoutChange;
 import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.codec.Tag;
+import dev.untaint.core.placement.Member;
 import dev.untaint.core.placement.MemberReport;
 import dev.untaint.core.placement.PlacementTable;
 import java.util.List;
@@ -10,10 +11,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The messages by which nodes follow the placement table. Each may be lost, reordered or duplicated. Tags 105-111. */
 public sealed interface PlacementMessage extends Message {
-    /** Asks a replica of the metadata group for what is new. A log node sends no {@code report}. */
+    /**
+     * Asks a replica of the metadata group for what is new. A log node sends no {@code report}.
+     *
+     * @param lostRemovals the removed processes of an earlier term of the table that the present one has not removed
+     */
     @Tag(105)
     record Heartbeat(
-            Stamp tableVersion, int layoutVersion, @Nullable MemberReport report) implements PlacementMessage {}
+            Stamp tableVersion, int layoutVersion, @Nullable MemberReport report, List<Member> lostRemovals)
+            implements PlacementMessage {}
 
     /**
      * The answer to a heartbeat, also sent on each change. {@code layoutChanges} is empty unless there are new ones.
