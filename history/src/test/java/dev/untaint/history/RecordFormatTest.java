@@ -73,6 +73,17 @@ class RecordFormatTest {
     }
 
     @Test
+    void operationWithTheStoredOrderHasAFlagInTheTypeOfItsArgument() {
+        var apply = new Op.Apply("c", new Value.Int(1), "max", new Value.Int(2), new Value.Int(2), true);
+        var step = new StreamRecord.Step(STEP.request(), "1", "k", "h", TIME_MILLIS, 1, List.of(apply), null, 0, null);
+
+        byte[] bytes = StreamRecord.CODEC.encode(step);
+
+        assertThat(HexFormat.of().formatHex(bytes)).endsWith("55016302036d6178050404");
+        assertThat(((StreamRecord.Step) StreamRecord.CODEC.decode(bytes)).ops()).containsExactly(apply);
+    }
+
+    @Test
     void filesHaveTheirGoldenContent(@TempDir Path directory) throws Exception {
         Path checkpoint = Files.createDirectory(directory.resolve("checkpoint"));
         try (SegmentHistory history =

@@ -175,7 +175,8 @@ final class GeneratorContext implements CommandContext {
                     Access.encode(before),
                     operation.name(),
                     Access.encode(argument),
-                    Access.encode(after));
+                    Access.encode(after),
+                    true);
         }
         addAccess(access);
     }

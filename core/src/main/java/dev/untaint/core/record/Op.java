@@ -43,9 +43,18 @@ public sealed interface Op {
         }
     }
 
-    /** An operation that the service defines. */
+    /**
+     * An operation that the service defines.
+     *
+     * @param usesStoredOrder it has read sets and maps in their stored order; earlier releases used the hash order
+     */
     @Tag(5)
-    record Apply(String field, Value before, String operation, Value argument, Value after) implements Write {}
+    record Apply(String field, Value before, String operation, Value argument, Value after, boolean usesStoredOrder)
+            implements Write {
+        public Apply(String field, Value before, String operation, Value argument, Value after) {
+            this(field, before, operation, argument, after, false);
+        }
+    }
 
     @Tag(6)
     record Send(long childId, String service, String key, String handler, byte[] input, long delayMillis)

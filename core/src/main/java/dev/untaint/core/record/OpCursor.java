@@ -12,6 +12,7 @@ import java.util.List;
  * <pre>
  * header byte: | after type, or implicit (2) | before type, or result (2) | same field as before (1) | kind (3) |
  * then the field, unless it is the previous operation's, and the other components in declaration order.
+ * The type byte of an apply's argument also has STORED_ORDER.
  * Child ids and effect ids are differences from the request id.
  * </pre>
  */
@@ -43,6 +44,7 @@ public final class OpCursor {
     private static final int BEFORE_SHIFT = 4;
     private static final int AFTER_SHIFT = 6;
     private static final int TYPE_MASK = 3;
+    private static final int STORED_ORDER = 4;
 
     private final ByteReader reader;
     private final ByteSlice field = new ByteSlice();
@@ -60,6 +62,7 @@ public final class OpCursor {
     private int operandsOffset;
     private long number;
     private long createdId;
+    private boolean usesStoredOrder;
 
     OpCursor(ByteReader reader) {
         this.reader = reader;
@@ -119,7 +122,7 @@ public final class OpCursor {
             case Op.Apply apply -> {
                 ValueView.writeContent(writer, apply.before());
                 writer.writeString(apply.operation());
-                writer.writeByte(ValueView.getType(apply.argument()));
+                writer.writeByte(ValueView.getType(apply.argument()) | (apply.usesStoredOrder() ? STORED_ORDER : 0));
                 ValueView.writeContent(writer, apply.argument());
                 ValueView.writeContent(writer, apply.after());
             }
@@ -236,7 +239,13 @@ public final class OpCursor {
             case PUT -> new Op.Put(field.toString(), before.decode(), after.decode());
             case ADD -> new Op.Add(field.toString(), before.decode(), number);
             case APPLY ->
-                new Op.Apply(field.toString(), before.decode(), name.toString(), argument.decode(), after.decode());
+                new Op.Apply(
+                        field.toString(),
+                        before.decode(),
+                        name.toString(),
+                        argument.decode(),
+                        after.decode(),
+                        usesStoredOrder);
             case SEND ->
                 new Op.Send(
                         createdId, name.toString(), key.toString(), handler.toString(), payload.toByteArray(), number);
@@ -276,7 +285,9 @@ public final class OpCursor {
             case APPLY -> {
                 before.read(reader, getBeforeType());
                 name.read(reader);
-                argument.read(reader, reader.readByte());
+                int argumentType = reader.readByte();
+                usesStoredOrder = (argumentType & STORED_ORDER) != 0;
+                argument.read(reader, argumentType & ~STORED_ORDER);
                 after.read(reader, header >>> AFTER_SHIFT);
             }
             case SEND, EMIT -> {

@@ -61,10 +61,14 @@ public sealed interface FeedItem {
         }
     }
 
-    /** A service-defined operation, or an add that follows one. */
-    record OperationCall(String operation, Value argument) {
+    /** A service-defined operation, or an add that follows one. {@code usesStoredOrder} is that of its record. */
+    record OperationCall(String operation, Value argument, boolean usesStoredOrder) {
         /** No service can give an operation this name. */
         private static final String ADD = "";
+
+        public OperationCall(String operation, Value argument) {
+            this(operation, argument, true);
+        }
 
         public static OperationCall createAdd(long delta) {
             return new OperationCall(ADD, new Value.Int(delta));

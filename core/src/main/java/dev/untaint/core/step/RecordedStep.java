@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -93,6 +94,29 @@ public final class RecordedStep implements KeyView {
             }
         }
         return ops.size() == actualOps.size() ? -1 : commonCount;
+    }
+
+    /** Returns {@code operations}, with the recorded results of those that had an earlier release's order of sets. */
+    public Operations withEarlierResults(Operations operations) {
+        Iterator<Op.Apply> recordedOps = ops.stream()
+                .filter(Op.Apply.class::isInstance)
+                .map(Op.Apply.class::cast)
+                .iterator();
+        return new Operations() {
+            @Override
+            public boolean hasOperation(String name) {
+                return operations.hasOperation(name);
+            }
+
+            // If the step diverges, findMismatch compares the other components.
+            @Override
+            public Value applyOperation(String name, Value current, Value argument) {
+                Op.Apply recorded = recordedOps.hasNext() ? recordedOps.next() : null;
+                return recorded == null || recorded.usesStoredOrder()
+                        ? operations.applyOperation(name, current, argument)
+                        : recorded.after();
+            }
+        };
     }
 
     private static byte[] encodeOp(Op op) {

@@ -32,8 +32,10 @@ public interface ServiceCode extends Operations {
     /**
      * Applies an operation in a repair. Its step was acknowledged, so no check of the result may refuse it. It throws
      * {@link LaterVersionException} if the repair must wait for a deployment.
+     *
+     * @param usesStoredOrder the order of sets and maps that the operation first had
      */
-    default Value reapplyOperation(String name, Value current, Value argument) {
+    default Value reapplyOperation(String name, Value current, Value argument, boolean usesStoredOrder) {
         return applyOperation(name, current, argument);
     }
 

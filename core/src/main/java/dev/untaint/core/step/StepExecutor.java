@@ -177,7 +177,7 @@ public final class StepExecutor implements StepContext {
             limits.checkValue(argument);
             Value before = readValue(field);
             Op.Apply op = new Op.Apply(
-                    field, before, operation, argument, applyOperation(field, operation, before, argument));
+                    field, before, operation, argument, applyOperation(field, operation, before, argument), true);
             return addWrite(op, Limits.countUtf8Bytes(operation) + Limits.getValueBytes(argument));
         });
     }

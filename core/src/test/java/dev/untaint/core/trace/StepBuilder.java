@@ -56,7 +56,9 @@ final class StepBuilder {
 
     StepBuilder apply(String field, Value argument, BinaryOperator<Value> operation) {
         Value after = operation.apply(getValue(field), argument);
-        return addOp(new Op.Apply(field, getValue(field), "mix", argument, after));
+        // The argument decides the order, so that histories have both.
+        boolean usesStoredOrder = argument instanceof Value.Int(long number) && number % 2 == 0;
+        return addOp(new Op.Apply(field, getValue(field), "mix", argument, after, usesStoredOrder));
     }
 
     RequestInfo send() {

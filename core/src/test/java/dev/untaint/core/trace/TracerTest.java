@@ -175,6 +175,20 @@ class TracerTest {
     }
 
     @Test
+    void feedHasTheOrderOfSetsThatEachOperationHad() {
+        runAttack(step -> step.set("field", 1));
+        runUser(step -> step.apply("field", 1).apply("field", 2));
+
+        assertThat(TestRun.traceAttacker(cluster)
+                        .getFeed(0)
+                        .getCompensations()
+                        .getFirst()
+                        .operations())
+                .extracting("usesStoredOrder")
+                .containsExactly(false, true);
+    }
+
+    @Test
     void addsAfterASurvivingOperationAreKept() {
         runUser(step -> step.set("field", 1));
         RequestInfo attack = runAttack(step -> step.add("field", 1));

@@ -166,16 +166,16 @@ public final class ServiceHost implements ServiceCode {
 
     @Override
     public Value applyOperation(String name, Value current, Value argument) {
-        return evaluate(Objects.requireNonNull(service.operations().get(name)), current, argument, true);
+        return evaluate(Objects.requireNonNull(service.operations().get(name)), current, argument, true, true);
     }
 
     @Override
-    public Value reapplyOperation(String name, Value current, Value argument) {
+    public Value reapplyOperation(String name, Value current, Value argument, boolean usesStoredOrder) {
         Operation<?, ?> operation = Objects.requireNonNull(service.operations().get(name));
         return ScopedValue.where(ValueCodec.ON_LATER_VERSION, reason -> {
                     throw new LaterVersionException(reason);
                 })
-                .call(() -> evaluate(operation, current, argument, false));
+                .call(() -> evaluate(operation, current, argument, usesStoredOrder, false));
     }
 
     @Override
@@ -191,7 +191,7 @@ public final class ServiceHost implements ServiceCode {
                 if (!rule.holds(key, new FieldSnapshot(fields))) {
                     brokenRules.add(name);
                 }
-            } catch (RuntimeException error) {
+            } catch (RuntimeException | Error error) {
                 brokenRules.add(name + " (its evaluation failed: " + error + ")");
             }
         });
@@ -220,11 +220,11 @@ public final class ServiceHost implements ServiceCode {
     }
 
     private static <T, A> Value evaluate(
-            Operation<T, A> operation, Value current, Value argument, boolean verifiesResult) {
+            Operation<T, A> operation, Value current, Value argument, boolean usesStoredOrder, boolean verifiesResult) {
         T before = EarlierMapping.runForOperation(
-                () -> ValueCodec.decode(operation.valueType(), current, operation.name()));
+                usesStoredOrder, () -> ValueCodec.decode(operation.valueType(), current, operation.name()));
         A decoded = EarlierMapping.runForOperation(
-                () -> ValueCodec.decode(operation.argumentType(), argument, operation.name()));
+                usesStoredOrder, () -> ValueCodec.decode(operation.argumentType(), argument, operation.name()));
         T after = operation.body().apply(before, Objects.requireNonNull(decoded));
         ValueType<T> type = operation.valueType();
         return ValueCodec.copyUnknownMembers(

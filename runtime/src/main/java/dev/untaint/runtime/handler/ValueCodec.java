@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.exc.InvalidFormatException;
 import tools.jackson.databind.exc.InvalidTypeIdException;
+import tools.jackson.databind.exc.ValueInstantiationException;
 
 /** Converts between a service's objects and stored values. Arrays are copied, since the shard caches its own. */
 final class ValueCodec {
@@ -83,7 +84,9 @@ final class ValueCodec {
     private static boolean isUnknownConstant(JacksonException e) {
         return (e instanceof InvalidTypeIdException subtype && subtype.getTypeId() != null)
                 || (e instanceof InvalidFormatException format
-                        && format.getTargetType().isEnum());
+                        && format.getTargetType().isEnum())
+                || (e instanceof ValueInstantiationException creator
+                        && creator.getType().isEnumType());
     }
 
     private static Object decodeInteger(ValueType<?> type, long number, String name) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class EarlierMapping {
     private static final ScopedValue<Boolean> ENABLED = ScopedValue.newInstance();
 
-    private static final ScopedValue<Boolean> IN_OPERATION = ScopedValue.newInstance();
+    private static final ScopedValue<Boolean> OPERATION_HAS_HASH_ORDER = ScopedValue.newInstance();
 
     private EarlierMapping() {}
 
@@ -23,15 +23,12 @@ public final class EarlierMapping {
         return ENABLED.isBound();
     }
 
-    /**
-     * Runs {@code decoder} with the hash orders that are the same in every JVM. A repair runs an operation again, and
-     * does not know which release ran it first.
-     */
-    public static <T> @Nullable T runForOperation(Supplier<@Nullable T> decoder) {
-        return ScopedValue.where(IN_OPERATION, true).call(decoder::get);
+    /** Runs {@code decoder} with an operation's own order, which does not depend on the call that applies it. */
+    public static <T> @Nullable T runForOperation(boolean usesStoredOrder, Supplier<@Nullable T> decoder) {
+        return ScopedValue.where(OPERATION_HAS_HASH_ORDER, !usesStoredOrder).call(decoder::get);
     }
 
-    static boolean isInOperation() {
-        return IN_OPERATION.isBound();
+    static boolean usesHashOrder() {
+        return OPERATION_HAS_HASH_ORDER.orElse(isEnabled());
     }
 }

@@ -27,28 +27,22 @@ final class OrderedInstantiator extends ValueInstantiator.Base {
         public ValueInstantiator modifyValueInstantiator(
                 DeserializationConfig config, BeanDescription.Supplier bean, ValueInstantiator instantiator) {
             JavaType type = bean.getType();
-            StableHashes hashes = new StableHashes(config.getTypeFactory());
             if (type.hasRawClass(HashSet.class)) {
-                return new OrderedInstantiator(
-                        HashSet.class, LinkedHashSet::new, HashSet::new, hashes.isStable(type.getContentType()));
+                return new OrderedInstantiator(HashSet.class, LinkedHashSet::new, HashSet::new);
             }
             return type.hasRawClass(HashMap.class)
-                    ? new OrderedInstantiator(
-                            HashMap.class, LinkedHashMap::new, HashMap::new, hashes.isStable(type.getKeyType()))
+                    ? new OrderedInstantiator(HashMap.class, LinkedHashMap::new, HashMap::new)
                     : instantiator;
         }
     }
 
     private final Supplier<Object> ordered;
     private final Supplier<Object> hashed;
-    private final boolean hasStableHashes;
 
-    private OrderedInstantiator(
-            Class<?> type, Supplier<Object> ordered, Supplier<Object> hashed, boolean hasStableHashes) {
+    private OrderedInstantiator(Class<?> type, Supplier<Object> ordered, Supplier<Object> hashed) {
         super(type);
         this.ordered = ordered;
         this.hashed = hashed;
-        this.hasStableHashes = hasStableHashes;
     }
 
     static JacksonModule createModule() {
@@ -62,7 +56,6 @@ final class OrderedInstantiator extends ValueInstantiator.Base {
 
     @Override
     public Object createUsingDefault(DeserializationContext context) {
-        boolean keepsHashOrder = EarlierMapping.isEnabled() || (hasStableHashes && EarlierMapping.isInOperation());
-        return (keepsHashOrder ? hashed : ordered).get();
+        return (EarlierMapping.usesHashOrder() ? hashed : ordered).get();
     }
 }

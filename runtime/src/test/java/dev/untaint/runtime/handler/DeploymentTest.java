@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import dev.untaint.api.CommandHandler;
 import dev.untaint.api.CommandRef;
 import dev.untaint.api.Field;
@@ -23,11 +24,12 @@ import dev.untaint.core.step.Digests;
 import dev.untaint.core.step.Execution;
 import dev.untaint.core.step.Invocation;
 import dev.untaint.core.step.StepResult;
+import dev.untaint.runtime.json.EarlierMapping;
 import dev.untaint.transport.NodeEventLoop;
 import java.sql.Timestamp;
 import java.time.Instant;
-import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.SortedSet;
@@ -45,11 +47,18 @@ class DeploymentTest {
         BASIC
     }
 
+    enum Plan {
+        BASIC;
+
+        @JsonCreator
+        static Plan parseText(String text) {
+            return valueOf(text.toUpperCase(Locale.ROOT));
+        }
+    }
+
     record Sizes(Set<Integer> values) {}
 
     record Bids(SortedSet<Integer> values) {}
-
-    record Sellers(Set<Seller> values) {}
 
     record Seller(Tier tier, long rate) {}
 
@@ -105,7 +114,7 @@ class DeploymentTest {
                 .operation(new Operation<>("raise", SELLER.type(), ValueType.INT64, (seller, _) -> raiseRate(seller))));
 
         assertThat(host.applyOperation("raise", LATER_SELLER, new Value.Int(0))).isEqualTo(RAISED_SELLER);
-        assertThat(host.reapplyOperation("raise", LATER_SELLER, new Value.Int(0)))
+        assertThat(host.reapplyOperation("raise", LATER_SELLER, new Value.Int(0), true))
                 .isEqualTo(RAISED_SELLER);
     }
 
@@ -120,7 +129,7 @@ class DeploymentTest {
 
         assertThatThrownBy(() -> host.applyOperation("touch", Value.ABSENT, new Value.Int(1)))
                 .hasMessageContaining("would not read back");
-        assertThat(host.reapplyOperation("touch", Value.ABSENT, new Value.Int(1)))
+        assertThat(host.reapplyOperation("touch", Value.ABSENT, new Value.Int(1), true))
                 .isInstanceOf(Value.Bytes.class);
     }
 
@@ -238,21 +247,45 @@ class DeploymentTest {
     }
 
     @Test
-    void givesAnOperationTheHashOrderOnlyIfEveryJvmHasIt() {
+    void repairGivesAnOperationTheOrderThatItFirstHad() {
         ServiceHost host = createHost(Service.named("shop")
                 .operation(new Operation<>(
                         "first",
                         ValueType.json(Sizes.class),
                         ValueType.INT64,
-                        (sizes, _) -> new Sizes(Set.of(sizes.values.iterator().next()))))
-                .operation(new Operation<>("check", ValueType.json(Sellers.class), ValueType.INT64, (sellers, _) -> {
-                    assertThat(sellers.values).isInstanceOf(LinkedHashSet.class);
-                    return sellers;
-                })));
+                        (sizes, _) -> new Sizes(Set.of(sizes.values.iterator().next())))));
+        Value sizes = createJson("{'values':[2,16]}");
+        Value argument = new Value.Int(0);
 
-        assertThat(host.reapplyOperation("first", createJson("{'values':[2,16]}"), new Value.Int(0)))
-                .isEqualTo(createJson("{'values':[16]}"));
-        host.reapplyOperation("check", createJson("{'values':[]}"), new Value.Int(0));
+        assertThat(host.applyOperation("first", sizes, argument))
+                .isEqualTo(createJson("{'values':[2]}"))
+                .isEqualTo(EarlierMapping.runWith(() -> host.applyOperation("first", sizes, argument)))
+                .isEqualTo(host.reapplyOperation("first", sizes, argument, true));
+        var earlierCall = new FeedItem.OperationCall("first", argument, false);
+        assertThat(CleanValues.evaluateAll(host, List.of(new Evaluation(sizes, List.of(earlierCall), 0)))
+                        .getFirst()
+                        .values())
+                .containsExactly(createJson("{'values':[16]}"));
+    }
+
+    @Test
+    void childWaitsForAnEnumConstantThatACreatorRefuses() {
+        fields.put("plan", createJson("'gold'"));
+
+        assertThat(runStep(createExecution(true, (context, _) -> context.get(Field.json("plan", Plan.class)))))
+                .isInstanceOf(StepResult.Defer.class);
+    }
+
+    @Test
+    void listsARuleThatThrowsAnErrorBesideTheOtherViolations() {
+        ServiceHost host = createHost(Service.named("shop")
+                .rule("recursive", (_, _) -> {
+                    throw new StackOverflowError();
+                })
+                .rule("broken", (_, _) -> false));
+
+        assertThat(host.findBrokenRules("key", new TreeMap<>()))
+                .containsExactlyInAnyOrder("recursive (its evaluation failed: java.lang.StackOverflowError)", "broken");
     }
 
     private static Seller raiseRate(Seller seller) {

@@ -54,7 +54,7 @@ final class Reexecution {
                     this,
                     new StepParameters(
                             context.options.limits(),
-                            context.code,
+                            recorded.withEarlierResults(context.code),
                             call.getMode(),
                             record.timeMillis(),
                             replies,

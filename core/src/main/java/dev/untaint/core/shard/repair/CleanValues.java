@@ -140,7 +140,7 @@ public final class CleanValues {
                     compensation, "needs operation " + call.operation() + ", which the service lacks", true);
         }
         try {
-            result = code.reapplyOperation(call.operation(), value, call.argument());
+            result = code.reapplyOperation(call.operation(), value, call.argument(), call.usesStoredOrder());
         } catch (LaterVersionException error) {
             throw new EvaluationException(
                     compensation,

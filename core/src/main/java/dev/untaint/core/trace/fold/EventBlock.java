@@ -285,7 +285,7 @@ public final class EventBlock {
             case Op.Apply apply ->
                 CALL_CODEC.write(
                         addPayloadEvent(offset, requestId, Kind.APPLY, apply.after()),
-                        new FeedItem.OperationCall(apply.operation(), apply.argument()));
+                        new FeedItem.OperationCall(apply.operation(), apply.argument(), apply.usesStoredOrder()));
             case Op.Send _, Op.Emit _ -> throw new IllegalArgumentException("op " + op + " has no field");
         }
     }
