@@ -8,8 +8,7 @@
 
 **Failed attempt.** Keeping the hash order for strings, integers and UUIDs, and for nothing else. A model-written test of the fix showed that the upgrade then interrupted 10 of 10 children that looped over dates.
 
-Then the order of the JSON applied to operations too. A second test of the fix showed that a repair ran an earlier release's operations in another order, and reassigned vouchers. So an operation
-keeps each hash order that is the same in every JVM (`StableHashes`).
+Then the order of the JSON applied to operations too. A second test of the fix showed that a repair ran an earlier release's operations in another order, and reassigned vouchers. See `repair-reorders-set-of-operation.md`.
 
 **Cost.** In a handler, a set of strings now iterates in sorted order.
 
