@@ -107,6 +107,17 @@ public final class NodeDirectory {
         return member != null && member.state() == Member.State.REMOVED;
     }
 
+    /** A node of the cluster file or a new shard may have taken the name of a removed process. */
+    boolean isRemoved(String name) {
+        List<Member> named = members.values().stream()
+                .filter(member -> member.name().equals(name))
+                .toList();
+        return !named.isEmpty()
+                && named.stream().allMatch(member -> member.state() == Member.State.REMOVED)
+                && getClusterFile().nodes().stream()
+                        .noneMatch(node -> node.name().equals(name));
+    }
+
     /** Throws {@link InvalidConfigException} if the node is unknown or has been removed. */
     Entry getEntry(int nodeId) {
         Entry entry = findEntry(nodeId);

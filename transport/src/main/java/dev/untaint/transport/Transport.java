@@ -288,6 +288,10 @@ public final class Transport implements Network, AutoCloseable {
                     channel,
                     JoinExchange.Response.createRefusal(
                             "the certificate is not one of node " + member.name() + " of service " + member.service()));
+        } else if (directory.isRemoved(member.name())) {
+            // The response would have the cluster file, with the application's secrets.
+            JoinExchange.respond(
+                    channel, JoinExchange.Response.createRefusal("process " + member.name() + " has been removed"));
         } else if (current != null) {
             current.listener().onJoin(request, response -> JoinExchange.respond(channel, response));
         }

@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.util.JsonParserDelegate;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
@@ -59,10 +60,8 @@ public final class UnknownMembers {
     /** {@code known} is what this version reads of it. {@code element} tells whether it was in an array. */
     private record RemovedObject(JsonNode stored, JsonNode known, boolean element, boolean hasNewSibling) {}
 
-    private static final ObjectReader TREE_READER = JsonCodec.MAPPER
-            .reader()
-            .with(JsonNodeFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-            .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES);
+    private static final ObjectReader TREE_READER =
+            JsonCodec.MAPPER.readerFor(JsonNode.class).without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES);
 
     /** Reports each member that no annotation names, whatever {@code ignoreUnknown} says. */
     private static final JsonMapper NAMING_MAPPER = JsonCodec.MAPPER
@@ -320,6 +319,14 @@ public final class UnknownMembers {
     }
 
     private static JsonNode readTree(byte[] json) {
-        return TREE_READER.readTree(JsonCodec.decodeText(json));
+        try (JsonParser parser = new JsonParserDelegate(TREE_READER.createParser(JsonCodec.decodeText(json))) {
+            /** A {@code BigDecimal} keeps all digits, but has no negative zero. */
+            @Override
+            public NumberTypeFP getNumberTypeFP() {
+                return getString().equals("-0.0") ? NumberTypeFP.DOUBLE64 : NumberTypeFP.BIG_DECIMAL;
+            }
+        }) {
+            return TREE_READER.readValue(parser);
+        }
     }
 }

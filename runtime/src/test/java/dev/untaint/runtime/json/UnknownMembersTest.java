@@ -29,6 +29,8 @@ class UnknownMembersTest {
 
     record Ledger(Set<Labelled> entries) {}
 
+    record Discount(double rate) {}
+
     record Batch(List<Payout> payouts) {}
 
     @ParameterizedTest
@@ -122,5 +124,14 @@ class UnknownMembersTest {
         UnknownMembers.copy(encodeJson(stored), encodeJson(written), Cart.class, losses::add);
 
         assertThat(losses).containsExactly(Set.of("a"));
+    }
+
+    @Test
+    void keepsTheMembersBesideANegativeZero() {
+        byte[] stored = encodeJson("{'rate':-0.0,'iban':'A'}");
+
+        assertThat(UnknownMembers.copy(
+                        stored, encodeJson("{'rate':-0.0}"), Discount.class, names -> fail("lost %s", names)))
+                .isEqualTo(stored);
     }
 }

@@ -10,7 +10,9 @@ import dev.untaint.client.Selector;
 import dev.untaint.client.ServiceClient;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.ConfigJson;
+import dev.untaint.config.JoinedNodeConfig;
 import dev.untaint.config.LogNodeConfig;
+import dev.untaint.config.tls.Authority;
 import dev.untaint.config.tls.ClusterTls;
 import dev.untaint.examples.script.ScriptApplication;
 import dev.untaint.launcher.CertificateIssuer;
@@ -21,12 +23,15 @@ import dev.untaint.runtime.ClusterJoin;
 import dev.untaint.runtime.EmbeddedShard;
 import dev.untaint.runtime.JoinOptions;
 import dev.untaint.testkit.TestCluster;
+import dev.untaint.transport.JoinExchange;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Predicate;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -89,6 +94,17 @@ class JoinTest {
             admin.setProcessState(NAME, "removed");
             assertThatThrownBy(() -> ClusterJoin.registerProcess(createOptions(file, NAME, "s0")))
                     .hasMessageContaining("has been removed");
+            var fetch = new JoinExchange.Request(
+                    ((JoinedNodeConfig) ClusterFile.read(joinedFile).getNode(NAME)).toMember(), false, true);
+            SSLContext tls = ClusterTls.find(file).orElseThrow().createNodeContext(NAME, Authority.LOG);
+            for (LogNodeConfig node : file.getLogNodes()) {
+                var address = new InetSocketAddress(node.host(), node.port());
+                await().atMost(Duration.ofSeconds(30))
+                        .until(
+                                () -> JoinExchange.sendRequest(address, tls, fetch)
+                                        .clusterFile(),
+                                String::isEmpty);
+            }
         }
     }
 

@@ -8,7 +8,6 @@ import dev.untaint.server.admin.routing.AccessControl;
 import dev.untaint.server.admin.routing.AdminServices;
 import dev.untaint.server.admin.routing.LeaderClient;
 import dev.untaint.server.admin.routing.LocalReplicas;
-import dev.untaint.server.admin.routing.TokenSecrets;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
@@ -86,13 +85,13 @@ public final class RefusalAudit {
         }
     }
 
-    private static String describeReason(ApiException error) {
+    private String describeReason(ApiException error) {
         String message = String.valueOf(error.getMessage());
         return message.startsWith(MALFORMED_BODY) ? MALFORMED_BODY : sanitizeText(message);
     }
 
-    private static String sanitizeText(String text) {
-        return LocalReplicas.truncate(TokenSecrets.redactSecrets(text));
+    private String sanitizeText(String text) {
+        return LocalReplicas.truncate(services.leaders().redactSecrets(text));
     }
 
     /** The rest of the body is not recorded, because that of a new service may have secrets. */

@@ -29,10 +29,12 @@ public final class TokenEndpoints {
 
     private final LocalReplicas local;
     private final Routing routing;
+    private final LeaderClient leaders;
 
     public TokenEndpoints(AdminServices services) {
         local = services.local();
         routing = services.routing();
+        leaders = services.leaders();
     }
 
     public void register(RoutesConfig routes) {
@@ -85,7 +87,7 @@ public final class TokenEndpoints {
     private void revokeToken(Context context) {
         String name = context.pathParam("name");
         // The audit entry of the command would store the secret. RefusalAudit redacts it.
-        if (!TokenSecrets.redactSecrets(name).equals(name)
+        if (!leaders.redactSecrets(name).equals(name)
                 && local.readCoordinator(coordinator -> coordinator.getAdminRecords().listTokens().stream()
                         .noneMatch(token -> token.name().equals(name)))) {
             throw ApiException.createNotFound("the token does not exist; expected a token's name, not its secret");

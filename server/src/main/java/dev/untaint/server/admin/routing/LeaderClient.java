@@ -65,6 +65,11 @@ public final class LeaderClient implements AutoCloseable {
         rootAuthorization = AccessControl.SCHEME + cluster.get().readAdminToken();
     }
 
+    /** Returns {@code text} without the root token and the secrets of named tokens. */
+    public String redactSecrets(String text) {
+        return TokenSecrets.redactSecrets(text, rootAuthorization.substring(AccessControl.SCHEME.length()));
+    }
+
     String getRootAuthorization() {
         return rootAuthorization;
     }

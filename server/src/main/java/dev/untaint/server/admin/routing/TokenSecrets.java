@@ -6,10 +6,12 @@ import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** The secrets of named tokens, of which the cluster stores only hashes. Thread-safe. */
 public final class TokenSecrets {
     private static final String SECRET_PREFIX = "untaint_";
+    private static final String REDACTED = "[redacted]";
     private static final int SECRET_BYTES = 32;
     private static final Pattern SECRET = Pattern.compile(SECRET_PREFIX + "[0-9a-f]{" + 2 * SECRET_BYTES + "}");
     private static final Pattern NAMED_OR_ROOT_SECRET =
@@ -28,9 +30,17 @@ public final class TokenSecrets {
         return SECRET.matcher(secret).matches();
     }
 
-    /** Replaces each substring of {@code text} with the format of a named token's secret or a generated root token. */
-    public static String redactSecrets(String text) {
-        return NAMED_OR_ROOT_SECRET.matcher(text).replaceAll("[redacted]");
+    /**
+     * Replaces {@code rootToken}, also if it is percent-encoded, and all text with the format of a generated secret.
+     */
+    static String redactSecrets(String text, String rootToken) {
+        String rootPattern = rootToken
+                .codePoints()
+                .mapToObj(code -> "(?:\\x{%1$x}|(?i:%%%1$02x))".formatted(code))
+                .collect(Collectors.joining());
+        return NAMED_OR_ROOT_SECRET
+                .matcher(text.replaceAll(rootPattern, REDACTED))
+                .replaceAll(REDACTED);
     }
 
     /** A secret has 256 random bits, so a fast hash without salt cannot be reversed by search. */
