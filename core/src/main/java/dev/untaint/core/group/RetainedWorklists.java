@@ -22,7 +22,7 @@ import java.util.PriorityQueue;
 public record RetainedWorklists(List<Entry> entries, int incompleteEpoch) {
     static final RetainedWorklists EMPTY = new RetainedWorklists(List.of(), 0);
     static final long MAX_BYTES = 16 << 20;
-    private static final int ENTRY_OVERHEAD_BYTES = 128;
+    private static final long ENTRY_OVERHEAD_BYTES = 128;
 
     /** {@code undoingRepairId} is 0 until a closure has expired that has the request of a withheld effect. */
     public record Entry(long offset, int epoch, int shardId, byte[] record, long undoingRepairId) {
