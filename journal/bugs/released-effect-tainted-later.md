@@ -18,6 +18,15 @@ follow the writes of the remaining ones forward. A request that this reaches wai
 It costs six message types, and one query to every shard per check. A check takes up to 250 ms longer, and 2 s once if a shard is down. If the search exceeds its limits, all of a shard's effects wait
 until the requests have ended that ran at their first check. A compromised service can prolong that during a containment, by reporting requests that never end.
 
+The table has the time from a command's response to its effect, as median and maximum, in one run each on 3 shared cores. Two services had a containment and 8 clients on a hot field.
+In the last two rows, 4 more clients wrote that field, slept 2 s and read it. All effects were released.
+
+| the effect's request | `346f68fe` | with the fix |
+|---|---|---|
+| reads the hot field, and all requests are short | 0.49, 0.65 s | 0.67, 0.99 s |
+| reads another key | 0.51, 0.67 s | 1.05, 1.58 s |
+| reads the hot field | 0.51, 0.67 s | 3.65, 4.47 s |
+
 **Still open.**
 
 - The running request is on a shard that is down, and resumes later. Waiting for every shard would hold all effects while a compromised service is stopped.
