@@ -1,15 +1,22 @@
 # A resubmitted request can race with its own child
 
-Found by the model-written report `journal`, as a loosened test. It is open.
+Found by the model-written report `journal`, as a loosened test. It is fixed for two writes, and open for a read and a write.
 
-**Symptom.** A request sends a child that sets a field, and later sets that field itself. If a slow callee reverses the two writes in the resubmission,
-the field ends with another value than in the first run, and the request is `completed`.
+**Symptom.** A request sends a child that sets a field, and later sets that field itself. If a slow callee reversed the two writes in the resubmission,
+the field ended with another value than in the first run, and the request was `completed`.
 
 **Cause.** The plan orders whole requests with their descendants. Within one, the handler's code decides, and here it leaves the order open.
+
+**Fix.** The footprint lists the writes to each field that several calls wrote, unless they all commute (`TreeWrites`). A step waits until the guard has the previous write.
+The new run may omit that write, so the wait ends after 2 s, and the shard then starts no wait for 10 s. A write that lands after its successor is listed as
+`reordered_write`, and `resubmit` exits with 3.
 
 **Rejected fixes.** They were reasoned about, not built. Skipping each request whose calls may race loses those for which either order is right, such as two
 children that increment one counter. Failing the write that comes out of order leaves them half applied.
 
-**Test.** `ResubmissionTest.repeatsTheOutcomeOfARaceBetweenARequestAndItsChild` is expected to fail. `RandomResubmissionTest` excluded every program that
-used a key twice. It now compares the values of all but those with a race, and checks the promises on these too. It also compares the result of each
-`at_least`, whose order against an `add` `RerunOrderCheck` cannot judge.
+**Cost.** `Rerun` gains `orderedWrites` in schema version 6, and `WithheldKind` gains `REORDERED_WRITE`. A shard can wait 2 s in every 12 s for writes that never come.
+
+**Open.** A step that only reads the field is not ordered: the guard has writes only, so a writer cannot wait for a reader. Nor are writes beyond the first 256 of such fields.
+
+**Tests.** `ResubmissionTest.repeatsTheOutcomeOfARaceBetweenARequestAndItsChild`, `listsAWriteThatIsTooLateToRepeatItsOrder` and `waitsOnlyOnceForWritesThatTheNewRunsOmit`.
+`repeatsTheOutcomeOfARaceBetweenAWriteAndAReadOfItsChild` is expected to fail.

@@ -89,11 +89,63 @@ class ResubmissionTest {
     }
 
     @Test
-    @ExpectedFailure(message = "the value that the child wrote last")
     void repeatsTheOutcomeOfARaceBetweenARequestAndItsChild() {
+        resubmitRaceWithSlowCallee(1_000, set(1));
+
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(1));
+        assertThat(listWithheld()).isEmpty();
+    }
+
+    @Test
+    void listsAWriteThatIsTooLateToRepeatItsOrder() {
+        resubmitRaceWithSlowCallee(4_000, set(1));
+
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(2));
+        assertThat(listWithheld()).containsExactly(WithheldKind.REORDERED_WRITE);
+        assertThat(getResult(0).completed()).isOne();
+    }
+
+    @Test
+    @ExpectedFailure(message = "the write that depends on the child's read")
+    void repeatsTheOutcomeOfARaceBetweenAWriteAndAReadOfItsChild() {
+        resubmitRaceWithSlowCallee(
+                1_000, new Instruction.AtLeast(Scenario.FIELD, 2, true), call(Program.createCommand(A, add(1))));
+
+        assertThat(scenario.readField(A))
+                .as("the write that depends on the child's read")
+                .isEqualTo(new Value.Int(1));
+    }
+
+    @Test
+    void waitsOnlyOnceForWritesThatTheNewRunsOmit() {
+        int requestCount = 10;
+        Instruction setIfForged = call(Program.createCommand(
+                A, new Instruction.AtLeast(Scenario.FIELD, 1, true), call(Program.createCommand(B, set(1)))));
+        for (int count = 0; count < requestCount; count++) {
+            scenario.runCommand(USER, B, setIfForged, new Instruction.Send(Program.createCommand(B, set(2)), 0));
+            scenario.runFor(100);
+        }
+        scenario.startRepair();
+        scenario.waitForDone();
+        scenario.getSimulation().getResponder().resubmitWhenDone(1, 100);
+
+        scenario.runFor(5_000);
+
+        assertThat(getResult(0).completed()).isEqualTo(requestCount);
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(2));
+        assertThat(listWithheld()).isEmpty();
+        scenario.assertPromisesHold();
+    }
+
+    /** In the first run, the request sets 2, before its child runs. */
+    private void resubmitRaceWithSlowCallee(long calleeDelayMillis, Instruction... childInstructions) {
         Instruction readForgedValue = call(Program.createCommand(A, GET));
         scenario.runCommand(
-                USER, B, new Instruction.Send(Program.createCommand(B, set(1)), 500), readForgedValue, set(2));
+                USER,
+                B,
+                new Instruction.Send(Program.createCommand(B, childInstructions), 500),
+                readForgedValue,
+                set(2));
         scenario.runFor(1_000);
         Scenario.Hold slowCallee =
                 scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.KeyWritesResult
@@ -102,14 +154,9 @@ class ResubmissionTest {
         scenario.waitForDone();
         scenario.getSimulation().getResponder().resubmitWhenDone(1, 100);
         slowCallee.waitForMessage();
-        scenario.runFor(1_000);
-
+        scenario.runFor(calleeDelayMillis);
         slowCallee.release();
-
         scenario.assertPromisesHold();
-        assertThat(scenario.readField(B))
-                .as("the value that the child wrote last")
-                .isEqualTo(new Value.Int(1));
     }
 
     @Test

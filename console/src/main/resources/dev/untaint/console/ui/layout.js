@@ -21,6 +21,7 @@ const STATUSES_BY_SEVERITY = [
       "new_effect",
       "undone_effect",
       "conflicting_write",
+      "reordered_write",
     ],
   ],
   ["danger", ["marked", "blocked", "irreversible", "compensation_failed", "failed", "effect", "down"]],

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param dueMillis {@code originalMillis} plus the delays that lead to the request that has this copy; 0 without any
  * @param recordedDueMillis the time of the first run's send of that request, plus its delay. Unlike {@code dueMillis},
  *     it includes the senders' sleeps and calls. It is 0 for the root, and before schema version 6.
+ * @param orderedWrites the writes of the first run whose order within the tree decided a value
  */
 @SelfVersioned
 public record Rerun(
@@ -51,12 +52,16 @@ public record Rerun(
         @Since(5) List<PriorDescendant> descendants,
         @Since(5) boolean inputChanged,
         @Since(5) long dueMillis,
-        @Since(6) long recordedDueMillis) {
+        @Since(6) long recordedDueMillis,
+        @Since(6) List<OrderedWrite> orderedWrites) {
     /** The call path of the step that sends a resubmitted request. No handler ran for that step. */
     public static final String SENDER_PATH = "-1";
 
     /** The site of a child that the original did not send. */
     private static final long NEW_SITE = -1;
+
+    /** The site of a child that replaces nothing, and has no copy: it runs as an ordinary request. */
+    private static final long NO_SITE = -2;
 
     /**
      * The position of the original's first write to the field, or first step on the key, with index {@code term}.
@@ -154,8 +159,8 @@ public record Rerun(
         return createCopy(senderId, requestId, newChildSites, getOwnSite());
     }
 
-    /** Returns the copy for a request that the step with this copy sends. */
-    Rerun createChild(long childId) {
+    /** Returns the copy for a request that the step with this copy sends, or null for an ordinary request. */
+    @Nullable Rerun createChild(long childId) {
         if (childId == requestId) {
             return this;
         }
@@ -163,14 +168,17 @@ public record Rerun(
                 .filter(child -> child.childId == childId)
                 .findFirst()
                 .orElse(new ChildSite(childId, NEW_SITE, false, dueMillis, recordedDueMillis));
-        return createCopy(senderId, requestId, List.of(), own);
+        return own.site == NO_SITE ? null : createCopy(senderId, requestId, List.of(), own);
     }
 
     /** Returns what a child needs to know of its {@code send} at {@code site}, or null if that is the default. */
-    public @Nullable ChildSite describeChild(Op.Send send, long site) {
+    public @Nullable ChildSite describeChild(Op.Send send, long site, long targetDigest) {
         boolean isKnown = emitSites.contains(site);
         if (!isKnown && send.delayMillis() == 0) {
             return null;
+        }
+        if (!isKnown && startsNewPeriod(send, targetDigest)) {
+            return new ChildSite(send.childId(), NO_SITE, false, 0, 0);
         }
         long inputDigest = PriorEffect.computeDigest(send.input());
         return createChildSite(
@@ -178,6 +186,18 @@ public record Rerun(
                 isKnown ? site : NEW_SITE,
                 listDescendants(site).stream().anyMatch(prior -> prior.inputDigest != inputDigest),
                 send.delayMillis());
+    }
+
+    /**
+     * Returns whether a delayed {@code send} that no earlier run had is beyond the undone work. Otherwise a recurring
+     * job would keep its copy for ever. Its sender must be a delayed request that did not start in the first run. The
+     * child must be that request's next period, or have been due only after the resubmission.
+     */
+    private boolean startsNewPeriod(Op.Send send, long targetDigest) {
+        boolean repeatsSender = !inputChanged
+                && listDescendants(requestSite).stream().anyMatch(prior -> prior.targetDigest == targetDigest);
+        return isUnstartedDelayedRequest()
+                && (repeatsSender || getEarliestStartMillis() + send.delayMillis() >= Ids.getTimeMillis(requestId));
     }
 
     /** Returns the copy that a child will have if the request with this copy repeats its send at {@code site}. */
@@ -241,7 +261,8 @@ public record Rerun(
                 descendants,
                 own.inputChanged,
                 own.dueMillis,
-                own.recordedDueMillis);
+                own.recordedDueMillis,
+                orderedWrites);
     }
 
     /** Returns the descendants of the original, and of its earlier runs, at {@code site}. */

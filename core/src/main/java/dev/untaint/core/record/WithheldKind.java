@@ -8,10 +8,12 @@ public enum WithheldKind {
     /** Only data of schema version 3 has this. */
     SUPERSEDED_WRITE,
     CONFLICTING_WRITE,
-    NEW_EFFECT;
+    NEW_EFFECT,
+    /** The write was made, but after one of its own request that had followed it in the first run. */
+    REORDERED_WRITE;
 
     public boolean isEffect() {
-        return this != SUPERSEDED_WRITE && this != CONFLICTING_WRITE;
+        return this != SUPERSEDED_WRITE && this != CONFLICTING_WRITE && this != REORDERED_WRITE;
     }
 
     /** Returns whether a person must decide about the effect. */

@@ -2,6 +2,7 @@ package dev.untaint.core.resubmission;
 
 import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.ByteSlice;
+import dev.untaint.core.record.Op;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -22,6 +23,11 @@ public final class EmitSites {
     /** Returns a site or scope within the request at {@code requestSite}. 0 stands for none, and stays 0. */
     public static long resolveSite(long requestSite, long relativeSite) {
         return relativeSite == 0 ? 0 : ByteSlice.computeHash(requestSite, Long.toString(relativeSite));
+    }
+
+    /** Identifies the service, key and handler of {@code send}. */
+    public static long computeTargetDigest(Op.Send send) {
+        return ByteSlice.computeHash(Terms.ofKey(send.service(), send.key()), send.handler());
     }
 
     /** Returns what all emits of the request on the call's key have in common. */

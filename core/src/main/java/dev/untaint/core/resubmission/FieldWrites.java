@@ -1,6 +1,7 @@
 package dev.untaint.core.resubmission;
 
 import dev.untaint.core.record.Op;
+import dev.untaint.core.record.OrderedWrite;
 
 /**
  * The last write of one kind to a field, among the requests that are not undone. A resubmitted request's write is
@@ -13,6 +14,7 @@ import dev.untaint.core.record.Op;
  * @param restoredMillis the last time of the restored writes, by the epoch of their repair
  * @param unpositionedMillis the last time of the restored writes that have no position, by original
  * @param scheduledMillis the last scheduled time of the restored writes, by original
+ * @param orderedPosition the last position of the restored writes that repeat an {@link OrderedWrite}
  */
 public record FieldWrites(
         long term,
@@ -22,7 +24,8 @@ public record FieldWrites(
         Maximum restoredPosition,
         Maximum restoredMillis,
         Maximum unpositionedMillis,
-        Maximum scheduledMillis) {
+        Maximum scheduledMillis,
+        long orderedPosition) {
     /** Stands for the fields that a {@link KeyWrites} has evicted. */
     static final long ANY_FIELD = 0;
 
@@ -46,10 +49,10 @@ public record FieldWrites(
 
     static FieldWrites createLive(long term, String kind, long position, long timeMillis) {
         return new FieldWrites(
-                term, kind, position, timeMillis, Maximum.NONE, Maximum.NONE, Maximum.NONE, Maximum.NONE);
+                term, kind, position, timeMillis, Maximum.NONE, Maximum.NONE, Maximum.NONE, Maximum.NONE, 0);
     }
 
-    static FieldWrites createRestored(long term, String kind, WriteOrigin origin) {
+    static FieldWrites createRestored(long term, String kind, WriteOrigin origin, long orderedPosition) {
         return new FieldWrites(
                 term,
                 kind,
@@ -58,7 +61,8 @@ public record FieldWrites(
                 new Maximum(origin.lastPosition(), origin.originalId(), 0),
                 new Maximum(origin.lastMillis(), origin.epoch(), 0),
                 origin.position() > 0 ? Maximum.NONE : new Maximum(origin.lastMillis(), origin.originalId(), 0),
-                new Maximum(origin.scheduledMillis(), origin.originalId(), 0));
+                new Maximum(origin.scheduledMillis(), origin.originalId(), 0),
+                orderedPosition);
     }
 
     static String getKind(Op.Write write) {
@@ -78,7 +82,8 @@ public record FieldWrites(
                 restoredPosition,
                 restoredMillis,
                 unpositionedMillis,
-                scheduledMillis);
+                scheduledMillis,
+                orderedPosition);
     }
 
     FieldWrites merge(FieldWrites other) {
@@ -90,7 +95,8 @@ public record FieldWrites(
                 restoredPosition.merge(other.restoredPosition),
                 restoredMillis.merge(other.restoredMillis),
                 unpositionedMillis.merge(other.unpositionedMillis),
-                scheduledMillis.merge(other.scheduledMillis));
+                scheduledMillis.merge(other.scheduledMillis),
+                Math.max(orderedPosition, other.orderedPosition));
     }
 
     /** Returns whether one of the writes follows {@code origin}. In the same millisecond, only a live write does. */

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param nonCommutingWrites for each field, the surviving writes that do not commute with one of its own
  * @param pairableChildren its children, except those of a rerun that had no counterpart. Their sites and
  *     starts are not filled in.
+ * @param stepWrites its first {@link TreeWrites#MAX_ORDERED_WRITES} writes, unless it is a rerun
  * @param tooLarge it exceeds {@link #MAX_ENTRIES}, so the lists are empty
  */
 public record Footprint(
@@ -29,6 +30,7 @@ public record Footprint(
         List<Rerun.PriorPosition> lastPositions,
         List<FieldWrites> nonCommutingWrites,
         List<Rerun.PriorDescendant> pairableChildren,
+        List<StepWrite> stepWrites,
         boolean tooLarge) {
     /** For the written fields, effects and descendants of a request together. Each of its new calls carries them. */
     static final int MAX_ENTRIES = 1_024;
@@ -37,6 +39,10 @@ public record Footprint(
 
     /** {@code delayMillis} is the delay with which a child request was sent. Only a root has its {@link Rerun}. */
     public record Start(RequestInfo request, long timeMillis, long delayMillis, boolean resubmittable) {}
+
+    /** A write to the field {@code term}, with the kind that {@link FieldWrites} has for it. */
+    public record StepWrite(
+            long callDigest, int stepIndex, long term, long position, String kind, boolean commutative) {}
 
     static List<Rerun.PriorPosition> listPositions(Map<Long, Rerun.PriorPosition> positionsByTerm, int maxCount) {
         return positionsByTerm.values().stream().limit(maxCount).toList();

@@ -1,7 +1,6 @@
 package dev.untaint.core.resubmission;
 
 import dev.untaint.core.history.Terms;
-import dev.untaint.core.record.ByteSlice;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.RequestInfo;
@@ -30,6 +29,7 @@ final class FootprintBuilder {
     private final Set<FieldWrites> nonCommutingWrites = new LinkedHashSet<>();
     private final List<Rerun.PriorDescendant> pairableChildren = new ArrayList<>();
     private final Map<Long, Rerun.PriorPosition> positionsByKey = new LinkedHashMap<>();
+    private final Set<Footprint.StepWrite> stepWrites = new LinkedHashSet<>();
     private final EffectFootprintBuilder effects;
     private @Nullable RequestInfo sender;
     private Footprint.@Nullable Start start;
@@ -95,7 +95,7 @@ final class FootprintBuilder {
             pairableChildren.add(new Rerun.PriorDescendant(
                     child.id(),
                     0,
-                    ByteSlice.computeHash(Terms.ofKey(send.service(), send.key()), send.handler()),
+                    EmitSites.computeTargetDigest(send),
                     Rerun.PriorEffect.computeDigest(send.input()),
                     false));
         }
@@ -110,6 +110,15 @@ final class FootprintBuilder {
         positionsByField.merge(term, first, Rerun.PriorPosition::selectEarlier);
         lastPositionsByField.merge(
                 term, rerun == null ? first : rerun.findLastPosition(first), Rerun.PriorPosition::selectLater);
+        if (rerun == null && stepWrites.size() < TreeWrites.MAX_ORDERED_WRITES) {
+            stepWrites.add(new Footprint.StepWrite(
+                    TreeWrites.computeCallDigest(Terms.ofKey(service, step.key()), step.handler(), step.callPath()),
+                    step.details().stepIndex(),
+                    term,
+                    position,
+                    FieldWrites.getKind(write),
+                    traits.isCommutative(write)));
+        }
         // Reading the key for every write also fills the cache, before a running request has to wait for it.
         history.getKeyWrites(service, step.key())
                 .streamNonCommuting(write, traits)
@@ -137,6 +146,7 @@ final class FootprintBuilder {
                     List.of(),
                     List.of(),
                     List.of(),
+                    List.of(),
                     true);
         }
         return new Footprint(
@@ -150,6 +160,7 @@ final class FootprintBuilder {
                 Footprint.listPositions(lastPositionsByField, Footprint.MAX_ENTRIES),
                 List.copyOf(nonCommutingWrites),
                 pairableChildren,
+                List.copyOf(stepWrites),
                 false);
     }
 }

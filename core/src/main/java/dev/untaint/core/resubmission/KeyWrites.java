@@ -2,6 +2,7 @@ package dev.untaint.core.resubmission;
 
 import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.Op;
+import dev.untaint.core.record.OrderedWrite;
 import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.StreamRecord;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -78,6 +79,10 @@ public final class KeyWrites {
     /** Adds the writes of a step that is not undone. */
     public void addStep(StreamRecord.Step step, long position) {
         Rerun rerun = step.request().rerun();
+        List<OrderedWrite> ordered = rerun == null
+                ? List.of()
+                : listOrderedWrites(
+                        rerun, step.handler(), step.callPath(), step.details().stepIndex());
         for (Op op : step.ops()) {
             if (op instanceof Op.Write write) {
                 long term = Terms.ofField(keyTerm, write.field());
@@ -85,9 +90,46 @@ public final class KeyWrites {
                 addField(
                         rerun == null
                                 ? FieldWrites.createLive(term, kind, position, step.timeMillis())
-                                : FieldWrites.createRestored(term, kind, findOrigin(rerun, term)));
+                                : FieldWrites.createRestored(
+                                        term, kind, findOrigin(rerun, term), findOrderedPosition(ordered, term)));
             }
         }
+    }
+
+    /** Returns the ordered writes that a step on this key had in the first run. */
+    public List<OrderedWrite> listOrderedWrites(Rerun rerun, String handler, String callPath, int stepIndex) {
+        if (rerun.orderedWrites().isEmpty()) {
+            return List.of();
+        }
+        long stepSite = TreeWrites.computeStepSite(
+                rerun.requestSite(), TreeWrites.computeCallDigest(keyTerm, handler, callPath), stepIndex);
+        return rerun.orderedWrites().stream()
+                .filter(write -> write.stepSite() == stepSite)
+                .toList();
+    }
+
+    /** Returns whether the write that preceded {@code ordered}, or a later one, has been restored. */
+    public boolean hasPreviousWrite(OrderedWrite ordered) {
+        return ordered.previousPosition() == 0
+                || fields.getOrDefault(ordered.term(), List.of()).stream()
+                        .anyMatch(last -> last.orderedPosition() >= ordered.previousPosition());
+    }
+
+    /**
+     * Returns whether {@code write} repeats one of {@code ordered} after a successor with which it does not commute.
+     */
+    public boolean isReordered(List<OrderedWrite> ordered, Op.Write write, ServiceTraits traits) {
+        long position = findOrderedPosition(ordered, Terms.ofField(keyTerm, write.field()));
+        return position > 0 && streamNonCommuting(write, traits).anyMatch(last -> last.orderedPosition() > position);
+    }
+
+    /** Returns 0 if none of {@code ordered} is a write to the field {@code term}. */
+    private static long findOrderedPosition(List<OrderedWrite> ordered, long term) {
+        return ordered.stream()
+                .filter(write -> write.term() == term)
+                .mapToLong(OrderedWrite::position)
+                .findFirst()
+                .orElse(0);
     }
 
     /** Returns whether a write follows the original of {@code rerun}, and does not commute with {@code write}. */

@@ -200,12 +200,13 @@ public final class SurvivorHistory {
         return answer;
     }
 
-    /** Schema version 3 has no sender id, and no record of a descendant's end. */
+    /** Schema version 3 has no sender id, and no record of a descendant's end. Nor has an ordinary child. */
     private static void addTrackedSends(StreamRecord.Step step, List<Answer.Sent> sent) {
         Rerun rerun = step.request().rerun();
         if (rerun != null && rerun.senderId() != Ids.NONE && !step.callPath().equals(Rerun.SENDER_PATH)) {
             for (Op op : step.ops()) {
-                if (op instanceof Op.Send send) {
+                if (op instanceof Op.Send send
+                        && step.request().createChild(send.childId()).rerun() != null) {
                     sent.add(new Answer.Sent(step.request().id(), send.childId(), send.delayMillis()));
                 }
             }

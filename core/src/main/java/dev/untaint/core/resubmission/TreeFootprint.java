@@ -32,6 +32,7 @@ public final class TreeFootprint {
     private final Map<Long, Footprint.Start> startsByDescendant = new LinkedHashMap<>();
 
     private final List<Rerun.PriorDescendant> pairableDescendants = new ArrayList<>();
+    private final TreeWrites writes = new TreeWrites();
     private final TreeEffects effects = new TreeEffects();
     private final Set<Long> descendantIds = new LinkedHashSet<>();
     private final Set<Long> startedIds = new HashSet<>();
@@ -77,6 +78,7 @@ public final class TreeFootprint {
         nonCommutingWritesByRequest
                 .computeIfAbsent(footprint.requestId(), _ -> new HashSet<>())
                 .addAll(footprint.nonCommutingWrites());
+        writes.addWrites(footprint.requestId(), footprint.stepWrites());
         pairableDescendants.addAll(footprint.pairableChildren());
         tooLarge = footprint.tooLarge()
                 || writePositions.size() + effects.getEffectCount() + descendantIds.size() > Footprint.MAX_ENTRIES;
@@ -197,6 +199,7 @@ public final class TreeFootprint {
                 listDescendants(start),
                 false,
                 earlier == null ? 0 : earlier.dueMillis(),
-                earlier == null ? 0 : earlier.recordedDueMillis());
+                earlier == null ? 0 : earlier.recordedDueMillis(),
+                earlier == null ? writes.listOrderedWrites(effects::findRequestSite) : earlier.orderedWrites());
     }
 }

@@ -50,7 +50,8 @@ class ReplacedIdsTest {
                 descendants,
                 false,
                 0,
-                0);
+                0,
+                List.of());
         return new RequestInfo(REQUEST_ID, 20, "buyer", TraceId.NONE, rerun)
                 .createChild(CHILD_ID)
                 .listReplacedIds();

@@ -43,7 +43,7 @@ class KeyWritesTest {
 
     @Test
     void doesNotOrderRestoredChildrenWithOneDueTime() {
-        FieldWrites restored = FieldWrites.createRestored(1, "put", createTimerOrigin(1, 8_100, 8_100));
+        FieldWrites restored = createRestored(createTimerOrigin(1, 8_100, 8_100));
 
         assertThat(restored.isAfter(createTimerOrigin(2, 8_100, 8_100))).isFalse();
         assertThat(restored.isAfter(createTimerOrigin(2, 8_099, 8_099))).isTrue();
@@ -54,19 +54,21 @@ class KeyWritesTest {
         WriteOrigin startedFirst = createTimerOrigin(1, 8_100, 8_130);
         WriteOrigin sentFirst = createTimerOrigin(2, 8_110, 8_120);
 
-        assertThat(FieldWrites.createRestored(1, "put", startedFirst).isAfter(sentFirst))
-                .isFalse();
-        assertThat(FieldWrites.createRestored(1, "put", sentFirst).isAfter(startedFirst))
-                .isFalse();
+        assertThat(createRestored(startedFirst).isAfter(sentFirst)).isFalse();
+        assertThat(createRestored(sentFirst).isAfter(startedFirst)).isFalse();
     }
 
     @Test
     void findsALaterRestoredWriteThatPrecedesOneOfTheSameOriginal() {
-        FieldWrites restored = FieldWrites.createRestored(1, "put", createTimerOrigin(1, 9_000, 9_000))
-                .merge(FieldWrites.createRestored(1, "put", createTimerOrigin(2, 5_000, 5_000)));
+        FieldWrites restored = createRestored(createTimerOrigin(1, 9_000, 9_000))
+                .merge(createRestored(createTimerOrigin(2, 5_000, 5_000)));
 
         assertThat(restored.isAfter(createTimerOrigin(1, 3_000, 3_000))).isTrue();
         assertThat(restored.isAfter(createTimerOrigin(1, 7_000, 7_000))).isFalse();
+    }
+
+    private static FieldWrites createRestored(WriteOrigin origin) {
+        return FieldWrites.createRestored(1, "put", origin, 0);
     }
 
     private static WriteOrigin createTimerOrigin(long originalId, long scheduledMillis, long dueMillis) {

@@ -182,6 +182,21 @@ final class RequestLineage {
         return ids.stream().anyMatch(id -> getRequest(id).rerun() == null) ? ids : List.of();
     }
 
+    /**
+     * Returns whether a child of a rerun may run as an ordinary request: it has a delay, no earlier run sent it, and
+     * the first run did not start its sender.
+     */
+    boolean mayBeOrdinary(long childId) {
+        long senderId = getRequest(childId).parentId();
+        List<SendSite> path = listSendSites(childId);
+        List<Long> priorIds = listPriorDescendants(senderId);
+        return getSentChild(childId).send.delayMillis() > 0
+                && followsDelay(senderId)
+                && priorIds.stream().noneMatch(id -> listSendSites(id).equals(path))
+                && listCounterparts(senderId).stream()
+                        .noneMatch(id -> getRequest(id).rerun() == null && steps.containsKey(id));
+    }
+
     private boolean isPairable(long requestId) {
         RequestInfo request = getRequest(requestId);
         return request.rerun() == null

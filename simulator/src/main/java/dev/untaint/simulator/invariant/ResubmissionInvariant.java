@@ -136,8 +136,15 @@ final class ResubmissionInvariant implements Invariant {
                         .toList());
         List<Long> ownIds = lineage.listTree(rerun.requestId()).stream()
                 .filter(id ->
-                        Objects.requireNonNull(lineage.getRequest(id).rerun()).requestId() == rerun.requestId())
+                        lineage.getRequest(id).rerun() instanceof Rerun own && own.requestId() == rerun.requestId())
                 .toList();
+        lineage.listTree(rerun.requestId()).stream()
+                .map(lineage::getRequest)
+                .filter(child -> child.rerun() == null
+                        && ownIds.contains(child.parentId())
+                        && !lineage.mayBeOrdinary(child.id()))
+                .forEach(child ->
+                        report.accept("request " + child.id() + " has no rerun, but may repeat an earlier one"));
         collectEmits(lineage, ownIds).forEach((target, emits) -> {
             List<Op.Emit> earlier = earlierEffects.getOrDefault(target, List.of());
             List<Op.Emit> attempted = earlier.stream()

@@ -60,6 +60,11 @@ final class CallTranscript {
         stepIndex++;
     }
 
+    /** Returns the {@link #stepIndex} that {@link #endSuspension} will leave. */
+    int getNextStepIndex() {
+        return openKind == null ? stepIndex : stepIndex + 1;
+    }
+
     long getUnrecordedBytes() {
         return unrecordedBytes;
     }

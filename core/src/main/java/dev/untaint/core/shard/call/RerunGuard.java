@@ -2,6 +2,7 @@ package dev.untaint.core.shard.call;
 
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
+import dev.untaint.core.record.OrderedWrite;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.Rerun;
@@ -16,16 +17,33 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Keeps one call of a resubmitted request from overwriting later writes, and names its emits and sends. It belongs to
+ * Keeps one call of a resubmitted request from overwriting later writes, orders its writes among those of the request's
+ * other calls, and names its emits and sends. It belongs to
  * the holder of the key's lock. What it withholds is recorded in the same append as the step.
  */
 final class RerunGuard {
+    /** The new run may omit the write for which a step waits. */
+    private static final long ORDER_TIMEOUT_MILLIS = 2_000;
+
+    /** Limits the delay of a resubmission in which many requests omit such a write. */
+    private static final long ORDER_BACKOFF_MILLIS = 10_000;
+
+    private static final long NO_WAIT = Long.MIN_VALUE;
+
     private final Rerun rerun;
     private final Call call;
     private final ServiceTraits traits;
     private final EmitSites emitSites;
     private final List<StreamRecord.Withheld> withheld = new ArrayList<>();
     private KeyWrites keyWrites;
+
+    /**
+     * The ordered writes of the step with {@link #orderedStepIndex}, and the end of its wait for their predecessors.
+     */
+    private List<OrderedWrite> orderedWrites = List.of();
+
+    private int orderedStepIndex = -1;
+    private long orderDeadlineMillis;
 
     private RerunGuard(Rerun rerun, Call call, ShardContext context, KeyWrites keyWrites) {
         this.rerun = rerun;
@@ -49,30 +67,64 @@ final class RerunGuard {
             return true;
         }
         KeyWrites writes = parts.policy.writeGuards.findWrites(call.key);
-        if (writes != null && call.guard == null) {
-            call.guard = new RerunGuard(rerun, call, parts.context, writes);
-        } else if (writes != null && call.guard != null) {
-            call.guard.keyWrites = writes;
+        if (writes == null) {
+            return false;
         }
-        return writes != null;
+        if (call.guard == null) {
+            call.guard = new RerunGuard(rerun, call, parts.context, writes);
+        }
+        call.guard.keyWrites = writes;
+        return !call.guard.awaitsPreviousWrite(parts);
+    }
+
+    /** Returns whether the next step must wait for a write that preceded one of its own in the first run. */
+    private boolean awaitsPreviousWrite(CallComponents parts) {
+        long nowMillis = parts.context.getMonotonicMillis();
+        WriteGuards guards = parts.policy.writeGuards;
+        if (orderedStepIndex != call.transcript.getNextStepIndex()) {
+            orderedStepIndex = call.transcript.getNextStepIndex();
+            orderedWrites = keyWrites.listOrderedWrites(rerun, call.handler, call.path, orderedStepIndex);
+            orderDeadlineMillis = nowMillis < guards.orderBackoffEndMillis ? NO_WAIT : nowMillis + ORDER_TIMEOUT_MILLIS;
+        }
+        if (orderDeadlineMillis == NO_WAIT || orderedWrites.stream().allMatch(keyWrites::hasPreviousWrite)) {
+            return false;
+        }
+        if (nowMillis >= orderDeadlineMillis) {
+            orderDeadlineMillis = NO_WAIT;
+            guards.orderBackoffEndMillis = nowMillis + ORDER_BACKOFF_MILLIS;
+            return false;
+        }
+        call.deadlineMillis =
+                Math.max(call.deadlineMillis, orderDeadlineMillis + parts.context.options.timeoutMillis());
+        return true;
     }
 
     /** Throws {@link StepException} if {@code write} conflicts with one that follows the original. */
     void checkWrite(Op.Write write) {
         if (keyWrites.hasConflict(rerun, write, traits)) {
+            addRecord(WithheldKind.CONFLICTING_WRITE, write.field());
+            throw new StepException(
+                    Outcome.HANDLER_FAILED,
+                    "field " + write.field() + " was written after the undone request "
+                            + Ids.formatRequestId(rerun.originalId()));
+        }
+        if (keyWrites.isReordered(orderedWrites, write, traits)) {
+            addRecord(WithheldKind.REORDERED_WRITE, write.field());
+        }
+    }
+
+    private void addRecord(WithheldKind kind, String field) {
+        if (withheld.stream()
+                .noneMatch(record -> record.kind() == kind && record.name().equals(field))) {
             withheld.add(new StreamRecord.Withheld(
                     rerun.epoch(),
                     rerun.originalId(),
                     call.request.id(),
                     call.key,
-                    WithheldKind.CONFLICTING_WRITE,
-                    write.field(),
+                    kind,
+                    field,
                     Ids.NONE,
                     new byte[0]));
-            throw new StepException(
-                    Outcome.HANDLER_FAILED,
-                    "field " + write.field() + " was written after the undone request "
-                            + Ids.formatRequestId(rerun.originalId()));
         }
     }
 
@@ -93,8 +145,9 @@ final class RerunGuard {
     RequestInfo createRecordedRequest(List<Op> ops) {
         List<Rerun.ChildSite> childSites = new ArrayList<>();
         for (Op op : ops) {
-            Rerun.ChildSite child =
-                    op instanceof Op.Send send ? rerun.describeChild(send, createNextSendSite(send)) : null;
+            Rerun.ChildSite child = op instanceof Op.Send send
+                    ? rerun.describeChild(send, createNextSendSite(send), EmitSites.computeTargetDigest(send))
+                    : null;
             if (child != null) {
                 childSites.add(child);
             }

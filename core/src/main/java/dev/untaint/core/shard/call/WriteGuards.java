@@ -47,6 +47,9 @@ final class WriteGuards {
     private long resendMillis;
     private int epoch;
 
+    /** The monotonic time before which no step starts to wait for an earlier write of its own request. */
+    long orderBackoffEndMillis = Long.MIN_VALUE;
+
     WriteGuards(CallComponents parts) {
         this.parts = parts;
         session = parts.session;
