@@ -320,7 +320,7 @@ public final class UnknownMembers {
 
     private static JsonNode readTree(byte[] json) {
         try (JsonParser parser = new JsonParserDelegate(TREE_READER.createParser(JsonCodec.decodeText(json))) {
-            /** A {@code BigDecimal} keeps all digits, but has no negative zero. */
+            // A BigDecimal keeps all digits, but has no negative zero.
             @Override
             public NumberTypeFP getNumberTypeFP() {
                 return getString().equals("-0.0") ? NumberTypeFP.DOUBLE64 : NumberTypeFP.BIG_DECIMAL;

@@ -52,7 +52,7 @@ class UnknownMembersTest {
             {'lines':[{'count':1,'a':1}],'saved':[]}  | {'lines':[],'saved':[{'count':1}]} \
                 | {'lines':[],'saved':[{'count':1,'a':1}]}
             {'lines':[{'count':1,'a':1}]}             | {'first':{'count':1}}    | {'first':{'count':1,'a':1}}
-            {'byName':{'b':{'count':1,'a':1}}}        | {'byName':{'c':{'count':1}}} | {'byName':{'c':{'count':1,'a':1}}}
+            {'byName':{'b':{'count':1,'a':1}}} | {'byName':{'c':{'count':1}}} | {'byName':{'c':{'count':1,'a':1}}}
             {'saved':[{'a':1,'count':1},{'a':2,'count':1}]} | {'owner':'b','saved':[{'count':1}]} \
                 | {'owner':'b','saved':[{'a':1,'count':1},{'a':2,'count':1}]}
             [1]                                       | {'owner':'b'}            | {'owner':'b'}
