@@ -135,8 +135,10 @@ final class ResubmissionInvariant implements Invariant {
                         .filter(id -> lineage.getRequest(id).rerun() == null)
                         .toList());
         List<Long> ownIds = lineage.listTree(rerun.requestId()).stream()
-                .filter(id ->
-                        lineage.getRequest(id).rerun() instanceof Rerun own && own.requestId() == rerun.requestId())
+                .filter(id -> {
+                    Rerun own = lineage.getRequest(id).rerun();
+                    return own != null && own.requestId() == rerun.requestId();
+                })
                 .toList();
         lineage.listTree(rerun.requestId()).stream()
                 .map(lineage::getRequest)
