@@ -197,6 +197,7 @@ declare namespace Api {
   }
   interface WorklistItem extends Effect {
     open: boolean;
+    repeated: boolean;
     undone_by_repair?: string | null;
     sign_off: SignOff | null;
     later_sign_offs?: SignOff[];

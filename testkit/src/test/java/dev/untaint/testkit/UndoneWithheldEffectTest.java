@@ -15,8 +15,10 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /**
  * A resubmitted order withholds two payouts, and a second repair undoes it. Only one payout depends on that forgery.
@@ -29,11 +31,12 @@ class UndoneWithheldEffectTest {
     private static final long FEE_CENTS = 7;
 
     private final Instant start = Instant.now();
+    private final AtomicInteger payoutCount = new AtomicInteger();
 
     @TempDir
     Path directory;
 
-    private static final class Shop implements Application {
+    private final class Shop implements Application {
         @Override
         public String name() {
             return "shop";
@@ -54,7 +57,7 @@ class UndoneWithheldEffectTest {
                             },
                             HandlerOption.PUBLIC,
                             HandlerOption.RESUBMITTABLE)
-                    .effect(PAYOUT, (_, _) -> {})
+                    .effect(PAYOUT, (_, _) -> payoutCount.incrementAndGet())
                     .build());
         }
     }
@@ -103,6 +106,55 @@ class UndoneWithheldEffectTest {
                     .as("the payouts on the second repair's worklist")
                     .containsExactlyInAnyOrder("undone_effect 7", "undone_effect 720");
         }
+    }
+
+    @Test
+    void repetitionReopensAnEffectThatWasSignedOffBefore() throws Exception {
+        try (TestCluster cluster = startCluster()) {
+            AdminClient admin = cluster.getAdminClient();
+            String repairId = undoPaidOrder(cluster);
+            signOffAll(admin, repairId);
+            assertThat(listOpenEffects(admin, repairId)).isEmpty();
+
+            runResubmission(admin, repairId);
+            waitForPayouts(admin, repairId, "7", "720", "80");
+            assertThat(listOpenEffects(admin, repairId))
+                    .containsExactlyInAnyOrder("irreversible 7", "changed_effect 80");
+            assertThat(admin.getList(AdminClient.getRepairPath(repairId) + "/worklist"))
+                    .filteredOn(row -> row.path("repeated").asBoolean())
+                    .extracting(row -> row.path("payload").asLong())
+                    .containsExactly(FEE_CENTS);
+
+            assertThat(signOffAll(admin, repairId).path("signed").asInt()).isEqualTo(2);
+            assertThat(listOpenEffects(admin, repairId)).isEmpty();
+        }
+    }
+
+    @Test
+    void repairListsAnExecutedEffectThatAnUndoneRequestHasRepeated() throws Exception {
+        try (TestCluster cluster = startCluster()) {
+            AdminClient admin = cluster.getAdminClient();
+            runResubmission(admin, undoPaidOrder(cluster));
+
+            String secondId = runRepair(cluster, "buyer");
+
+            assertThat(listOpenEffects(admin, secondId))
+                    .containsExactlyInAnyOrder("undone_effect 7", "undone_effect 80");
+        }
+    }
+
+    /** Returns the id of the repair that has found both payouts executed. */
+    private String undoPaidOrder(TestCluster cluster) throws Exception {
+        cluster.call("inflater", SET_RATE, "shop", 9L);
+        cluster.call("buyer", ORDER, "shop", 80L);
+        ProcessCluster.waitUntil("both payouts", () -> payoutCount.get() >= 2);
+        return runRepair(cluster, "inflater");
+    }
+
+    private static JsonNode signOffAll(AdminClient admin, String repairId) throws Exception {
+        admin.getWorklistSummary(repairId);
+        return admin.post(
+                AdminClient.getRepairPath(repairId) + "/worklist/sign-offs", Map.of("all", true, "note", "Done"));
     }
 
     private static List<String> listOpenEffects(AdminClient admin, String repairId) throws Exception {

@@ -62,7 +62,8 @@ final class WorklistCommand implements Callable<Integer> {
                                 "payload",
                                 "undone_by_repair",
                                 "sign_off/actor",
-                                "sign_off/note"));
+                                "sign_off/note",
+                                "repeated"));
             }
             if (open && !options.json) {
                 options.printNote("To sign off exactly these effects, give `repair sign-off` the same filters"

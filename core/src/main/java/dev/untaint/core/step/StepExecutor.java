@@ -206,6 +206,7 @@ public final class StepExecutor implements StepContext {
                     Limits.countUtf8Bytes(type) + payload.length);
             long replacementId = sink.withholdEmit(op);
             if (replacementId != Ids.NONE) {
+                countOp(op, sink.getWithholdingBytes(op));
                 return replacementId;
             }
             ops.add(op);

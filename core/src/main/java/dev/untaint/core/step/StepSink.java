@@ -17,6 +17,11 @@ public interface StepSink {
         return Ids.NONE;
     }
 
+    /** Returns the size of what the log gets beside {@code emit}, if that is withheld. */
+    default long getWithholdingBytes(Op.Emit emit) {
+        return 0;
+    }
+
     /** The handler has ended the step, whose {@link StepExecutor} has the ops. */
     void onStepEnded(StepResult result);
 }

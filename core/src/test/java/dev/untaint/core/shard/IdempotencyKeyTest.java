@@ -207,6 +207,29 @@ class IdempotencyKeyTest extends ShardFixture {
                 .isEqualTo(getResponse(repeated).requestId());
     }
 
+    /** The ops of these emits fit in a step. The records that a new run adds to them do not fit in an append. */
+    @Test
+    void withheldEmitsCountAgainstTheSizeOfTheStep() {
+        defineEmits("a");
+        pay();
+        advance(50);
+        service.executions.forEach(attempt -> attempt.onCompletion().accept(true));
+        undoLastCommand();
+        advance(100);
+        service.define("pay", step -> {
+            for (int index = 0; index < 250_000; index++) {
+                step.emit("email", new byte[110], 0);
+            }
+            return DONE;
+        });
+
+        PendingResponse repeated = pay();
+        advance(100);
+
+        assertThat(getBody(repeated)).contains("max_step_bytes");
+        assertThat(group.getRecords(StreamRecord.EmitsDeferred.class)).isEmpty();
+    }
+
     @Test
     void keyExpiresAfter24HoursAndItsStateIsDeleted() {
         defineEmits("a");

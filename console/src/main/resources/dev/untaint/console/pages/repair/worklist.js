@@ -24,7 +24,7 @@ const MEANINGS_BY_STATUS = new Map([
   ["changed_effect", "Withheld, not executed: it differs from an effect that an earlier run may have executed."],
   ["compensated_effect", "Withheld, not executed again: the repair compensated it."],
   ["new_effect", "Withheld, not executed: the original request did not emit it."],
-  ["undone_effect", "Withheld on an earlier worklist, and now undone: do not execute it, and reverse it if you have."],
+  ["undone_effect", "On an earlier worklist, and now undone: do not execute it, and reverse it if it is in effect."],
 ]);
 
 /** @type {Field[]} */
@@ -120,7 +120,7 @@ export function renderWorklistTab(context) {
     /** @param {string} title @param {string} confirmLabel */
     const confirmNote = (title, confirmLabel) =>
       openConfirmation(createConfirmation({ effect_ids: [effectId] }, title, confirmLabel));
-    return signOff === null
+    return signOff === null || open
       ? createButton("Sign off", () => confirmNote("Sign off 1 effect?", "Sign off"), { subject })
       : createButton("Add note", () => confirmNote(`Add a note to ${subject}?`, "Add the note"), {
           subject: `to ${subject}`,
@@ -135,6 +135,7 @@ export function renderWorklistTab(context) {
       render: (item) => [
         item.sign_off && renderSignOff(item.sign_off),
         item.later_sign_offs?.map(renderSignOff),
+        item.open && item.repeated && renderMuted("A restored request relies on it: it must be in effect once. "),
         createItemButton(item),
       ],
     },

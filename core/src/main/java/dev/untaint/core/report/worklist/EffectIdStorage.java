@@ -30,6 +30,11 @@ public final class EffectIdStorage {
         return new IdSet(isListed);
     }
 
+    /** Returns an array with one element for each id of a set. */
+    PagedLongs createValues() {
+        return new PagedLongs(allocator);
+    }
+
     /** Threads may read while none writes. */
     public final class IdSet {
         private final RequestSet ids = new RequestSet(allocator);

@@ -51,10 +51,16 @@ public final class Worklist {
     private final Map<Category, IdSet> idsByCategory = new TreeMap<>(CATEGORY_ORDER);
 
     private final IdSet suspendedIds;
+    private final Repetitions repetitions;
 
     public Worklist(EffectIdStorage storage) {
         this.storage = storage;
         suspendedIds = storage.createSet(false);
+        repetitions = new Repetitions(storage);
+    }
+
+    public Repetitions getRepetitions() {
+        return repetitions;
     }
 
     /** Returns null if the effect is not on the worklist. */
@@ -67,7 +73,7 @@ public final class Worklist {
     }
 
     public WorklistView createView(List<SignOff> signOffs) {
-        return new WorklistView(idsByCategory, suspendedIds, signOffs);
+        return new WorklistView(idsByCategory, suspendedIds, repetitions, signOffs);
     }
 
     /** Returns false if the effect needs no person, or is listed already. */

@@ -4,6 +4,7 @@ import dev.untaint.core.coordinator.SignOff;
 import dev.untaint.core.coordinator.SignOff.Category;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.report.worklist.EffectIdStorage.IdSet;
+import dev.untaint.core.trace.collection.RequestSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -22,10 +23,19 @@ public final class WorklistView {
     /** Only for the categories that cannot grow. */
     private final Map<Category, List<Entry>> entriesByCategory = new HashMap<>();
 
+    private final Repetitions repetitions;
+
+    /** The effects whose sign-offs all precede their repetition: a person may have reversed what is needed again. */
+    private final RequestSet reopenedIds = new RequestSet();
+
+    private final Map<Category, Integer> reopenedCounts = new HashMap<>();
+
     /** {@code index} is the order of the sign-offs in the log. */
     private record Entry(int index, SignOff signOff, boolean includesSigned) {}
 
-    WorklistView(Map<Category, IdSet> idsByCategory, IdSet suspendedIds, List<SignOff> signOffs) {
+    WorklistView(
+            Map<Category, IdSet> idsByCategory, IdSet suspendedIds, Repetitions repetitions, List<SignOff> signOffs) {
+        this.repetitions = repetitions;
         this.idsByCategory = idsByCategory;
         this.suspendedIds = suspendedIds;
         for (int index = 0; index < signOffs.size(); index++) {
@@ -43,6 +53,31 @@ public final class WorklistView {
                 }
             }
         }
+        if (!signOffs.isEmpty()) {
+            repetitions.forEachRepetition(this::reopenIfSignedBefore);
+        }
+    }
+
+    /** The sign-off of a withheld effect has executed or refused it, which a repetition does not change. */
+    private void reopenIfSignedBefore(long effectId, long timeMillis) {
+        idsByCategory.forEach((category, ids) -> {
+            if ((!ids.isListed() || category.status().equals(Worklist.UNDONE_STATUS))
+                    && ids.contains(effectId)
+                    && streamEntries(effectId, category)
+                                    .mapToLong(entry -> entry.signOff.timeMillis())
+                                    .max()
+                                    .orElse(Long.MAX_VALUE)
+                            < timeMillis) {
+                reopenedIds.add(effectId);
+                reopenedCounts.merge(category, 1, Integer::sum);
+            }
+        });
+    }
+
+    private Stream<Entry> streamEntries(long effectId, Category category) {
+        return Stream.concat(
+                entriesById.getOrDefault(effectId, List.of()).stream(),
+                entriesByCategory.getOrDefault(category, List.of()).stream());
     }
 
     /**
@@ -89,26 +124,31 @@ public final class WorklistView {
     public SignOff.CategorySize selectEffects(Worklist.CategoryCounts counts, boolean includesSigned) {
         long[] effectIds = Objects.requireNonNull(idsByCategory.get(counts.toCategory()))
                 .streamIds()
-                .filter(id -> entriesById.containsKey(id) ? includesSigned : !suspendedIds.contains(id))
+                .filter(id -> reopenedIds.contains(id)
+                        || (entriesById.containsKey(id) ? includesSigned : !suspendedIds.contains(id)))
                 .toArray();
         int effectCount = counts.canGrow() ? effectIds.length : includesSigned ? counts.total() : counts.open();
         return new SignOff.CategorySize(counts.toCategory(), effectCount, effectIds, includesSigned);
     }
 
     public boolean isOpen(long effectId, Category category) {
-        return !suspendedIds.contains(effectId)
-                && !entriesById.containsKey(effectId)
-                && !entriesByCategory.containsKey(category);
+        return reopenedIds.contains(effectId)
+                || (!suspendedIds.contains(effectId)
+                        && !entriesById.containsKey(effectId)
+                        && !entriesByCategory.containsKey(category));
+    }
+
+    public boolean isRepeated(long effectId) {
+        return repetitions.isRepeated(effectId);
     }
 
     /** Returns the sign-offs of an effect, oldest first. */
     public List<SignOff> listSignOffs(long effectId, Category category) {
         List<SignOff> signOffs = new ArrayList<>();
-        Stream.of(entriesById.getOrDefault(effectId, List.of()), entriesByCategory.getOrDefault(category, List.of()))
-                .flatMap(List::stream)
+        streamEntries(effectId, category)
                 .sorted(Comparator.comparingInt(Entry::index))
                 .forEachOrdered(entry -> {
-                    if (entry.includesSigned || signOffs.isEmpty()) {
+                    if (entry.includesSigned || signOffs.isEmpty() || isRepeated(effectId)) {
                         signOffs.add(entry.signOff);
                     }
                 });
@@ -119,7 +159,7 @@ public final class WorklistView {
         if (ids.isListed()) {
             return (int) ids.streamIds().filter(id -> isOpen(id, category)).count();
         }
-        return entriesByCategory.containsKey(category)
+        int unsignedCount = entriesByCategory.containsKey(category)
                 ? 0
                 : ids.size()
                         - (int) entriesById
@@ -127,5 +167,6 @@ public final class WorklistView {
                                 .longStream()
                                 .filter(ids::contains)
                                 .count();
+        return unsignedCount + reopenedCounts.getOrDefault(category, 0);
     }
 }

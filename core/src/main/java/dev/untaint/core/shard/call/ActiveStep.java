@@ -11,12 +11,16 @@ import dev.untaint.core.step.StepExecutor;
 import dev.untaint.core.step.StepParameters;
 import dev.untaint.core.step.StepResult;
 import dev.untaint.core.step.StepSink;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A running step of a live call, which holds the lock of its key. {@link StepRecorder} commits it. */
 final class ActiveStep implements StepSink {
+    /** The ids and digests of a {@link StepDetails.PairedEmit} and a {@link StreamRecord.Withheld}. */
+    private static final int WITHHOLDING_OVERHEAD_BYTES = 64;
+
     final Call call;
     final KeyState key;
     final StepExecutor executor;
@@ -115,6 +119,11 @@ final class ActiveStep implements StepSink {
     @Override
     public long withholdEmit(Op.Emit emit) {
         return pairing == null ? Ids.NONE : pairing.withholdEmit(emit, idCount - 1);
+    }
+
+    @Override
+    public long getWithholdingBytes(Op.Emit emit) {
+        return WITHHOLDING_OVERHEAD_BYTES + (call.key + emit.type()).getBytes(StandardCharsets.UTF_8).length;
     }
 
     @Override

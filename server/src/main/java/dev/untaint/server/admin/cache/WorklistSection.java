@@ -8,6 +8,7 @@ import dev.untaint.core.report.scan.ReportException;
 import dev.untaint.core.report.scan.ReportMemory;
 import dev.untaint.core.report.worklist.EffectIdStorage;
 import dev.untaint.core.report.worklist.EffectIdStorage.IdSet;
+import dev.untaint.core.report.worklist.Repetitions;
 import dev.untaint.core.report.worklist.Worklist;
 import dev.untaint.core.report.worklist.WorklistView;
 import dev.untaint.server.admin.format.ApiException;
@@ -20,6 +21,7 @@ import dev.untaint.server.admin.routing.GroupCalls;
 import dev.untaint.server.admin.scan.GroupReportEndpoints;
 import io.javalin.http.HttpStatus;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,9 @@ public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) 
     public static final String REPEATED_PART = "resubmission/repeated";
 
     public static final String EPOCH_MEMBER = "epoch";
+
+    /** In a row of {@link #REPEATED_PART}: the time of the emit. */
+    public static final String TIME_MEMBER = "time_millis";
 
     /** Lists the effects of the repair of {@code epoch} after its records have begun to expire. */
     public static final String EXPIRED_PART = "worklist/expired";
@@ -72,15 +77,17 @@ public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) 
     /**
      * A withheld effect is undone while no surviving request has emitted or repeated it. It then needs a person on the
      * worklist of the repair that has undone it, and otherwise on the worklist of its own epoch. It stays on both.
+     * An executed effect that an undone request has repeated is also on the worklist of the repair that has undone
+     * that.
      */
     private static void addWithheldEffects(
             GroupCalls groups, Report.Subject subject, Worklist worklist, RowFile rows, EffectIdStorage storage)
             throws Exception {
         IdSet undoneIds = storage.createSet(false);
-        IdSet repeatedIds = storage.createSet(false);
+        Repetitions repetitions = worklist.getRepetitions();
         IdSet idsUndoneBySubject = storage.createSet(false);
         Consumer<ObjectNode> addUndoingRepair = row -> {
-            if (row.path(RequestRows.UNDOING_REPAIR_COLUMN).asString("").equals(Long.toString(subject.repairId()))) {
+            if (isUndoneBySubject(row, subject)) {
                 idsUndoneBySubject.add(getEffectId(row));
             }
         };
@@ -92,19 +99,20 @@ public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) 
                 addWithheldEffect(worklist, rows, row, false);
             }
         });
-        if (undoneIds.size() == 0) {
-            return;
-        }
         mergePart(groups, subject, REPEATED_PART).forEachRow(row -> {
-            if (undoneIds.contains(getEffectId(row))) {
-                addUndoingRepair.accept(row);
-                if (!row.hasNonNull(RequestRows.UNDOING_REPAIR_COLUMN)) {
-                    repeatedIds.add(getEffectId(row));
-                }
+            addUndoingRepair.accept(row);
+            if (!row.hasNonNull(RequestRows.UNDOING_REPAIR_COLUMN)) {
+                repetitions.addRepetition(
+                        getEffectId(row), row.path(TIME_MEMBER).asLong());
+            } else if (row.path(EPOCH_MEMBER).asInt() >= subject.epoch()) {
+                repetitions.excludeEffect(getEffectId(row));
             }
         });
+        if (undoneIds.size() == 0 && idsUndoneBySubject.size() == 0) {
+            return;
+        }
         mergePart(groups, subject, RESUBMISSION_PART).forEachRow(row -> {
-            boolean isRepeated = repeatedIds.contains(getEffectId(row));
+            boolean isRepeated = repetitions.isRepeated(getEffectId(row));
             if (isRepeated) {
                 row.putNull(RequestRows.UNDOING_REPAIR_COLUMN);
             }
@@ -114,6 +122,20 @@ public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) 
                 addWithheldEffect(worklist, rows, row.put("status", Worklist.UNDONE_STATUS), isRepeated);
             }
         });
+        mergePart(groups, subject, REPEATED_PART).forEachRow(row -> {
+            long effectId = getEffectId(row);
+            if (isUndoneBySubject(row, subject) && worklist.findCategory(effectId) == null) {
+                boolean isRepeated = repetitions.isRepeated(effectId);
+                if (isRepeated) {
+                    row.putNull(RequestRows.UNDOING_REPAIR_COLUMN);
+                }
+                addWithheldEffect(worklist, rows, row.put("status", Worklist.UNDONE_STATUS), isRepeated);
+            }
+        });
+    }
+
+    private static boolean isUndoneBySubject(ObjectNode row, Report.Subject subject) {
+        return row.path(RequestRows.UNDOING_REPAIR_COLUMN).asString("").equals(Long.toString(subject.repairId()));
     }
 
     private static boolean isOfSubject(ObjectNode row, Report.Subject subject) {
@@ -126,7 +148,7 @@ public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) 
 
     private static void addWithheldEffect(Worklist worklist, RowFile rows, ObjectNode row, boolean isSuspended) {
         if (worklist.addResubmissionEffect(getCategory(row), getEffectId(row), isSuspended)) {
-            rows.addLine(Json.MAPPER.writeValueAsBytes(row.without(EPOCH_MEMBER)));
+            rows.addLine(Json.MAPPER.writeValueAsBytes(row.without(List.of(EPOCH_MEMBER, TIME_MEMBER))));
         }
     }
 
@@ -159,14 +181,19 @@ public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) 
         return gaps.isEmpty() ? Json.MAPPER.valueToTree(value) : RowJson.addGaps(value, gaps);
     }
 
-    /** Returns a page whose rows have {@code open}, the first {@code sign_off}, and {@code later_sign_offs}. */
+    /**
+     * Returns a page whose rows have {@code open}, {@code repeated}, the first {@code sign_off}, and {@code
+     * later_sign_offs}.
+     */
     public Lists.Page readPage(WorklistView view, @Nullable String cursor, int limit, Predicate<JsonNode> filter)
             throws IOException {
         return rows.readPage(cursor, limit, row -> filter.test(addSignOffs(view, row)));
     }
 
     private static ObjectNode addSignOffs(WorklistView view, ObjectNode row) {
-        row.put("open", view.isOpen(getEffectId(row), getCategory(row))).putNull("sign_off");
+        row.put("open", view.isOpen(getEffectId(row), getCategory(row)))
+                .put("repeated", view.isRepeated(getEffectId(row)))
+                .putNull("sign_off");
         for (SignOff signOff : view.listSignOffs(getEffectId(row), getCategory(row))) {
             ObjectNode json = row.hasNonNull("sign_off")
                     ? row.withArrayProperty("later_sign_offs").addObject()

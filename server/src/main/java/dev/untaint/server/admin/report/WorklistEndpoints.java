@@ -130,7 +130,8 @@ public final class WorklistEndpoints {
                                 "sign_off/time",
                                 "sign_off/note",
                                 "later_sign_offs",
-                                RequestRows.UNDOING_REPAIR_COLUMN))
+                                RequestRows.UNDOING_REPAIR_COLUMN,
+                                "repeated"))
                 .toList();
         if (Lists.isPaged(context)) {
             Json.respond(
@@ -173,8 +174,11 @@ public final class WorklistEndpoints {
         long[] effectIds = request.effectIds == null
                 ? new long[0]
                 : parseEffectIds(request.effectIds, worklist)
-                        .filter(id -> view.listSignOffs(id, Objects.requireNonNull(worklist.findCategory(id))).stream()
-                                .noneMatch(isSame))
+                        .filter(id -> {
+                            SignOff.Category category = Objects.requireNonNull(worklist.findCategory(id));
+                            return view.isOpen(id, category)
+                                    || view.listSignOffs(id, category).stream().noneMatch(isSame);
+                        })
                         .toArray();
         List<SignOff.CategorySize> categories = request.effectIds == null
                 ? selectCategories(request, view, earlier.stream().filter(isSame))

@@ -5,8 +5,11 @@ import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.group.LogGroup;
 import dev.untaint.core.group.RetainedWorklists;
 import dev.untaint.core.history.History;
+import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.history.Index;
 import dev.untaint.core.history.Terms;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.repair.EffectBatch;
@@ -21,6 +24,7 @@ import dev.untaint.server.admin.routing.AccessControl;
 import dev.untaint.server.admin.routing.AdminServices;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.Predicate;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -28,7 +32,32 @@ import tools.jackson.databind.node.ObjectNode;
 final class WorklistParts {
     private interface RecordVisitor {
         /** {@code undoingRepairId} is that of {@link RetainedWorklists.Entry}, or 0. */
-        void visitRecord(ShardInfo shard, StreamRecord record, long undoingRepairId);
+        void visitRecord(ShardInfo shard, StreamRecord record, long offset, long undoingRepairId);
+    }
+
+    /** Finds the step that precedes the {@link StreamRecord.Withheld} records of one append. */
+    private static final class StepTimes {
+        private final HistoryReader reader;
+        private long lastOffset = Long.MIN_VALUE;
+        private long timeMillis;
+
+        StepTimes(HistoryReader reader) {
+            this.reader = reader;
+        }
+
+        /** Takes each such record, in offset order. If the step has expired, it returns the time of the request. */
+        long findTimeMillis(StreamRecord.Withheld withheld, long offset) {
+            if (offset != lastOffset + 1) {
+                LongArrayList offsets = new LongArrayList(1);
+                reader.findRecords(Math.max(0, offset - 1), offset, 1, offsets);
+                StoredRecord previous = offsets.isEmpty() ? null : reader.readRecord(offsets.getLong(0));
+                timeMillis = previous != null && previous.record() instanceof StreamRecord.Step step
+                        ? step.timeMillis()
+                        : Ids.getTimeMillis(withheld.requestId());
+            }
+            lastOffset = offset;
+            return timeMillis;
+        }
     }
 
     private final AdminServices services;
@@ -46,7 +75,7 @@ final class WorklistParts {
                 forEachRecord(
                         epoch,
                         epoch,
-                        (shard, record, _) -> EffectBatch.forEachStatus(
+                        (shard, record, _, _) -> EffectBatch.forEachStatus(
                                 record, resolved -> Json.writeLine(json, convertResolved(shard, resolved))));
                 if (services.local().readGroup(group -> group.mayLackWorklistRecords(epoch))) {
                     Json.writeLine(json, Json.createObject().put(WorklistSection.INCOMPLETE_MEMBER, true));
@@ -56,15 +85,22 @@ final class WorklistParts {
     }
 
     private void registerWithheld(
-            RoutesConfig routes, String name, boolean includesLaterEpochs, Predicate<WithheldKind> kindFilter) {
+            RoutesConfig routes, String name, boolean listsRepetitions, Predicate<WithheldKind> kindFilter) {
         routes.get(getPath(name), services.routing().asGroupList(context -> {
-            int lastEpoch = includesLaterEpochs ? services.local().readGroup(LogGroup::getEpoch) : getEpoch(context);
+            int lastEpoch = listsRepetitions ? services.local().readGroup(LogGroup::getEpoch) : getEpoch(context);
             GroupHistory repairs = services.openHistory();
-            return json -> forEachRecord(1, lastEpoch, (shard, record, undoingRepairId) -> {
-                if (record instanceof StreamRecord.Withheld withheld && kindFilter.test(withheld.kind())) {
+            StepTimes times = new StepTimes(
+                    services.local().readGroup(LogGroup::getHistory).createReader());
+            return json -> forEachRecord(1, lastEpoch, (shard, record, offset, undoingRepairId) -> {
+                if (!(record instanceof StreamRecord.Withheld withheld)) {
+                    return;
+                }
+                long timeMillis = listsRepetitions ? times.findTimeMillis(withheld, offset) : 0;
+                if (kindFilter.test(withheld.kind())) {
                     ObjectNode row = ResubmissionLists.convertWithheld(shard, withheld)
                             .put("status", Json.formatConstant(withheld.kind()))
-                            .put(WorklistSection.EPOCH_MEMBER, withheld.epoch());
+                            .put(WorklistSection.EPOCH_MEMBER, withheld.epoch())
+                            .put(WorklistSection.TIME_MEMBER, timeMillis);
                     long repairId =
                             undoingRepairId != 0 ? undoingRepairId : repairs.findUndoingRepairId(withheld.requestId());
                     Json.writeLine(json, RequestRows.addUndoingRepair(row, repairId));
@@ -79,14 +115,18 @@ final class WorklistParts {
         Topology topology = services.local().readGroup(LogGroup::getTopology);
         for (int epoch = firstEpoch; epoch <= lastEpoch; epoch++) {
             history.find(Index.REPAIR, Terms.ofRepair(epoch), 0, history.getEndOffset(), stored -> {
-                visitor.visitRecord(topology.getShard(stored.shardId()), stored.record(), 0);
+                visitor.visitRecord(topology.getShard(stored.shardId()), stored.record(), stored.offset(), 0);
                 return true;
             });
         }
         for (RetainedWorklists.Entry entry :
                 services.local().readGroup(LogGroup::getRetainedWorklists).entries()) {
             if (firstEpoch <= entry.epoch() && entry.epoch() <= lastEpoch) {
-                visitor.visitRecord(topology.getShard(entry.shardId()), entry.decodeRecord(), entry.undoingRepairId());
+                visitor.visitRecord(
+                        topology.getShard(entry.shardId()),
+                        entry.decodeRecord(),
+                        entry.offset(),
+                        entry.undoingRepairId());
             }
         }
     }
