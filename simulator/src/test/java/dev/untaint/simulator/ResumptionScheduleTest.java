@@ -10,6 +10,7 @@ import static dev.untaint.simulator.Scenario.call;
 import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.core.cluster.LayoutChange;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.message.CallMessage;
@@ -62,6 +63,26 @@ class ResumptionScheduleTest {
 
         nodes.forEach(node -> node.restart(SimulatedStore.Recovery.WIPED));
         assertTransferred();
+    }
+
+    @Test
+    void resumedChildRepeatsItsCallToAServiceThatWasRetiredSince() {
+        startTransfer(Kind.CHILD);
+        setRetired(true);
+
+        scenario.getShard(A).getProcess().crash();
+        scenario.getShard(A).restart(SimulatedStore.Recovery.INTACT);
+        scenario.runFor(2 * SLEEP_MILLIS);
+
+        setRetired(false);
+        assertTransferred();
+    }
+
+    private void setRetired(boolean isRetired) {
+        scenario.getSimulation()
+                .getAdministrator()
+                .submitAfter(0, new MetadataCommand.ChangeLayout(new LayoutChange.SetRetired(B.service(), isRetired)));
+        scenario.runFor(1_000);
     }
 
     @ParameterizedTest

@@ -49,6 +49,11 @@ final class Attempt {
     /** The call's next sleep lasts until no handover defers its exchange. */
     boolean exchangeDeferred;
 
+    /**
+     * The number of records that earlier attempts have left, or -1. They may have made the calls up to the next one.
+     */
+    int resumedRecordCount = -1;
+
     /** A record lacks what another attempt would need. */
     boolean hasIncompleteRecord;
 

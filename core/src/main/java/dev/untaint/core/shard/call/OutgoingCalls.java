@@ -166,6 +166,15 @@ public final class OutgoingCalls {
 
     /** Throws {@link StepException} if the target of a call or a request is invalid. Thread-safe. */
     public static ShardInfo findOwner(ShardContext context, String service, String key, String handler, byte[] input) {
+        ShardInfo owner = findOwnerEvenIfRetired(context, service, key, handler, input);
+        if (context.topology.isRetired(service)) {
+            throw new StepException(Outcome.INVALID_REQUEST, "service " + service + " is retired");
+        }
+        return owner;
+    }
+
+    private static ShardInfo findOwnerEvenIfRetired(
+            ShardContext context, String service, String key, String handler, byte[] input) {
         Limits limits = context.options.limits();
         limits.checkName("key", key);
         limits.checkName("handler name", handler);
@@ -174,8 +183,6 @@ public final class OutgoingCalls {
         if (owner == null) {
             limits.checkName("service name", service);
             throw new StepException(Outcome.INVALID_REQUEST, "unknown service " + service);
-        } else if (context.topology.isRetired(service)) {
-            throw new StepException(Outcome.INVALID_REQUEST, "service " + service + " is retired");
         }
         return owner;
     }
@@ -216,14 +223,16 @@ public final class OutgoingCalls {
             throw new StepException(
                     Outcome.INVALID_REQUEST, "a query cannot call the command handler " + target.handler());
         }
-        int nodeId = findOwner(context, target.service(), target.key(), target.handler(), target.input())
-                .id();
+        // The callee of a repeated call may have run before the retirement, so a refusal would deny its writes.
+        ShardInfo owner = caller.attempt != null && caller.attempt.resumedRecordCount == caller.transcript.recordCount
+                ? findOwnerEvenIfRetired(context, target.service(), target.key(), target.handler(), target.input())
+                : findOwner(context, target.service(), target.key(), target.handler(), target.input());
         caller.outputSourceCount += target.queryHandler() ? 0 : 1;
         if (caller.attempt != null) {
             parts.outgoingAttempts.start(new ResumableCallee(join, index, target, path, callBudget));
             return;
         }
-        Callee callee = new Callee(nodeId, join, index, target, path, callBudget);
+        Callee callee = new Callee(owner.id(), join, index, target, path, callBudget);
         parts.pendingReplies.start(callee);
         if (!join.callerConfirmed && !target.queryHandler()) {
             confirmWhenDurable(callee);

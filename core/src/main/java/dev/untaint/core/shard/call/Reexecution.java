@@ -185,6 +185,7 @@ final class Reexecution {
         call.enterState(Call.State.WAITING);
         call.transcript.beginSuspension(DefaultMembers.removeFrom(result));
         long elapsedMillis = context.getClusterMillis() - Timestamps.getTimeMillis(step.record.timestamp());
+        attempt.resumedRecordCount = call.transcript.recordCount;
         parts.runner.suspend(
                 call,
                 switch (result) {
