@@ -19,6 +19,7 @@ import java.util.stream.Collectors;
 /**
  * No step of any request has two records, and no request is listed as interrupted. Every step of a child request that
  * is not undone, and of an acknowledged command with an idempotency key, has one, up to where its program ends.
+ * A call is exempt if its request has recorded that the callee's service is retired.
  */
 final class ResumptionInvariant implements Invariant {
     private record StepId(long requestId, String callPath, int stepIndex) {}
@@ -73,6 +74,18 @@ final class ResumptionInvariant implements Invariant {
     }
 
     private record ProgramCheck(Map<StepId, StreamRecord.Step> steps, long requestId, Consumer<String> report) {
+        private boolean wasRefusedAsRetired(String path, Program callee) {
+            String refusal = "service " + callee.target().service() + " is retired";
+            List<StreamRecord.Step> recorded = steps.values().stream()
+                    .filter(step -> step.request().id() == requestId)
+                    .toList();
+            return recorded.stream().noneMatch(step -> step.callPath().equals(path))
+                    && recorded.stream()
+                            .flatMap(step -> step.details().suspensions().stream())
+                            .flatMap(suspension -> suspension.replies().stream())
+                            .anyMatch(reply -> new String(reply.body(), StandardCharsets.UTF_8).contains(refusal));
+        }
+
         /** Returns whether the call has succeeded. */
         boolean checkCall(String path, Program program) {
             int stepIndex = 0;
@@ -87,7 +100,8 @@ final class ResumptionInvariant implements Invariant {
                     case Instruction.Call(List<Program> callees, boolean ignoresFailures) -> {
                         boolean succeeded = true;
                         for (Program callee : callees) {
-                            succeeded &= checkCall((path.isEmpty() ? "" : path + ".") + calleeCount++, callee);
+                            String calleePath = (path.isEmpty() ? "" : path + ".") + calleeCount++;
+                            succeeded &= !wasRefusedAsRetired(calleePath, callee) && checkCall(calleePath, callee);
                         }
                         if (!succeeded && !ignoresFailures) {
                             return false;
