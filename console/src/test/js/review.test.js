@@ -135,6 +135,31 @@ describe("the console's reviews", () => {
     await cluster.callAdmin(`${path}/cancel`, {});
   });
 
+  it("offers no sign-off for a withheld effect whose request is undone", async () => {
+    const { path } = await createPlan("undone");
+    await cluster.callAdmin(`${path}/apply`, {});
+    await waitForAdmin(path, (repair) => repair.state === "done");
+    const effect = {
+      effect_id: "e0000000000000001",
+      request_id: "r0000000000000001",
+      service: "s0",
+      type: "email",
+      payload: "forged",
+      status: "new_effect",
+      undone_by_repair: "99",
+      open: false,
+      sign_off: null,
+    };
+    await tab.page.route(
+      (url) => url.pathname.endsWith("/worklist"),
+      (route) => route.fulfill({ json: { items: [effect], next_cursor: null, total: 1 } }),
+    );
+    await openFragment(`${path}/worklist`);
+    await tab.waitForText("Do not execute it: repair 99 has undone its request.");
+    assert.equal(await tab.page.getByRole("button", { name: /^Sign off/ }).count(), 0);
+    await tab.page.unrouteAll({ behavior: "wait" });
+  });
+
   it("gives a button whose label changes its new action", async () => {
     const clickedLabel = await tab.page.evaluate(async () => {
       const { src } = /** @type {HTMLScriptElement} */ (document.querySelector("script[type=module]"));
