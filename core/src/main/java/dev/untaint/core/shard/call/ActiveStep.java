@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** A running step of a live call, which holds the lock of its key. {@link StepRecorder} commits it. */
 final class ActiveStep implements StepSink {
     /** The ids and digests of a {@link StepDetails.PairedEmit} and a {@link StreamRecord.Withheld}. */
-    private static final int WITHHOLDING_OVERHEAD_BYTES = 64;
+    private static final long WITHHOLDING_OVERHEAD_BYTES = 64;
 
     final Call call;
     final KeyState key;
