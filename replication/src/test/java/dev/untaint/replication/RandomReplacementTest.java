@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -49,6 +50,9 @@ class RandomReplacementTest {
 
         LogLineage lineage = LogLineage.EMPTY;
         long lastUseMillis;
+        /** The one that has replaced it, or null. It stops its replica once it knows that. */
+        @Nullable Replacement successor;
+
         boolean isCutOff;
         boolean isCurrent;
         boolean isServing;
@@ -87,6 +91,8 @@ class RandomReplacementTest {
         private ReplacementTable decidedTable = EMPTY;
         private LogLineage lineage = LogLineage.EMPTY;
         private long nowMillis = START_MILLIS;
+        /** Until then, the restarted replicas load their files. */
+        private long loadedMillis;
 
         Run(long seed) {
             this.seed = seed;
@@ -119,7 +125,8 @@ class RandomReplacementTest {
                     .filter(node -> node.isServing || node.table.equals(decidedTable))
                     .toList();
             List<Node> admitted = connected.stream()
-                    .filter(node -> node.isCurrent || connected.size() == NodeIds.REPLICA_COUNT)
+                    .filter(node ->
+                            node.isCurrent || (connected.size() == NodeIds.REPLICA_COUNT && nowMillis >= loadedMillis))
                     .toList();
             boolean hasWrites = random.nextBoolean();
             for (Node node : nodes) {
@@ -144,6 +151,7 @@ class RandomReplacementTest {
             node.table = previous;
             node.table = node.verifier.updateTable(
                     appliedTable, node.createReport(), probeNodes(node).values());
+            node.isCurrent &= node.successor == null || !node.table.contains(node.successor);
             if (!node.isForeign) {
                 assertThat(node.table.replacements())
                         .as("the replacements of %s in seed %d at %d ms", node.name, seed, nowMillis)
@@ -187,6 +195,7 @@ class RandomReplacementTest {
                     REPLACEMENT_MILLIS);
             if (due != null) {
                 decidedTable = decidedTable.withReplacement(due);
+                members.get(NodeIds.getReplica(due.nodeId())).successor = due;
                 nodes.stream()
                         .filter(node -> node.name.equals(due.spareName()))
                         .forEach(node -> members.set(NodeIds.getReplica(due.nodeId()), node));
@@ -208,6 +217,7 @@ class RandomReplacementTest {
         /** A replaced node keeps running, and may be reachable again just then. */
         private void restartMembers() {
             members.forEach(Node::restart);
+            loadedMillis = nowMillis + random.nextLong(8 * ROUND_MILLIS);
             if (random.nextBoolean()) {
                 nodes.forEach(node -> node.isCutOff = false);
             }

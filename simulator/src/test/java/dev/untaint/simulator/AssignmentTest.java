@@ -18,6 +18,7 @@ import dev.untaint.core.record.Value;
 import dev.untaint.core.shard.stream.ShardOptions;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.ClusterOptions;
+import dev.untaint.simulator.cluster.GroupBackup;
 import dev.untaint.simulator.cluster.ShardNode;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.ClientRequest;
@@ -120,6 +121,24 @@ class AssignmentTest {
         scenario.runFor(20_000);
 
         assertThat(host.findReadinessError()).isPresent();
+    }
+
+    @Test
+    void drainedHomeTakesItsShardBackAfterTheAssignmentsAreLost() {
+        submit(new MetadataCommand.SetMemberState(home.getInfo().getName(), Member.State.DRAINING));
+        scenario.waitUntil("the shard is given up", () -> !listHosts(home).contains(home));
+        GroupBackup empty = GroupBackup.createEmpty(cluster, 0);
+
+        empty.restore();
+        for (ShardNode node : listHosts(home)) {
+            node.getProcess().crash();
+            node.restart(SimulatedStore.Recovery.INTACT);
+        }
+        scenario.runFor(5_000);
+        empty.acceptLoss();
+        scenario.runFor(15_000);
+
+        assertThat(cluster.listServingInstances(home.getInfo())).hasSize(1);
     }
 
     @Test

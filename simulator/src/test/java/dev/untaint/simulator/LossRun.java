@@ -208,6 +208,12 @@ final class LossRun {
                         .addPartition((sender, receiver) -> sender == witnessId && NodeIds.isLogNode(receiver)));
         // An empty log and empty stores on all homes cannot be told from a first start.
         boolean mayLoseStores = !isBackupEmpty || cluster.getTopology().findShard(witnessId) != null;
+        if (mayLoseStores && events.drawBoolean(0.3)) {
+            cluster.getShardNodes().stream()
+                    .filter(node -> node.getNodeId() != witnessId)
+                    .forEach(node -> restartNode(node, SimulatedStore.Recovery.WIPED));
+            return List.of();
+        }
         List<ShardNode> absentNodes = new ArrayList<>();
         for (ShardNode node : cluster.getShardNodes()) {
             if (node.getNodeId() == witnessId || events.drawBoolean(0.3)) {

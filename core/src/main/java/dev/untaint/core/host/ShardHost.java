@@ -333,6 +333,11 @@ public final class ShardHost {
                     requestedShardIds.add(assignment.shardId());
                 }
             }
+            // No delta has the initial assignment, which applies again if the metadata group has lost the later ones.
+            int nodeId = host.self.nodeId();
+            if (NodeIds.isShard(nodeId) && host.table.getAssignment(nodeId).hasNode(nodeId)) {
+                requestedShardIds.add(nodeId);
+            }
         }
     }
 
