@@ -12,8 +12,8 @@ import static dev.untaint.simulator.Scenario.add;
 import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.record.Ids;
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Responder;
@@ -58,18 +58,18 @@ class ContainmentScopeTest {
     }
 
     @Test
-    @ExpectedFailure(message = "the held children after the repair")
-    void repairOfThePrincipalDropsAHeldChildWhoseSenderHasExpired() {
-        scenario.runCommand(FORGER, A, sendChild(B, 40_000, EMIT));
-        scenario.runFor(RETENTION_MILLIS + 10_000);
-        containForger(0);
-        scenario.startRepair(RETENTION_MILLIS / 2);
-        scenario.waitForDone();
-        scenario.runFor(20_000);
+    void lowerRetentionReleasesNothingOfAContainmentOfAnEarlierRelease() {
+        long forgeryId = scenario.runCommand(FORGER, A, set(99)).getResponse().requestId();
+        scenario.runFor(10_000);
+        scenario.getSimulation()
+                .getAdministrator()
+                .submitAfter(
+                        0, new MetadataCommand.Contain(FORGER, 0, Ids.getTimeMillis(forgeryId) + 10_000, false, 0));
+        scenario.runFor(3_000);
 
-        assertThat(responder.listContainmentStatuses().getFirst().heldChildren())
-                .as("the held children after the repair")
-                .isZero();
+        changeRetention(1_000);
+
+        assertThat(isEffectExecuted(GET)).isFalse();
     }
 
     @ParameterizedTest

@@ -129,6 +129,10 @@ public sealed interface MetadataCommand {
     @Tag(41)
     record Lift(String principal) implements PolicyCommand {}
 
+    /** Gives the containments that an earlier release has created the retention that they lack. */
+    @Tag(45)
+    record RecordRetention(long retentionMillis) implements PolicyCommand {}
+
     /** Only logs of schema version 3 have this. It still counts as a change of the policy, and releases nothing. */
     @Tag(42)
     record RecordUntraced(long containmentId, String problem) implements PolicyCommand {}

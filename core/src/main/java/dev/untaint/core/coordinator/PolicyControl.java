@@ -61,6 +61,9 @@ public final class PolicyControl {
     }
 
     void reconcile() {
+        if (getPolicy().containments().stream().anyMatch(containment -> containment.retentionMillis() == 0)) {
+            proposeCommand(new MetadataCommand.RecordRetention(term.node.retentionMillis()));
+        }
         Resubmission running = state.getPolicies().findRunning();
         if (running != null) {
             ResubmissionStatus status = createStatus(running);
@@ -124,7 +127,8 @@ public final class PolicyControl {
                 ? getOldestMemberMillis()
                 : containments.stream()
                         .mapToLong(containment -> RetentionWindow.of(
-                                        containment.createdMillis(), term.node.retentionMillis())
+                                        containment.createdMillis(),
+                                        containment.getRetentionMillis(term.node.retentionMillis()))
                                 .defaultStartMillis())
                         .reduce(getOldestMemberMillis(), Math::min);
     }

@@ -65,6 +65,8 @@ public final class PolicyState {
         switch (command) {
             case MetadataCommand.Contain contain -> result = addContainment(contain);
             case MetadataCommand.Lift(String principal) -> containments.remove(principal);
+            case MetadataCommand.RecordRetention(long retentionMillis) ->
+                containments.replaceAll((_, current) -> current.withDefaultRetention(retentionMillis));
             case MetadataCommand.RecordUntraced(long id, String problem) ->
                 containments.replaceAll((principal, current) -> current.id() == id
                         ? new Containment(

@@ -10,7 +10,8 @@ import dev.untaint.core.record.Rerun;
  *
  * @param fromMillis earlier requests of the principal taint nothing
  * @param obsoleteProblem why a release of schema version 3 stopped tracing the closure; it has no effect on holds
- * @param retentionMillis the setting at {@code createdMillis}, or 0 if an earlier release has created the containment
+ * @param retentionMillis the setting at {@code createdMillis}, or at the upgrade if an earlier release has created the
+ *     containment; 0 until the coordinator has recorded that
  * @param inheritedStartMillis the {@link #getSearchStartMillis} of the containment that this one has replaced, or 0
  */
 public record Containment(
@@ -24,6 +25,18 @@ public record Containment(
     /** Returns the retention at the creation. A later change of the setting must release nothing. */
     public long getRetentionMillis(long configuredMillis) {
         return retentionMillis > 0 ? retentionMillis : configuredMillis;
+    }
+
+    /** Returns this containment with {@code configuredMillis} as its retention, unless it has one. */
+    public Containment withDefaultRetention(long configuredMillis) {
+        return new Containment(
+                id,
+                principal,
+                fromMillis,
+                createdMillis,
+                obsoleteProblem,
+                getRetentionMillis(configuredMillis),
+                inheritedStartMillis);
     }
 
     /** Returns the time before which the containment knows no taint. Only a later {@code fromMillis} raises it. */
