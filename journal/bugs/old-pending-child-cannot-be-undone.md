@@ -1,12 +1,17 @@
-# A pending child whose sender has expired cannot be undone (open)
+# A pending child whose sender had expired could not be undone
 
 **Found by** a model-written test of the core.
 
-**Symptom.** A forged child with a delay above the retention is held by a containment, but no repair drops it. A repair by principal marks nothing, and one by id is refused. After the lift it runs.
+**Symptom.** A forged child with a delay above the retention was held by a containment, but no repair dropped it. A repair by principal was `done`, and after the lift the child ran and paid out.
 
-**Cause.** The tracer finds a child without a step only through its sender's step. Only the sender's outbox still has it.
+**Cause.** The tracer finds a child without a step only through its sender's step. The lookups of the outbox and the receiver compared the child's id with the selector's default start, although a child counts from its first step.
 
-**Not fixed, and not attempted.** The history cannot tell a child that never started from one whose steps have expired, and undoing the latter would be wrong. The selection would have to ask the outboxes and the
-receivers' markers, and the selector would have to carry their answer.
+**Fix.** A lookup carries a time before which the child has no step: its due time, or the last time at which its receiver had no marker. If the selector matches a child that starts then, the child is a member or has no step, so it is dropped.
+A child whose first step has expired is still resumed.
 
-**Test.** `ContainmentScopeTest.repairOfThePrincipalDropsAHeldChildWhoseSenderHasExpired` is an expected failure.
+**Cost.** One component each in `LookupItem` and `ChildWaiting`.
+
+**Limits.** The child is no member, so the plan and the lists omit it. A selector that names its id is refused as past the retention, and one that is resolved to ids misses it.
+The receiver's answer is not durable: after a restart of the sender, a child that has been due for longer than the retention is dropped only once the receiver has answered again.
+
+**Tests.** `ExpiredSenderTest`.

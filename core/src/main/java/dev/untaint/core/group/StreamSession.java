@@ -1,5 +1,6 @@
 package dev.untaint.core.group;
 
+import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.codec.MalformedDataException;
@@ -290,9 +291,7 @@ final class StreamSession {
         List<Closure> closures = term.state.getClosuresBefore(lookup.epoch() + 1);
         long[] undoneIds = lookup.items().stream()
                 .filter(item -> closures.stream()
-                        .anyMatch(closure -> closure.epoch() > item.epoch()
-                                && (closure.selector().matches(item.request())
-                                        || closure.contains(item.request().id()))))
+                        .anyMatch(closure -> closure.epoch() > item.epoch() && isUndone(closure, item)))
                 .mapToLong(item -> item.request().id())
                 .toArray();
         int expiredEpoch = lookup.epoch();
@@ -300,5 +299,16 @@ final class StreamSession {
             expiredEpoch -= closure.epoch() == expiredEpoch ? 1 : 0;
         }
         term.node.send(shard.id(), new StreamMessage.LookupResult(lookup.lookupId(), undoneIds, expiredEpoch));
+    }
+
+    /**
+     * The tracer cannot find a child request that has no step and whose sender has expired. If such a child matches by
+     * its earliest start, it is either a member or has no step, so dropping it never leaves a part of it.
+     */
+    private static boolean isUndone(Closure closure, StreamMessage.LookupItem item) {
+        return closure.selector().matches(item.request())
+                || closure.contains(item.request().id())
+                || closure.selector()
+                        .matchesDelayedChild(item.request(), item.earliestStartMillis() - ClusterClock.MAX_SKEW_MILLIS);
     }
 }

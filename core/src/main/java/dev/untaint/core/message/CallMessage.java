@@ -211,9 +211,14 @@ public sealed interface CallMessage extends ShardMessage {
     /** {@code runId} is the last run that has such an effect of {@code type}. */
     record UnpairedType(String type, long runId) {}
 
-    /** The child request will not end soon. Its sender delivers others meanwhile, and this one again later. */
+    /**
+     * The child request will not end soon. Its sender delivers others meanwhile, and this one again later.
+     *
+     * @param earliestStartMillis a time before which the child has no step, or 0
+     */
     @Tag(80)
-    record ChildWaiting(long childId, WaitCause cause, String reason) implements CallMessage {}
+    record ChildWaiting(long childId, WaitCause cause, String reason, long earliestStartMillis)
+            implements CallMessage {}
 
     /** Why a delivered child request has not ended. */
     enum WaitCause {

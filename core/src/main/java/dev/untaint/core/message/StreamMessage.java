@@ -264,8 +264,11 @@ public sealed interface StreamMessage extends ShardMessage {
     @Tag(11)
     record Lookup(long lookupId, int epoch, List<LookupItem> items) implements FromShard {}
 
-    /** {@code epoch} is the command's own: only later repairs are searched. */
-    record LookupItem(RequestInfo request, int epoch) {}
+    /**
+     * @param epoch the command's own: only later repairs are searched
+     * @param earliestStartMillis for a child request, a time before which it has no step; else 0
+     */
+    record LookupItem(RequestInfo request, int epoch, long earliestStartMillis) {}
 
     /** The closures up to {@code expiredEpoch} may be past retention, so their members may be missing. */
     @Tag(12)

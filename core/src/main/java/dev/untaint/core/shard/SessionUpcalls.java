@@ -22,8 +22,8 @@ final class SessionUpcalls implements OutboxHost, RepairHost {
     }
 
     @Override
-    public void lookUpRequest(RequestInfo request, int epoch, LookupListener listener) {
-        session.repair.lookups.add(request, epoch, listener);
+    public void lookUpRequest(RequestInfo request, int epoch, long earliestStartMillis, LookupListener listener) {
+        session.repair.lookups.add(request, epoch, earliestStartMillis, listener);
     }
 
     @Override

@@ -209,7 +209,10 @@ public final class Admission {
     /** Separate from {@link #tryStep}, which the JVM would deoptimize when it first links this lambda. */
     private void startLookup(Call call) {
         parts.repair.lookups.add(
-                call.request, call.epoch, (undone, lookupEpoch) -> onLookedUp(call, undone, lookupEpoch));
+                call.request,
+                call.epoch,
+                parts.inbox.getEarliestStartMillis(call),
+                (undone, lookupEpoch) -> onLookedUp(call, undone, lookupEpoch));
     }
 
     private void onLookedUp(Call call, boolean undone, int lookupEpoch) {

@@ -111,18 +111,28 @@ public final class Inbox {
         } else if (delivery.dueMillis() >= watermarkMillis) {
             startChild(delivery, outcome != null);
         } else if (context.ownsKey(delivery.key())) {
-            reportWait(childId, WaitCause.BELOW_WATERMARK, "");
+            reportWait(childId, WaitCause.BELOW_WATERMARK, "", 0);
         }
     }
 
     /** Tells the sender that the child with the root {@code call} takes long, so that it delivers others meanwhile. */
     void reportRunning(Call call) {
         if (call.waitReason == null) {
-            reportWait(call.request.id(), WaitCause.RUNNING, "it is running on " + context.info.getName());
+            reportWait(call.request.id(), WaitCause.RUNNING, "it is running on " + context.info.getName(), 0);
         } else {
             reportWait(
-                    call.request.id(), WaitCause.BLOCKED, "it has started, and waits for a call: " + call.waitReason);
+                    call.request.id(),
+                    WaitCause.BLOCKED,
+                    "it has started, and waits for a call: " + call.waitReason,
+                    0);
         }
+    }
+
+    /** Returns the present time if {@code call} is the root of a child request that has no step, and else 0. */
+    long getEarliestStartMillis(Call call) {
+        boolean isUnstarted =
+                call.childDueMillis != 0 && call.markerPosition == 0 && !Objects.requireNonNull(call.attempt).repeated;
+        return isUnstarted ? context.getClusterMillis() : 0;
     }
 
     private void startChild(CallMessage.Deliver delivery, boolean repeated) {
@@ -171,7 +181,7 @@ public final class Inbox {
             } else if (output.outcome() == Outcome.PRINCIPAL_CONTAINED && canWithdraw(call)) {
                 parts.outbox.onChildEnded(new CallMessage.ChildEnded(childId, output.outcome(), false, ""));
             } else if (output.outcome() == Outcome.PRINCIPAL_CONTAINED) {
-                reportWait(childId, WaitCause.CONTAINED, output.getMessage());
+                reportWait(childId, WaitCause.CONTAINED, output.getMessage(), getEarliestStartMillis(call));
             } else {
                 deferChild(call, output.getMessage());
             }
@@ -210,7 +220,7 @@ public final class Inbox {
 
     private void deferChild(Call call, String reason) {
         logChildState(call, "waits", reason);
-        reportWait(call.request.id(), WaitCause.BLOCKED, reason);
+        reportWait(call.request.id(), WaitCause.BLOCKED, reason, getEarliestStartMillis(call));
     }
 
     /** The sender knows every wait and failure, so the process log may skip those of a burst. */
@@ -223,9 +233,11 @@ public final class Inbox {
         }
     }
 
-    private void reportWait(long childId, WaitCause cause, String reason) {
+    private void reportWait(long childId, WaitCause cause, String reason, long earliestStartMillis) {
         String shortReason = reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH));
-        session.send(Ids.getShardId(childId), new CallMessage.ChildWaiting(childId, cause, shortReason));
+        session.send(
+                Ids.getShardId(childId),
+                new CallMessage.ChildWaiting(childId, cause, shortReason, earliestStartMillis));
     }
 
     private void reportEnd(long childId, CallOutput output, boolean saturated) {

@@ -300,7 +300,7 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
         pendingLookupCount++;
         pendingLookupBytes += entry.heapBytes;
         entry.spillPosition = Long.MAX_VALUE;
-        host.lookUpRequest(entry.child, entry.epoch, (undone, resultEpoch) -> {
+        host.lookUpRequest(entry.child, entry.epoch, entry.getEarliestStartMillis(), (undone, resultEpoch) -> {
             pendingLookupCount--;
             pendingLookupBytes -= entry.heapBytes;
             entry.spillPosition = 0;

@@ -13,8 +13,11 @@ public interface OutboxHost {
         void onResult(boolean undone, int epoch);
     }
 
-    /** Determines whether a repair after {@code epoch} has undone {@code request}. */
-    void lookUpRequest(RequestInfo request, int epoch, LookupListener listener);
+    /**
+     * Determines whether a repair after {@code epoch} has undone the child {@code request}, which has no step before
+     * {@code earliestStartMillis}.
+     */
+    void lookUpRequest(RequestInfo request, int epoch, long earliestStartMillis, LookupListener listener);
 
     /** Returns whether a repair holds commands, and therefore effects. */
     boolean isHoldingCommands();

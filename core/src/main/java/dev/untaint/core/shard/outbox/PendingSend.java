@@ -52,6 +52,11 @@ final class PendingSend extends DueQueue.Entry {
         return entry;
     }
 
+    /** Returns a time before which the child has no step. */
+    long getEarliestStartMillis() {
+        return Math.max(dueMillis, waiting == null ? 0 : waiting.earliestStartMillis());
+    }
+
     /** Returns what the {@link StoredSend} lacks. */
     byte[] encodeState() {
         ByteWriter writer = new ByteWriter(Long.BYTES);

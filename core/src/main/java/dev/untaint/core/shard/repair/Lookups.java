@@ -56,6 +56,11 @@ public final class Lookups {
 
     /** Calls {@code listener} after the current task at the earliest. {@code epoch} is that of the command. */
     public void add(RequestInfo request, int epoch, OutboxHost.LookupListener listener) {
+        add(request, epoch, 0, listener);
+    }
+
+    /** {@code earliestStartMillis} is that of {@link StreamMessage.LookupItem}. */
+    public void add(RequestInfo request, int epoch, long earliestStartMillis, OutboxHost.LookupListener listener) {
         int shardEpoch = repair.getEpoch();
         if (recent.epoch() == shardEpoch
                 && epoch == shardEpoch - 1
@@ -64,7 +69,7 @@ public final class Lookups {
             session.execute(() -> listener.onResult(undone, shardEpoch));
             return;
         }
-        unsent.add(new Item(new StreamMessage.LookupItem(request, epoch), listener));
+        unsent.add(new Item(new StreamMessage.LookupItem(request, epoch, earliestStartMillis), listener));
         if (unsent.size() == 1) {
             session.schedule(0, this::sendBatches);
         }
