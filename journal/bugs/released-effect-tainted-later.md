@@ -35,4 +35,4 @@ In the last two rows, 4 more clients wrote that field, slept 2 s and read it. Al
 
 `growth` also saw one release where members' adds cancelled out in the containment's trace but not in the repair's. See `forged-revert-is-not-held.md`.
 
-**Tests.** `HeldWorkTest`. `effectIsHeldWhileAnInterruptedChildCanResumeWhoseWriteItsRequestHasRead` is an expected failure.
+**Tests.** `HeldWorkTest`. `effectIsHeldWhileAnInterruptedChildCanResumeWhoseWriteItsRequestHasRead` and `effectIsHeldIfItsRequestIsTaintedThroughARequestThatStartedLater` are expected failures.

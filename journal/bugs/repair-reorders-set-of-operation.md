@@ -12,3 +12,4 @@ those that `27e545f5` ran in the stored order for this reason.
 **Cost.** One flag in the type byte of the operation's argument, and one in the feed.
 
 **Tests.** `DeploymentTest.repairGivesAnOperationTheOrderThatItFirstHad`, `OperationOrderTest`, `TracerTest.feedHasTheOrderOfSetsThatEachOperationHad`, `RecordFormatTest`.
+`DeploymentTest.repairGivesAnEarlierReleasesOperationItsOrderAfterItsElementsGainAMember` is an expected failure.

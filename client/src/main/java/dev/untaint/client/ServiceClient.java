@@ -37,6 +37,9 @@ import tools.jackson.databind.json.JsonMapper;
  * Calls handlers over HTTP, on the home process of the key's shard, or on another one of the service if that refuses
  * the connection or has recently not responded. Only {@link #callIdempotently} repeats a call that may have arrived.
  * Thread-safe.
+ *
+ * <p>It calls only the service nodes of the cluster file, and no process that has joined with {@code node --join}. One
+ * of a service's nodes must therefore run. A drained one suffices, since it forwards requests.
  */
 public final class ServiceClient implements AutoCloseable {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);

@@ -161,6 +161,19 @@ class HeldWorkTest {
     }
 
     @Test
+    @ExpectedFailure(message = "(?s).*executed effects.*")
+    void effectIsHeldIfItsRequestIsTaintedThroughARequestThatStartedLater() {
+        containForger();
+        scenario.startCommand(USER, A, set(5), new Instruction.Sleep(3_000), callKey(C, GET));
+        scenario.runFor(500);
+        scenario.runCommand(USER, A, GET, EMIT);
+        scenario.runFor(1_000);
+        scenario.startCommand(USER, C, set(6), SLEEP, callKey(D, GET));
+
+        assertNothingIsExecuted();
+    }
+
+    @Test
     void restartedSenderIsUncountedUntilItsHeldChildrenAreRefusedAgain() {
         scenario.runCommand(FORGER, A, sendChild(B, 3_000, EMIT), sendChild(B, 3_000, EMIT));
         containForger();

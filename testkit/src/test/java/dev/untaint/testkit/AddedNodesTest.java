@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.untaint.client.AdminClient;
+import dev.untaint.client.Placement;
+import dev.untaint.client.ServiceClient;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.ServiceNodeConfig;
 import dev.untaint.examples.script.ScriptApplication;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.launcher.ClusterDirectory;
 import dev.untaint.launcher.ClusterGrowth;
 import dev.untaint.launcher.ClusterSpec;
@@ -14,12 +17,14 @@ import dev.untaint.launcher.InProcessCluster;
 import dev.untaint.launcher.Ports;
 import dev.untaint.runtime.ClusterJoin;
 import dev.untaint.runtime.JoinOptions;
+import dev.untaint.runtime.ShardServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -84,9 +89,36 @@ class AddedNodesTest {
         assertThat(growth.writeShard("s0", null, HOST).name()).isEqualTo("s0-1-home");
     }
 
+    @Test
+    @ExpectedFailure(message = "no response from")
+    void serviceClientReachesAServiceThatOnlyAJoinedProcessServes() throws InterruptedException {
+        try (ShardServer _ = ShardServer.start(registerProcess("extra", "s0"), "extra", new ScriptApplication());
+                var client = new ServiceClient(cluster.getClusterFile())) {
+            waitForShard(shard -> "extra".equals(shard.standby()) && shard.standbyCurrent());
+            admin.setProcessState("s0-0", "draining");
+            waitForShard(shard -> "extra".equals(shard.owner()));
+            cluster.stopNode("s0-0");
+
+            assertThat(client.callIdempotently(
+                                    "ada", "s0", "key", "command", "{\"ops\":[]}", "1", Duration.ofSeconds(2))
+                            .status())
+                    .isEqualTo(200);
+        }
+    }
+
+    private void waitForShard(Predicate<Placement.Shard> condition) {
+        await().ignoreExceptions()
+                .atMost(Duration.ofMinutes(1))
+                .until(() -> admin.getPlacement().shards().getFirst(), condition);
+    }
+
     private ClusterFile joinProcess(String name, String service) throws InterruptedException {
+        return ClusterFile.read(registerProcess(name, service));
+    }
+
+    private Path registerProcess(String name, String service) throws InterruptedException {
         int port = Ports.findFreeRange(2);
-        return ClusterFile.read(ClusterJoin.registerProcess(new JoinOptions(
+        return ClusterJoin.registerProcess(new JoinOptions(
                 List.of(cluster.getClusterFile().getNode("log-0-0").getAddress()),
                 name,
                 service,
@@ -94,6 +126,6 @@ class AddedNodesTest {
                 port,
                 port + 1,
                 directory.resolve(name),
-                null)));
+                null));
     }
 }

@@ -24,6 +24,7 @@ import dev.untaint.core.step.Digests;
 import dev.untaint.core.step.Execution;
 import dev.untaint.core.step.Invocation;
 import dev.untaint.core.step.StepResult;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.runtime.json.EarlierMapping;
 import dev.untaint.transport.NodeEventLoop;
 import java.sql.Timestamp;
@@ -36,6 +37,8 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -59,6 +62,15 @@ class DeploymentTest {
     record Sizes(Set<Integer> values) {}
 
     record Bids(SortedSet<Integer> values) {}
+
+    record Voucher(int code) {}
+
+    record Vouchers(Set<Voucher> values) {}
+
+    /** The next version of {@link Voucher}, which has another hash. */
+    record DatedVoucher(int code, @Nullable Integer year) {}
+
+    record DatedVouchers(Set<DatedVoucher> values) {}
 
     record Seller(Tier tier, long rate) {}
 
@@ -266,6 +278,34 @@ class DeploymentTest {
                         .getFirst()
                         .values())
                 .containsExactly(createJson("{'values':[16]}"));
+    }
+
+    @Test
+    @ExpectedFailure(message = "the result of the earlier release's operation")
+    void repairGivesAnEarlierReleasesOperationItsOrderAfterItsElementsGainAMember() {
+        Value vouchers = createJson("{'values':[{'code':1},{'code':2}]}");
+
+        assertThat(repeatEarlierOperation(
+                        DatedVouchers.class, set -> set.values.iterator().next().code, vouchers))
+                .as("the result of the earlier release's operation")
+                .isEqualTo(repeatEarlierOperation(
+                        Vouchers.class, set -> set.values.iterator().next().code, vouchers));
+    }
+
+    /**
+     * Evaluates an operation that was recorded without its order, and whose result is {@code getCode} of its argument.
+     */
+    private <A> List<Value> repeatEarlierOperation(Class<A> type, ToLongFunction<A> getCode, Value argument) {
+        ServiceHost host = createHost(Service.named("shop")
+                .operation(new Operation<>(
+                        "first",
+                        ValueType.INT64,
+                        ValueType.json(type),
+                        (_, vouchers) -> getCode.applyAsLong(vouchers))));
+        var call = new FeedItem.OperationCall("first", argument, false);
+        return CleanValues.evaluateAll(host, List.of(new Evaluation(new Value.Int(0), List.of(call), 0)))
+                .getFirst()
+                .values();
     }
 
     @Test

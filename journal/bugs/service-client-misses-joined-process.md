@@ -1,0 +1,12 @@
+# `ServiceClient` cannot reach a service that only joined processes serve (open)
+
+**Found by** a model-written test of the clients.
+
+**Symptom.** After a service's only node of the cluster file was drained and stopped, every call failed with `ConnectException`, while the joined process answered over HTTP.
+
+**Cause.** The client takes its addresses from the cluster file, which a join does not change.
+
+**Not fixed.** The admin API lists the joined processes, but needs the admin token, which a client must not have. A discovery endpoint, or a way to give the client further URLs, would be a new feature.
+The Javadoc and `docs/placement.md` state the limit.
+
+**Test.** `AddedNodesTest.serviceClientReachesAServiceThatOnlyAJoinedProcessServes` is an expected failure.
