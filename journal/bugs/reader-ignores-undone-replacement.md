@@ -8,8 +8,8 @@ The payout ran again without the credit, did nothing, and was `completed`.
 **Cause.** A reader does not wait for a replacement that needs the reader's own write, since [neither could ever run](resubmitted-requests-skip-each-other.md).
 That exception applied as soon as the replacement needed the write of any waiting reader, also an unrelated one.
 
-**Fix.** The replacement of a root must be on a cycle of such needs. An undone descendant of a surviving replacement keeps the wider exception, since the plan does not know its original.
+**Fix.** The replacement must be on a cycle of such needs. That includes an undone descendant of a surviving replacement, whose original each group lists for the plan (`DetachedDescendant`).
 
 **Cost.** The payout is `dependency_skipped` at first, and runs when the resubmission is repeated.
 
-**Test.** `ResubmissionCasesTest.waitsForAReplacementThatHasReadOnlyTheWriteOfAnotherReader`.
+**Test.** `ResubmissionCasesTest.waitsForAReplacementThatHasReadOnlyTheWriteOfAnotherReader`, with the credit in the root, a child and a grandchild.

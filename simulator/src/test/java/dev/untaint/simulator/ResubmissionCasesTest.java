@@ -99,9 +99,15 @@ class ResubmissionCasesTest extends ResubmissionTestBase {
     }
 
     /** The new credit reads the write of a sale, which waits for a delivery. Neither needs the payout. */
-    @Test
-    void waitsForAReplacementThatHasReadOnlyTheWriteOfAnotherReader() {
-        runTainted(B, new Instruction.Get("sales"), add(100));
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void waitsForAReplacementThatHasReadOnlyTheWriteOfAnotherReader(int creditDepth) {
+        Instruction[] credit = {new Instruction.Get("sales"), add(100)};
+        for (int depth = 0; depth < creditDepth; depth++) {
+            credit = new Instruction[] {new Instruction.Send(createCommand(B, credit), 0)};
+        }
+        runTainted(B, credit);
+        scenario.runFor(500);
         runTainted(B, new Instruction.Add("stock", 5));
         long payout = runPayoutOfForgedCredit();
         scenario.runCommand("eve", B, new Instruction.Add("stock", 50));
@@ -113,6 +119,21 @@ class ResubmissionCasesTest extends ResubmissionTestBase {
         resubmitRepair(2);
 
         assertValue(B, 30);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void runsAReaderWhoseWriteAChildOfTheReplacementOfItsWriterHasRead() {
+        scenario.runCommand(USER, B, add(60));
+        scenario.runCommand("eve", A, set(1));
+        runTainted(A, new Instruction.Send(createCommand(B, GET, add(100)), 0));
+        scenario.runFor(500);
+        scenario.runCommand(USER, A, GET, call(createCommand(B, new Instruction.AtLeast(FIELD, 50, true), add(-50))));
+        repairAndResubmit(FORGER);
+
+        repairAndResubmit("eve");
+
+        assertValue(B, 110);
         scenario.assertPromisesHold();
     }
 

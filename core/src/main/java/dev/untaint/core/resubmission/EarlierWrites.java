@@ -95,7 +95,7 @@ final class EarlierWrites {
             }
         }
         LongSet replacementIds = new LongOpenHashSet();
-        trackedWriters.forEach(writer -> replacementIds.add(findUndoneReplacementRootId(writer.id)));
+        trackedWriters.forEach(writer -> replacementIds.addAll(requests.listUndoneReplacementRootIds(writer.id)));
         replacementIds.retainAll(dependentIds);
         if (!replacementIds.isEmpty()) {
             findMutuallyDependentNodes(nodes).forEach(node -> replacementIds.remove(node.id));
@@ -123,9 +123,11 @@ final class EarlierWrites {
                     value.addSuccessor(copy, false);
                 }
             }
-            PlanNode replacement = copies.get(findUndoneReplacementRootId(node.id));
-            if (replacement != null) {
-                replacement.addSuccessor(copy, false);
+            for (long replacementId : requests.listUndoneReplacementRootIds(node.id)) {
+                PlanNode replacement = copies.get(replacementId);
+                if (replacement != null) {
+                    replacement.addSuccessor(copy, false);
+                }
             }
         }
         return CycleFinder.findCyclicNodes(copies.values());
@@ -140,12 +142,6 @@ final class EarlierWrites {
             barriers.get(index - 1).addSuccessor(barriers.get(index), false);
         }
         return barriers;
-    }
-
-    /** Returns the root of the last replacement of {@code originalId} if that is undone, else {@link Ids#NONE}. */
-    private long findUndoneReplacementRootId(long originalId) {
-        long id = requests.findLastReplacementId(originalId);
-        return id != originalId && requests.isUndone(id) ? requests.findRootId(id) : Ids.NONE;
     }
 
     private void startChain() {

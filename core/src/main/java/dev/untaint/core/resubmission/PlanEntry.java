@@ -11,7 +11,7 @@ public sealed interface PlanEntry {
     /**
      * An undone request, from its first step if {@code started}, else from the step that sent it.
      *
-     * @param skipReason why it must not run again, whatever it did
+     * @param skipReason why it must not run again, whatever it did. If its sender is undone, this applies to its root.
      * @param retryIds the ids by which repairs mark it. If there are any, and each is that of a resubmitted request
      *     that failed, it is marked only so that it can be retried.
      * @param awaitsRetry a repair marked it after another had undone it, and has not ordered the retry
@@ -49,6 +49,10 @@ public sealed interface PlanEntry {
      */
     @Tag(5)
     record EarlierAccess(long requestId, AccessKind kind) implements PlanEntry {}
+
+    /** An undone descendant of the replacement of {@code originalId}, whose sender survives. */
+    @Tag(6)
+    record DetachedDescendant(long originalId, long requestId) implements PlanEntry {}
 
     enum AccessKind {
         READ,

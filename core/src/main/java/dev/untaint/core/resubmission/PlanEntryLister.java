@@ -7,6 +7,7 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.ResubmissionResult.SkipReason;
 import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
@@ -98,6 +99,9 @@ public final class PlanEntryLister {
             }
             boolean ownStep = step.request().id() == requestId;
             RequestInfo request = ownStep ? step.request() : step.request().createChild(requestId);
+            if (!ownStep) {
+                addDetachedDescendant(request);
+            }
             if (epoch < order.epoch() && !history.isUndone(request.parentId())) {
                 // The closure tells only whether its own repair marked the request.
                 if (!listMarkingClosures(request, epoch).isEmpty()) {
@@ -124,6 +128,13 @@ public final class PlanEntryLister {
         });
     }
 
+    private void addDetachedDescendant(RequestInfo request) {
+        Rerun rerun = request.rerun();
+        if (rerun != null && !request.isResubmitted() && !history.isUndone(request.parentId())) {
+            entries.add(new PlanEntry.DetachedDescendant(rerun.originalId(), request.id()));
+        }
+    }
+
     private static boolean isRead(Op op) {
         return op instanceof Op.Get || op instanceof Op.AtLeast || op instanceof Op.GetAll;
     }
@@ -146,13 +157,14 @@ public final class PlanEntryLister {
         if (!marking.isEmpty()) {
             reason = SkipReason.MARKED;
         } else if (started
+                && !history.isUndone(request.parentId())
                 && !traitsByShard
                         .apply(stored.shardId())
                         .resubmittableHandlers()
                         .contains(step.handler())) {
             reason = SkipReason.NOT_RESUBMITTABLE;
-        } else if (request.parentId() == Ids.NONE) {
-            reason = checkOutcome(request.id());
+        } else if (started) {
+            reason = checkOutcome(step);
         }
         return new PlanEntry.Member(
                 request.id(), request.parentId(), stored.shardId(), started, reason, retryIds, awaitsRetry);
@@ -182,13 +194,21 @@ public final class PlanEntryLister {
         return List.copyOf(retryIds);
     }
 
-    /** A client that got no success may have sent its request again. */
-    private @Nullable SkipReason checkOutcome(long requestId) {
-        StreamRecord.Step last = history.findStep(requestId, step -> step.outcome() != null);
-        if (last == null) {
+    /** A client that got no success may have sent its request again, and an operator may have completed a child. */
+    private @Nullable SkipReason checkOutcome(StreamRecord.Step first) {
+        RequestInfo request = first.request();
+        boolean isChild = request.parentId() != Ids.NONE;
+        StreamRecord.Step last =
+                first.outcome() != null ? first : history.findStep(request.id(), step -> step.outcome() != null);
+        Outcome outcome = last == null ? null : last.outcome();
+        if (outcome == null) {
+            // A resumable child records each failure and interruption, so a cutover has aborted this one.
+            return isChild && first.details().resumePoint() != null ? null : SkipReason.ORIGINAL_INTERRUPTED;
+        } else if (isChild && outcome.isInterruption()) {
             return SkipReason.ORIGINAL_INTERRUPTED;
         }
-        return last.outcome() == Outcome.OK ? null : SkipReason.ORIGINAL_FAILED;
+        // A failed rerun is listed as such, and its remedy is to undo it and run it again.
+        return outcome == Outcome.OK || request.rerun() != null ? null : SkipReason.ORIGINAL_FAILED;
     }
 
     /** Merges the steps at {@code offsets} with the key's other writes. */

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -24,6 +25,8 @@ public final class UndoneRequests {
     private final LongOpenHashSet failedIds = new LongOpenHashSet();
     private final LongOpenHashSet ancestorsOfMarked = new LongOpenHashSet();
     private final Long2LongOpenHashMap rootIds = new Long2LongOpenHashMap();
+    private final Long2ObjectOpenHashMap<SkipReason> descendantReasonsByRoot = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectOpenHashMap<LongArrayList> detachedIdsByOriginal = new Long2ObjectOpenHashMap<>();
     private boolean overflow;
 
     /** {@code entries} are those of all groups, for the resubmission of {@code epoch}. */
@@ -49,6 +52,7 @@ public final class UndoneRequests {
                 addAncestorsOfMarked(member);
             }
             addRootIds(member.id());
+            addDescendantReason(member);
         }
     }
 
@@ -72,6 +76,10 @@ public final class UndoneRequests {
                     failedIds.add(requestId);
                 }
             }
+            case PlanEntry.DetachedDescendant(long originalId, long requestId) ->
+                detachedIdsByOriginal
+                        .computeIfAbsent(originalId, _ -> new LongArrayList(1))
+                        .add(requestId);
             case PlanEntry.Overflow _ -> overflow = true;
             case PlanEntry.SequenceStart _, PlanEntry.Access _, PlanEntry.EarlierAccess _ -> {}
         }
@@ -81,6 +89,16 @@ public final class UndoneRequests {
         long id = marked.parentId();
         while (isUndone(id) && ancestorsOfMarked.add(id)) {
             id = getParentId(id);
+        }
+    }
+
+    /** The root would send a failed or interrupted descendant again. */
+    private void addDescendantReason(PlanEntry.Member member) {
+        SkipReason reason = member.skipReason();
+        if (isUndone(member.parentId())
+                && (reason == SkipReason.ORIGINAL_FAILED || reason == SkipReason.ORIGINAL_INTERRUPTED)) {
+            descendantReasonsByRoot.merge(
+                    findRootId(member.id()), reason, (old, next) -> old == SkipReason.ORIGINAL_FAILED ? next : old);
         }
     }
 
@@ -146,6 +164,24 @@ public final class UndoneRequests {
         return id;
     }
 
+    /** Returns the roots of the undone parts of the replacements of {@code originalId} that have not run again. */
+    LongList listUndoneReplacementRootIds(long originalId) {
+        LongList undoneRootIds = new LongArrayList();
+        LongArrayList unvisitedIds = LongArrayList.of(originalId);
+        while (!unvisitedIds.isEmpty()) {
+            long id = unvisitedIds.popLong();
+            long replacementId = findReplacementId(id);
+            if (replacementId == Ids.NONE && id != originalId) {
+                undoneRootIds.add(findRootId(id));
+            } else if (isUndone(replacementId)) {
+                unvisitedIds.add(replacementId);
+            } else if (detachedIdsByOriginal.containsKey(id)) {
+                unvisitedIds.addAll(detachedIdsByOriginal.get(id));
+            }
+        }
+        return undoneRootIds;
+    }
+
     /** Visits the requests in scope that had run again, with whether their replacement had failed. */
     public void forEachReplaced(BiConsumer<Long, Boolean> action) {
         replacementIds.forEach((originalId, requestId) -> {
@@ -179,6 +215,6 @@ public final class UndoneRequests {
         } else if (isMarkedForRetry(member)) {
             return member.awaitsRetry() ? SkipReason.RETRY_PENDING : null;
         }
-        return member.skipReason();
+        return member.skipReason() != null ? member.skipReason() : descendantReasonsByRoot.get(requestId);
     }
 }
