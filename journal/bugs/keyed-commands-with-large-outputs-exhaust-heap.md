@@ -11,9 +11,10 @@
 3. The backlog was checked only before a step, and any number of steps run at once.
 
 **Fix.** Each backlog's limit is a sixteenth of the heap, between 16 and 48 MiB. A reply counts from its arrival: without the memory, a resumable caller is deferred, and any other gets a failure.
-A step that has ended waits for the backlog before it is recorded.
+A resumable step that has ended waits for the backlog before it is recorded.
 
 **Attempts that failed.** With only the first fix, the script still ended the owner in 2 of 5 runs. With the second it passed 4 of 4, but a variant with 150 keys in place of 8 failed 3 of 3.
+The third first applied to every step. A model-written test of it stalled the log, and the wait timed out for children that no other attempt could continue. Such steps no longer wait.
 
 **Cost.** With a heap below 768 MiB, a slow log or disk causes refusals earlier. A step that waits for the backlog holds its key.
 

@@ -11,6 +11,7 @@
 | rewrote a value with `-0.0` | all new members were gone | `BigDecimal` has no negative zero, so no candidate read back. |
 
 - **Fix.** `ElementMatcher` matches elements by the members that both versions have, and never by index. An unchanged array whose elements it cannot match keeps its stored form.
-  An object that has left its path is looked up in the whole value. Where that is not certain, the write is refused or deferred, like a change of an element.
-- **Cost.** More writes of a version that lacks a member get 422, such as one that removes an element and adds one of the same type to another list.
+  If an object has changed or left its path, and an equal one appears elsewhere in the value, the write is refused or deferred, like a change of an element.
+- **An attempt that failed.** The first version let the members follow to that equal object. A model-written test of the fix then deleted one seller and added another with the same bank, who got the IBAN.
+- **Cost.** More writes of a version that lacks a member get 422, such as one that moves an element to another list, or renames a map's key.
 - **Test.** `UnknownMembersTest`.

@@ -87,7 +87,7 @@ public final class ServiceClient implements AutoCloseable {
         List<URI> urls = listUrls(service, key, handler);
         for (int index = 0; ; index++) {
             try {
-                return post(createRequest(urls.get(index), principal, body).build(), UNREPEATABLE_PROBE_TIMEOUT);
+                return post(createRequest(urls.get(index), principal, body).build(), false);
             } catch (ApiException e) {
                 boolean unsent =
                         e.getCause() instanceof ConnectException || e.getCause() instanceof HttpConnectTimeoutException;
@@ -126,7 +126,7 @@ public final class ServiceClient implements AutoCloseable {
                         createRequest(urls.get(attempt % urls.size()), principal, body)
                                 .header("Idempotency-Key", idempotencyKey)
                                 .build(),
-                        PROBE_TIMEOUT);
+                        true);
                 boolean repeatable = response.status() == TOO_MANY_REQUESTS
                         || response.status() >= HttpURLConnection.HTTP_INTERNAL_ERROR;
                 return repeatable ? response.requireSuccess() : response;
@@ -175,9 +175,11 @@ public final class ServiceClient implements AutoCloseable {
                 .POST(BodyPublishers.ofString(UrlPaths.requireUnicode(body)));
     }
 
-    private CallResponse post(HttpRequest request, Duration probeTimeout) throws InterruptedException {
+    private CallResponse post(HttpRequest request, boolean repeatable) throws InterruptedException {
         try {
-            HttpResponse<InputStream> response = ProbedCalls.sendRequest(http, request, probeTimeout);
+            HttpResponse<InputStream> response = repeatable
+                    ? ProbedCalls.sendRequest(http, request, PROBE_TIMEOUT)
+                    : ProbedCalls.sendUnrepeatableRequest(http, request, UNREPEATABLE_PROBE_TIMEOUT);
             try (InputStream body = response.body()) {
                 return new CallResponse(
                         response.statusCode(), response.headers(), Json.MAPPER.readTree(body.readAllBytes()));

@@ -71,6 +71,22 @@ class ServiceClientTest {
         }
     }
 
+    @Test
+    void callWithoutAnIdempotencyKeyOutlastsTheListenerOfItsProcess() throws Exception {
+        var listener = new ServerSocket(0, 50, InetAddress.ofLiteral(HOST));
+        try (var client = new ServiceClient(createCluster(listener.getLocalPort()))) {
+            var call = new FutureTask<>(() -> client.callWithJson("ada", "ledger", "key", "pay", "{}"));
+            Thread.startVirtualThread(call);
+            try (var connection = listener.accept()) {
+                listener.close();
+                Thread.sleep(Duration.ofSeconds(3));
+                connection.getOutputStream().write("HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}".getBytes(UTF_8));
+
+                assertThat(call.get().status()).isEqualTo(200);
+            }
+        }
+    }
+
     private static ClusterFile createCluster(int... httpPorts) {
         Path root = Path.of("/cluster");
         List<NodeConfig> nodes = new ArrayList<>();

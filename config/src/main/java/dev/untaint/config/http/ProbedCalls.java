@@ -23,12 +23,38 @@ public final class ProbedCalls {
      */
     public static HttpResponse<InputStream> sendRequest(HttpClient http, HttpRequest request, Duration probeTimeout)
             throws IOException, InterruptedException {
-        String address = request.uri().getAuthority();
-        Probe probe = () -> http.send(
+        return sendRequest(http, request, createProbe(http, request, probeTimeout));
+    }
+
+    /**
+     * Like {@link #sendRequest}, but only a probe's timeout ends the call. A process that stops closes its listener
+     * first, and then answers the calls that it has.
+     */
+    public static HttpResponse<InputStream> sendUnrepeatableRequest(
+            HttpClient http, HttpRequest request, Duration probeTimeout) throws IOException, InterruptedException {
+        Probe probe = createProbe(http, request, probeTimeout);
+        return sendRequest(http, request, () -> {
+            try {
+                probe.run();
+            } catch (IOException failure) {
+                if (failure instanceof HttpTimeoutException) {
+                    throw failure;
+                }
+            }
+        });
+    }
+
+    private static Probe createProbe(HttpClient http, HttpRequest request, Duration timeout) {
+        return () -> http.send(
                 HttpRequest.newBuilder(request.uri().resolve("/health/live"))
-                        .timeout(probeTimeout)
+                        .timeout(timeout)
                         .build(),
                 BodyHandlers.discarding());
+    }
+
+    private static HttpResponse<InputStream> sendRequest(HttpClient http, HttpRequest request, Probe probe)
+            throws IOException, InterruptedException {
+        String address = request.uri().getAuthority();
         FutureTask<HttpResponse<InputStream>> call = new FutureTask<>(() -> http.send(
                 request,
                 _ -> BodySubscribers.<InputStream, InputStream>mapping(

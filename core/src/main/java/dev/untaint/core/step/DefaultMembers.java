@@ -6,6 +6,7 @@ import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Value;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -27,10 +28,22 @@ public final class DefaultMembers {
     private DefaultMembers() {}
 
     public static byte[] removeFrom(byte[] json) {
+        return mapText(json, DefaultMembers::removeMembers);
+    }
+
+    /**
+     * Like {@link #removeFrom}, with each set in the order that it had without those members. A list that happens to be
+     * sorted looks like a set, so a record may equal either result.
+     */
+    public static byte[] removeAndSortSets(byte[] json) {
+        return mapText(json, text -> removeMembers(sortSets(text, 0)));
+    }
+
+    private static byte[] mapText(byte[] json, UnaryOperator<String> mapper) {
         if (json.length == 0 || (json[0] != '{' && json[0] != '[')) {
             return json;
         }
-        return removeMembers(sortSets(new String(json, ISO_8859_1), 0)).getBytes(ISO_8859_1);
+        return mapper.apply(new String(json, ISO_8859_1)).getBytes(ISO_8859_1);
     }
 
     private static String removeMembers(String json) {
@@ -90,40 +103,44 @@ public final class DefaultMembers {
     }
 
     public static StepResult removeFrom(StepResult result) {
+        return mapInputs(result, DefaultMembers::removeFrom);
+    }
+
+    public static StepResult mapInputs(StepResult result, UnaryOperator<byte[]> mapper) {
         if (!(result instanceof StepResult.Call(List<CallTarget> targets))) {
             return result;
         }
         return new StepResult.Call(targets.stream()
                 .map(call -> new CallTarget(
-                        call.service(), call.key(), call.handler(), call.queryHandler(), removeFrom(call.input())))
+                        call.service(), call.key(), call.handler(), call.queryHandler(), mapper.apply(call.input())))
                 .toList());
     }
 
-    static Op removeFrom(Op op) {
+    static Op mapJson(Op op, UnaryOperator<byte[]> mapper) {
         return switch (op) {
-            case Op.Put put -> new Op.Put(put.field(), removeFrom(put.before()), removeFrom(put.after()));
+            case Op.Put put -> new Op.Put(put.field(), mapValue(put.before(), mapper), mapValue(put.after(), mapper));
             case Op.Apply apply ->
                 new Op.Apply(
                         apply.field(),
-                        removeFrom(apply.before()),
+                        mapValue(apply.before(), mapper),
                         apply.operation(),
-                        removeFrom(apply.argument()),
-                        removeFrom(apply.after()));
+                        mapValue(apply.argument(), mapper),
+                        mapValue(apply.after(), mapper));
             case Op.Send send ->
                 new Op.Send(
                         send.childId(),
                         send.service(),
                         send.key(),
                         send.handler(),
-                        removeFrom(send.input()),
+                        mapper.apply(send.input()),
                         send.delayMillis());
             case Op.Emit emit ->
-                new Op.Emit(emit.effectId(), emit.type(), removeFrom(emit.payload()), emit.delayMillis());
+                new Op.Emit(emit.effectId(), emit.type(), mapper.apply(emit.payload()), emit.delayMillis());
             case Op.Get _, Op.GetAll _, Op.AtLeast _, Op.Add _ -> op;
         };
     }
 
-    private static Value removeFrom(Value value) {
-        return value instanceof Value.Bytes(byte[] json) ? new Value.Bytes(removeFrom(json)) : value;
+    private static Value mapValue(Value value, UnaryOperator<byte[]> mapper) {
+        return value instanceof Value.Bytes(byte[] json) ? new Value.Bytes(mapper.apply(json)) : value;
     }
 }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Gives a step that runs again the values and ids that its record has. It changes nothing. */
@@ -89,7 +90,11 @@ public final class RecordedStep implements KeyView {
     public int findMismatch(List<Op> actualOps) {
         int commonCount = Math.min(ops.size(), actualOps.size());
         for (int index = 0; index < commonCount; index++) {
-            if (!Arrays.equals(encodeOp(ops.get(index)), encodeOp(actualOps.get(index)))) {
+            byte[] expected = encodeOp(ops.get(index), DefaultMembers::removeFrom);
+            if (!Arrays.equals(expected, encodeOp(actualOps.get(index), DefaultMembers::removeFrom))
+                    && !Arrays.equals(
+                            encodeOp(ops.get(index), DefaultMembers::removeAndSortSets),
+                            encodeOp(actualOps.get(index), DefaultMembers::removeAndSortSets))) {
                 return index;
             }
         }
@@ -119,8 +124,8 @@ public final class RecordedStep implements KeyView {
         };
     }
 
-    private static byte[] encodeOp(Op op) {
-        return OP_CODEC.encode(DefaultMembers.removeFrom(op));
+    private static byte[] encodeOp(Op op, UnaryOperator<byte[]> mapper) {
+        return OP_CODEC.encode(DefaultMembers.mapJson(op, mapper));
     }
 
     @Override

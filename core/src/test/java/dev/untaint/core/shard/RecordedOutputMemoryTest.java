@@ -58,6 +58,30 @@ class RecordedOutputMemoryTest extends ShardFixture {
         assertValue("k29", 1);
     }
 
+    @Test
+    void stepThatNoOtherAttemptCouldRepeatDoesNotWaitForTheBacklog() {
+        options = options.withBacklogForHeap(256 << 20);
+        crashAndRestart();
+        List<StepContext> steps = new ArrayList<>();
+        service.define("export", step -> {
+            steps.add(step);
+            return null;
+        });
+        assertThat(getOutcome(submit("k", "increment"))).isEqualTo(Outcome.OK);
+        group.stalled = true;
+        submit("large", "export", "alice", NO_INPUT, "order");
+        submit("k", "export");
+        steps.getFirst().end(new StepResult.Return(new byte[20 * OUTPUT_BYTES]));
+        settle();
+        long backlogBytes = shard.getMetrics().logBacklogBytes();
+
+        steps.getLast().add("n", 1);
+        steps.getLast().end(FakeService.DONE);
+        settle();
+
+        assertThat(shard.getMetrics().logBacklogBytes()).isGreaterThan(backlogBytes);
+    }
+
     private void submit(String key, String handler, String principal, byte[] input, String idempotencyKey) {
         shard.submit(new IngressRequest(key, handler, principal, TraceId.NONE, input, idempotencyKey), _ -> {});
         settle();

@@ -3,6 +3,7 @@ package dev.untaint.core.step;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,8 +25,15 @@ class DefaultMembersTest {
         assertThat(removeMembers(text)).hasSameSizeAs(text);
     }
 
+    @Test
+    void digestedFormKeepsTheOrderOfAListThatHappensToBeSorted() {
+        byte[] json = "[{\"n\":1,\"x\":null},{\"n\":12,\"x\":null}]".getBytes(UTF_8);
+
+        assertThat(DefaultMembers.removeFrom(json)).asString(UTF_8).isEqualTo("[{\"n\":1},{\"n\":12}]");
+    }
+
     private static String removeMembers(String json) {
-        byte[] result = DefaultMembers.removeFrom(json.replace('\'', '"').getBytes(UTF_8));
+        byte[] result = DefaultMembers.removeAndSortSets(json.replace('\'', '"').getBytes(UTF_8));
         return new String(result, UTF_8).replace('"', '\'');
     }
 }

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -21,10 +22,26 @@ final class ElementMatcher {
     static List<@Nullable JsonNode> matchElements(JsonNode stored, JsonNode known) {
         Set<List<String>> sharedPaths = listPaths(stored);
         sharedPaths.retainAll(listPaths(known));
-        Map<Object, List<JsonNode>> storedGroups = groupElements(stored, sharedPaths);
-        Map<Object, List<JsonNode>> knownGroups = groupElements(known, sharedPaths);
+        List<@Nullable JsonNode> exact =
+                matchFingerprints(stored, known, element -> createFingerprint(element, List.of(), sharedPaths, true));
+        if (exact.contains(null)) {
+            List<@Nullable JsonNode> loose = matchFingerprints(
+                    stored, known, element -> createFingerprint(element, List.of(), sharedPaths, false));
+            for (int index = 0; index < exact.size(); index++) {
+                if (exact.get(index) == null) {
+                    exact.set(index, loose.get(index));
+                }
+            }
+        }
+        return exact;
+    }
+
+    private static List<@Nullable JsonNode> matchFingerprints(
+            JsonNode stored, JsonNode known, Function<JsonNode, Object> createFingerprint) {
+        Map<Object, List<JsonNode>> storedGroups =
+                stored.valueStream().collect(Collectors.groupingBy(createFingerprint));
         Map<Object, JsonNode> matches = new HashMap<>();
-        knownGroups.forEach((fingerprint, group) -> {
+        known.valueStream().collect(Collectors.groupingBy(createFingerprint)).forEach((fingerprint, group) -> {
             if (group.size()
                             == storedGroups.getOrDefault(fingerprint, List.of()).size()
                     && group.stream().allMatch(group.getFirst()::equals)) {
@@ -32,7 +49,7 @@ final class ElementMatcher {
             }
         });
         List<@Nullable JsonNode> elements = new ArrayList<>();
-        stored.forEach(element -> elements.add(matches.get(createFingerprint(element, List.of(), sharedPaths))));
+        stored.forEach(element -> elements.add(matches.get(createFingerprint.apply(element))));
         return elements;
     }
 
@@ -56,25 +73,21 @@ final class ElementMatcher {
         });
     }
 
-    private static Map<Object, List<JsonNode>> groupElements(JsonNode array, Set<List<String>> paths) {
-        return array.valueStream()
-                .collect(Collectors.groupingBy(element -> createFingerprint(element, List.of(), paths)));
-    }
-
-    /** Omits the order of arrays, the members with a default value, and those that are not in {@code paths}. */
-    private static Object createFingerprint(JsonNode node, List<String> path, Set<List<String>> paths) {
+    /** Omits the members that are not in {@code paths}. Unless {@code exact}, also defaults and the order of arrays. */
+    private static Object createFingerprint(JsonNode node, List<String> path, Set<List<String>> paths, boolean exact) {
         if (node.isArray()) {
-            return node.valueStream()
-                    .map(element -> createFingerprint(element, path, paths))
-                    .collect(Collectors.toSet());
+            List<Object> elements = node.valueStream()
+                    .map(element -> createFingerprint(element, path, paths, exact))
+                    .toList();
+            return exact ? elements : Set.copyOf(elements);
         } else if (!node.isObject()) {
             return node;
         }
         Map<String, Object> members = new HashMap<>();
         node.forEachEntry((name, value) -> {
             List<String> memberPath = appendName(path, name);
-            if (paths.contains(memberPath) && !isDefault(value)) {
-                members.put(name, createFingerprint(value, memberPath, paths));
+            if (paths.contains(memberPath) && !(exact ? value.isNull() : isDefault(value))) {
+                members.put(name, createFingerprint(value, memberPath, paths, exact));
             }
         });
         return members;

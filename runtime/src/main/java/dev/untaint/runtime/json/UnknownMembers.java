@@ -36,7 +36,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Carries the members that this version of a type lacks from a stored value to the value that replaces it. A member
- * keeps its path, or moves with an object that is unchanged. Confined to one call of {@link #copy}.
+ * keeps its path, or moves with an unchanged element within its array. Confined to one call of {@link #copy}.
  */
 public final class UnknownMembers {
     private record Member(ObjectNode target, JsonNode stored, String name) {
@@ -57,8 +57,8 @@ public final class UnknownMembers {
         }
     }
 
-    /** {@code known} is what this version reads of it. {@code element} tells whether it was in an array. */
-    private record RemovedObject(JsonNode stored, JsonNode known, boolean element, boolean hasNewSibling) {}
+    /** A stored object that has changed or left its path. {@code known} is what this version reads of it. */
+    private record DisplacedObject(JsonNode stored, JsonNode known, boolean element) {}
 
     private static final ObjectReader TREE_READER =
             JsonCodec.MAPPER.readerFor(JsonNode.class).without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES);
@@ -83,15 +83,16 @@ public final class UnknownMembers {
     /** The members of changed array elements. Such an element has no identity, so it cannot get them back. */
     private final Set<String> lostNames = new TreeSet<>();
 
-    private final List<RemovedObject> removedObjects = new ArrayList<>();
+    private final List<DisplacedObject> displacedObjects = new ArrayList<>();
 
-    /** The objects of the new value that replace none of the stored one, by their content. */
-    private final Map<JsonNode, Queue<JsonNode>> newObjects = new HashMap<>();
+    /** The names in removed array elements whose known form is not certain. */
+    private final Set<String> unmatchedNames = new HashSet<>();
 
-    private final Set<Set<String>> newObjectNames = new HashSet<>();
-
-    /** The objects of the new value that differ from the stored one at their path. */
+    /** The objects of the new value that differ from the stored one at their path, if there is one. */
     private final Set<JsonNode> changedObjects = new HashSet<>();
+
+    /** The names of each object that replaces none. */
+    private final Set<Set<String>> newObjectNames = new HashSet<>();
 
     /** The stored form of each unchanged array whose elements cannot be matched one by one. */
     private final IdentityHashMap<ArrayNode, JsonNode> restoredArrays = new IdentityHashMap<>();
@@ -122,7 +123,7 @@ public final class UnknownMembers {
             JsonNode target = readTree(json);
             UnknownMembers members = new UnknownMembers(storedJson, type);
             members.collect(readTree(storedJson), readTree(knownJson), target);
-            members.collectInRemovedObjects();
+            members.collectInDisplacedObjects();
             List<String> lostNames = members.retainUndeclared(members.lostNames);
             if (!lostNames.isEmpty()) {
                 onLoss.accept(new TreeSet<>(lostNames));
@@ -158,6 +159,7 @@ public final class UnknownMembers {
         if (stored.isObject() && known.isObject() && target instanceof ObjectNode object) {
             if (!object.equals(known)) {
                 changedObjects.add(object);
+                displacedObjects.add(new DisplacedObject(stored, known, false));
             }
             object.forEachEntry((name, value) -> {
                 if (!stored.has(name) || !known.has(name)) {
@@ -177,7 +179,7 @@ public final class UnknownMembers {
         } else {
             addNewObjects(target);
             if (stored.isObject() && known.isObject()) {
-                removedObjects.add(new RemovedObject(stored, known, false, false));
+                addRemovedObject(new DisplacedObject(stored, known, false));
             }
         }
     }
@@ -191,17 +193,20 @@ public final class UnknownMembers {
             return;
         }
         Map<JsonNode, Queue<JsonNode>> unmatchedTargets = new LinkedHashMap<>();
-        target.forEach(element -> addToQueue(unmatchedTargets, element));
+        target.forEach(element -> unmatchedTargets
+                .computeIfAbsent(element, _ -> new ArrayDeque<>())
+                .add(element));
         Map<JsonNode, Set<JsonNode>> variants = new HashMap<>();
         Map<Integer, JsonNode> missingElements = new LinkedHashMap<>();
         for (int index = 0; index < stored.size(); index++) {
             JsonNode element = knownElements.get(index);
             if (element == null) {
-                lostNames.addAll(target.isEmpty() ? Set.of() : listNames(stored.get(index)));
+                (target.isEmpty() ? unmatchedNames : lostNames).addAll(listNames(stored.get(index)));
                 continue;
             }
             variants.computeIfAbsent(element, _ -> new HashSet<>()).add(stored.get(index));
-            JsonNode match = pollQueue(unmatchedTargets, element);
+            JsonNode match =
+                    unmatchedTargets.getOrDefault(element, new ArrayDeque<>()).poll();
             if (match == null) {
                 missingElements.put(index, element);
             } else {
@@ -211,52 +216,43 @@ public final class UnknownMembers {
         unmatchedTargets.values().forEach(elements -> elements.forEach(this::addNewObjects));
         boolean hasNewElement = unmatchedTargets.values().stream().anyMatch(elements -> !elements.isEmpty());
         missingElements.forEach((index, element) -> {
-            if (unmatchedTargets.containsKey(element)
-                    && variants.getOrDefault(element, Set.of()).size() > 1) {
-                // Of several that this version cannot tell apart, any may have been removed.
+            // Of several that this version cannot tell apart, any may have been removed.
+            if (hasNewElement
+                    || (unmatchedTargets.containsKey(element)
+                            && variants.getOrDefault(element, Set.of()).size() > 1)) {
                 lostNames.addAll(listUnknownNames(stored.get(index), element));
+            } else if (element.isObject()) {
+                addRemovedObject(new DisplacedObject(stored.get(index), element, true));
             } else {
-                removedObjects.add(new RemovedObject(stored.get(index), element, true, hasNewElement));
+                collect(stored.get(index), element, MissingNode.getInstance());
             }
         });
     }
 
+    private void addRemovedObject(DisplacedObject removed) {
+        displacedObjects.add(removed);
+        removed.stored.forEachEntry(
+                (name, value) -> collect(value, removed.known.path(name), MissingNode.getInstance()));
+    }
+
     private void addNewObjects(JsonNode node) {
         if (node.isObject()) {
-            addToQueue(newObjects, node);
+            changedObjects.add(node);
             newObjectNames.add(Set.copyOf(node.propertyNames()));
         }
         node.forEach(this::addNewObjects);
     }
 
-    /** Decides for each object that has left its path whether it has moved, may have changed, or is gone. */
-    private void collectInRemovedObjects() {
-        while (!removedObjects.isEmpty()) {
-            Map<JsonNode, List<RemovedObject>> groups = removedObjects.stream()
-                    .collect(Collectors.groupingBy(RemovedObject::known, LinkedHashMap::new, Collectors.toList()));
-            removedObjects.clear();
-            for (List<RemovedObject> group : groups.values()) {
-                boolean ambiguous =
-                        group.stream().map(RemovedObject::stored).distinct().count() > 1;
-                group.forEach(removed -> collectInRemovedObject(removed, ambiguous));
+    /** An equal object at another path may be the displaced one or a new one, so no member can follow it. */
+    private void collectInDisplacedObjects() {
+        for (DisplacedObject displaced : displacedObjects) {
+            if (changedObjects.contains(displaced.known)
+                    || (displaced.element && newObjectNames.contains(Set.copyOf(displaced.known.propertyNames())))) {
+                lostNames.addAll(listUnknownNames(displaced.stored, displaced.known));
             }
         }
-    }
-
-    private void collectInRemovedObject(RemovedObject removed, boolean ambiguous) {
-        JsonNode known = removed.known;
-        JsonNode moved = pollQueue(newObjects, known);
-        if (moved != null && !ambiguous) {
-            collect(removed.stored, known, moved);
-        } else if (moved != null
-                || removed.hasNewSibling
-                || changedObjects.contains(known)
-                || (removed.element && newObjectNames.contains(Set.copyOf(known.propertyNames())))) {
-            lostNames.addAll(listUnknownNames(removed.stored, known));
-        } else if (known.isArray()) {
-            collect(removed.stored, known, MissingNode.getInstance());
-        } else {
-            removed.stored.forEachEntry((name, value) -> collect(value, known.path(name), MissingNode.getInstance()));
+        if (!newObjectNames.isEmpty()) {
+            lostNames.addAll(unmatchedNames);
         }
     }
 
@@ -278,15 +274,6 @@ public final class UnknownMembers {
         return undeclared == null
                 ? List.of()
                 : names.stream().filter(undeclared::contains).toList();
-    }
-
-    private static void addToQueue(Map<JsonNode, Queue<JsonNode>> queues, JsonNode node) {
-        queues.computeIfAbsent(node, _ -> new ArrayDeque<>()).add(node);
-    }
-
-    private static @Nullable JsonNode pollQueue(Map<JsonNode, Queue<JsonNode>> queues, JsonNode node) {
-        Queue<JsonNode> queue = queues.get(node);
-        return queue == null ? null : queue.poll();
     }
 
     /** Leaves out each name that this version reads but does not write, such as an alias. */

@@ -31,6 +31,8 @@ class UnknownMembersTest {
 
     record Discount(double rate) {}
 
+    record Trip(List<String> stops) {}
+
     record Batch(List<Payout> payouts) {}
 
     @ParameterizedTest
@@ -49,10 +51,6 @@ class UnknownMembersTest {
             {'saved':[{'a':1,'count':2},{'a':2,'count':1}]} | {'saved':[{'count':1}]} | {'saved':[{'a':2,'count':1}]}
             {'a':1,'owner':'a','p':2,'first':{'count':1}} | {'owner':'b','first':{'count':1}} \
                 | {'a':1,'owner':'b','p':2,'first':{'count':1}}
-            {'lines':[{'count':1,'a':1}],'saved':[]}  | {'lines':[],'saved':[{'count':1}]} \
-                | {'lines':[],'saved':[{'count':1,'a':1}]}
-            {'lines':[{'count':1,'a':1}]}             | {'first':{'count':1}}    | {'first':{'count':1,'a':1}}
-            {'byName':{'b':{'count':1,'a':1}}} | {'byName':{'c':{'count':1}}} | {'byName':{'c':{'count':1,'a':1}}}
             {'saved':[{'a':1,'count':1},{'a':2,'count':1}]} | {'owner':'b','saved':[{'count':1}]} \
                 | {'owner':'b','saved':[{'a':1,'count':1},{'a':2,'count':1}]}
             [1]                                       | {'owner':'b'}            | {'owner':'b'}
@@ -113,6 +111,11 @@ class UnknownMembersTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            {'lines':[{'count':1,'a':1}],'saved':[]}                  | {'lines':[],'saved':[{'count':1}]}
+            {'lines':[{'count':1,'a':1}]}                             | {'first':{'count':1}}
+            {'byName':{'b':{'count':1,'a':1}}}                        | {'byName':{'c':{'count':1}}}
+            {'first':{'count':1,'a':1},'lines':[]}                    | {'first':{'count':2},'lines':[{'count':1}]}
+            {'saved':[{'a':1,'count':1},{'a':2,'count':1}]}           | {'saved':[],'lines':[{'count':1}]}
             {'lines':[{'count':1,'a':1}],'saved':[]}                  | {'lines':[],'saved':[{'count':2}]}
             {'saved':[{'a':1,'count':1},{'a':2,'count':1}]}           | {'saved':[{'count':1},{'count':2}]}
             {'first':{'count':1,'a':1},'lines':[{'count':2,'a':2}]}   | {'first':{'count':2},'lines':[]}
@@ -133,5 +136,17 @@ class UnknownMembersTest {
         assertThat(UnknownMembers.copy(
                         stored, encodeJson("{'rate':-0.0}"), Discount.class, names -> fail("lost %s", names)))
                 .isEqualTo(stored);
+    }
+
+    @Test
+    void tellsElementsApartByTheOrderOfAnInnerList() {
+        byte[] json = UnknownMembers.copy(
+                encodeJson("[{'stops':['a','b'],'seat':1},{'stops':['b','a'],'seat':2}]"),
+                encodeJson("[{'stops':['b','a']},{'stops':['a','b']},{'stops':[]}]"),
+                Trip[].class,
+                names -> fail("lost %s", names));
+
+        assertThat(json)
+                .isEqualTo(encodeJson("[{'stops':['b','a'],'seat':2},{'stops':['a','b'],'seat':1},{'stops':[]}]"));
     }
 }

@@ -14,6 +14,7 @@ import dev.untaint.config.JoinedNodeConfig;
 import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.tls.Authority;
 import dev.untaint.config.tls.ClusterTls;
+import dev.untaint.core.placement.Member;
 import dev.untaint.examples.script.ScriptApplication;
 import dev.untaint.launcher.CertificateIssuer;
 import dev.untaint.launcher.ClusterDirectory;
@@ -94,8 +95,8 @@ class JoinTest {
             admin.setProcessState(NAME, "removed");
             assertThatThrownBy(() -> ClusterJoin.registerProcess(createOptions(file, NAME, "s0")))
                     .hasMessageContaining("has been removed");
-            var fetch = new JoinExchange.Request(
-                    ((JoinedNodeConfig) ClusterFile.read(joinedFile).getNode(NAME)).toMember(), false, true);
+            Member member = ((JoinedNodeConfig) ClusterFile.read(joinedFile).getNode(NAME)).toMember();
+            var fetch = new JoinExchange.Request(member.withNodeId(Member.NONE), false, false);
             SSLContext tls = ClusterTls.find(file).orElseThrow().createNodeContext(NAME, Authority.LOG);
             for (LogNodeConfig node : file.getLogNodes()) {
                 var address = new InetSocketAddress(node.host(), node.port());

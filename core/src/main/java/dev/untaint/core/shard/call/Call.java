@@ -214,6 +214,14 @@ public final class Call {
         return (attempt != null && attempt.awaitsEvent) || (execution != null && execution.isInExchange());
     }
 
+    /** Returns whether another attempt could continue the call after its last record. */
+    boolean canBeDeferred() {
+        return attempt != null
+                && !attempt.hasIncompleteRecord
+                && (execution == null || execution.canResume())
+                && !isInExchange();
+    }
+
     boolean isInChildRequest() {
         return request.parentId() != Ids.NONE;
     }

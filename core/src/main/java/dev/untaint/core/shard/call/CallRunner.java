@@ -116,8 +116,8 @@ public final class CallRunner {
             return;
         }
         step.executor.close();
-        if (!call.query && session.isBacklogFull()) {
-            // Any number of steps may have started before the backlog was full.
+        if (call.canBeDeferred() && session.isBacklogFull()) {
+            // Any number of steps may have started before the backlog was full. A timeout loses nothing of this one.
             session.schedule(BACKLOG_CHECK_MILLIS, () -> onStepEnded(step, result));
             return;
         }

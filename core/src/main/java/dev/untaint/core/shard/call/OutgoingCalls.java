@@ -364,7 +364,7 @@ public final class OutgoingCalls {
         String reason = "other calls hold the memory that a reply of " + output.body().length + " bytes needs";
         if (caller.attempt == null) {
             return CallOutput.createFailure(Outcome.ofInterruption(caller.mayHaveOutputs()), reason);
-        } else if (!caller.attempt.hasIncompleteRecord && execution.canResume() && !caller.isInExchange()) {
+        } else if (caller.canBeDeferred()) {
             parts.runner.abort(caller, Outcome.UNAVAILABLE, reason);
         }
         return output;

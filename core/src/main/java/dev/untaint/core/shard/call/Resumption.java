@@ -10,6 +10,7 @@ import dev.untaint.core.shard.stream.Counter;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.step.CallOutput;
+import dev.untaint.core.step.DefaultMembers;
 import dev.untaint.core.step.Digests;
 import dev.untaint.core.step.Execution;
 import dev.untaint.core.step.StepContext;
@@ -18,6 +19,7 @@ import dev.untaint.core.store.StoredCall;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -104,7 +106,11 @@ public final class Resumption {
     private boolean checkFirstAttempt(Call call, Attempt attempt) {
         String error = call.findHandlerError(context);
         if (attempt.repeated) {
-            parts.runner.reject(call, Outcome.OUTCOME_UNKNOWN, "it has started, and has no record to resume from");
+            parts.runner.reject(
+                    call,
+                    Outcome.OUTCOME_UNKNOWN,
+                    "it has started, and has no record to resume from."
+                            + " If an earlier attempt has stopped it, that process has logged why");
         } else if (error != null && call.isInChildRequest()) {
             parts.runner.abort(call, Outcome.UNAVAILABLE, error);
         } else if (error != null) {
@@ -143,7 +149,9 @@ public final class Resumption {
         } else if (attempt.owner instanceof CallOwner.Caller caller
                 && !(stored.owner() instanceof CallOwner.Caller first
                         && (first.targetDigest() == caller.targetDigest()
-                                || first.targetDigest() == Digests.digestTarget(call.key, call.handler, call.input)))) {
+                                || Stream.of(call.input, DefaultMembers.removeAndSortSets(call.input))
+                                        .anyMatch(input -> first.targetDigest()
+                                                == Digests.digestTarget(call.key, call.handler, input))))) {
             context.count(Counter.CALLS_DIVERGED);
             parts.runner.reject(
                     call, Outcome.OUTCOME_UNKNOWN, "the caller of " + call.handler + " has diverged from its record");
