@@ -4,6 +4,7 @@ import static dev.untaint.core.trace.TestCluster.ATTACKER;
 import static dev.untaint.core.trace.TestCluster.USER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.shard.repair.CleanValues;
 import dev.untaint.core.step.Execution;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -116,6 +118,61 @@ class LargeValueEvaluationTest {
                 .containsExactly(expectedIds.stream().mapToLong(Long::longValue).toArray());
     }
 
+    @Test
+    void budgetCountsAndEvictsTheEvaluatedValuesOfBlocks() {
+        createTruncatedList("key");
+        for (int index = 0; index < 40; index++) {
+            appendByte(0);
+            for (int reader = 0; reader < 31; reader++) {
+                runRequest(USER, step -> step.get("list"));
+            }
+        }
+        TestRun run = traceAttacker();
+        Tracer tracer = run.groups.getFirst().tracer;
+        long previousBytes = tracer.getAllocatedBytes();
+
+        tracer.partitions.evictEvents();
+
+        assertThat(previousBytes - tracer.getAllocatedBytes()).isGreaterThan(20L * LIST_BYTES);
+        appendByte(0);
+        runRequest(USER, step -> step.get("list"));
+        operationCount = 0;
+        run.runRound();
+        assertThat(operationCount).as("executions after the eviction").isLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void tracesManyListsWithABudgetOfFiveValuesEach() {
+        List<String> keys =
+                IntStream.range(0, 20).mapToObj(index -> "key" + index).toList();
+        keys.forEach(this::createTruncatedList);
+        for (int round = 0; round < 8; round++) {
+            for (String key : keys) {
+                cluster.runRequest(
+                        USER,
+                        0,
+                        key,
+                        step -> step.apply("list", new Value.Int(0), LargeValueEvaluationTest::shiftList));
+                cluster.runRequest(USER, 0, key, step -> step.get("list"));
+            }
+        }
+
+        TestRun run = traceAttacker(new MemoryBudget(5L * LIST_BYTES * keys.size()));
+
+        assertThat(run.groups.getFirst().output.refusal()).isEmpty();
+        assertThat(run.getMemberIds()).hasSize(9 * keys.size());
+        assertThat(run.getFeed(0).getCompensations())
+                .hasSize(keys.size())
+                .allSatisfy(compensation -> assertThat(CleanValues.evaluate(new ListService(), compensation)
+                                .base())
+                        .isEqualTo(new Value.Bytes(new byte[LIST_BYTES + 8])));
+    }
+
+    private void createTruncatedList(String key) {
+        cluster.runRequest(USER, 0, key, step -> step.put("list", new Value.Bytes(new byte[LIST_BYTES])));
+        cluster.runRequest(ATTACKER, 0, key, step -> step.put("list", new Value.Bytes(new byte[1])));
+    }
+
     private void appendByte(int droppedCount) {
         runRequest(USER, step -> step.apply("list", new Value.Int(droppedCount), LargeValueEvaluationTest::shiftList));
     }
@@ -130,7 +187,12 @@ class LargeValueEvaluationTest {
     }
 
     private TestRun traceAttacker() {
-        TestRun run = TestRun.create(cluster, cluster.selectPrincipal(ATTACKER), TestBackground.SEQUENTIAL);
+        return traceAttacker(new MemoryBudget(Long.MAX_VALUE));
+    }
+
+    private TestRun traceAttacker(MemoryBudget budget) {
+        TestRun run = TestRun.createLimited(
+                cluster, cluster.selectPrincipal(ATTACKER), TestBackground.SEQUENTIAL, 0, Long.MAX_VALUE, budget);
         run.evaluator = evaluation ->
                 CleanValues.evaluateAll(new ListService(), List.of(evaluation)).getFirst();
         return run.runRound();

@@ -33,6 +33,9 @@ final class EvaluatedValues {
     private final Map<PendingWrites, Entry> entries = new HashMap<>();
     private final Map<PendingWrites, Checksum> checksums = new HashMap<>();
     private @Nullable Request request;
+    /** The fold has not resumed since {@link #request} was created. */
+    private boolean isAwaitingResult;
+
     private long byteCount;
 
     /** Gives {@code state} its value, or the fact that it differs. Returns false if neither is known. */
@@ -63,6 +66,7 @@ final class EvaluatedValues {
         if (request == null || result == null) {
             return;
         }
+        isAwaitingResult = false;
         if (result.values().isEmpty()) {
             putEntry(request.target, new Entry(request.base, null));
         }
@@ -91,6 +95,7 @@ final class EvaluatedValues {
         entries.clear();
         checksums.clear();
         request = null;
+        isAwaitingResult = false;
         byteCount = 0;
         if (exit.isSymbolic() && exit.getEvaluatedPrefix().writes().count() > 0) {
             Evaluated prefix = exit.getEvaluatedPrefix();
@@ -98,8 +103,27 @@ final class EvaluatedValues {
         }
     }
 
+    /**
+     * Replaces the values with checksums, which still prove the differences. It keeps those of a fold that waits for a
+     * result, since that fold might otherwise never have all the values that it needs at once.
+     */
+    void dropValues() {
+        if (request == null || isAwaitingResult) {
+            return;
+        }
+        entries.forEach((writes, entry) -> {
+            if (entry.value instanceof Value.Bytes bytes) {
+                checksums.put(writes, new Checksum(entry.base, Evaluation.computeChecksum(bytes)));
+            }
+        });
+        entries.clear();
+        request = null;
+        byteCount = 0;
+    }
+
+    /** Returns whether the unfinished block has a request, or the checksums of one. */
     boolean hasRequest() {
-        return request != null;
+        return request != null || !checksums.isEmpty();
     }
 
     /** Requests the value of {@code state}, or a prefix of it if it has too many writes for one request. */
@@ -120,6 +144,7 @@ final class EvaluatedValues {
                 new PendingEvaluation(timeline.getShardId(), new Evaluation(start.value(), operations, firstIndex));
         request = new Request(
                 pending, state.getClean(), target, List.copyOf(results.subList(firstIndex, results.size())));
+        isAwaitingResult = true;
         return pending;
     }
 

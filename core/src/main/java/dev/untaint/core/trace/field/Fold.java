@@ -149,6 +149,7 @@ public final class Fold {
                 if (suspendedOffset != COMPLETE) {
                     return suspendedOffset;
                 }
+                timeline.countEvaluatedBytes(block);
                 finishEvaluations(timeline, Objects.requireNonNull(block.exit));
             }
             timeline.resumeIndex++;

@@ -206,6 +206,7 @@ public final class Partition implements MemberWrites.Visitor {
     void dropCaches() {
         timelines.int2ObjectEntrySet().removeIf(entry -> tryRelease(entry.getIntKey(), entry.getValue()));
         timelines.trim();
+        timelines.values().forEach(Timeline::dropEvaluatedValues);
         counters.dropSmallCounters();
         fold.keyScans.clearRanges();
         evictEvents();

@@ -112,6 +112,35 @@ final class Timeline {
                 allocatedBytes += blocks.get(index).getAllocatedBytes() - block.getAllocatedBytes();
             }
         }
+        // The feed starts from the last folded block's exit, and a fold of that block's extension from its entry.
+        dropEvaluatedStates(resumeIndex - 1);
+    }
+
+    /** Frees all evaluated values but those for which the fold waits. */
+    void dropEvaluatedValues() {
+        if (evaluatedValues != null) {
+            evaluatedValues.dropValues();
+        }
+        dropEvaluatedStates(-1);
+    }
+
+    /** Frees the evaluated values of all states but the entry and the exit of the block at {@code keptIndex}. */
+    private void dropEvaluatedStates(int keptIndex) {
+        for (int index = 0; index < blocks.size(); index++) {
+            EventBlock block = blocks.get(index);
+            if (block.entry != null && index != keptIndex && (keptIndex < 0 || index != keptIndex + 1)) {
+                block.entry.dropEvaluated();
+            }
+            if (block.exit != null && index != keptIndex && index != keptIndex - 1) {
+                block.exit.dropEvaluated();
+            }
+            countEvaluatedBytes(block);
+        }
+    }
+
+    /** Call it after a complete fold of {@code block}. */
+    void countEvaluatedBytes(EventBlock block) {
+        allocatedBytes += block.updateEvaluatedBytes();
     }
 
     /** Discards the blocks after the next one to be folded. */

@@ -78,6 +78,7 @@ public final class EventBlock {
     private @Nullable ByteWriter payloads;
 
     private @Nullable Value firstBefore;
+    private int evaluatedBytes;
     private int size;
     private boolean evicted;
 
@@ -176,9 +177,17 @@ public final class EventBlock {
     public long getAllocatedBytes() {
         // The block keeps the value before its first write, and the states at its ends have about two more.
         return OVERHEAD_BYTES
+                + evaluatedBytes
                 + (long) events.length * Long.BYTES
                 + (payloads == null ? 0 : payloads.getArray().length)
                 + (firstBefore == null ? 0 : 3L * getValueBytes(firstBefore));
+    }
+
+    /** Counts the evaluated value that only the exit has. Returns the change of {@link #getAllocatedBytes}. */
+    public int updateEvaluatedBytes() {
+        int previousBytes = evaluatedBytes;
+        evaluatedBytes = exit == null || entry == null ? 0 : exit.getAddedEvaluatedBytes(entry);
+        return evaluatedBytes - previousBytes;
     }
 
     /** Returns whether the payloads are so large that the block should take no further record. */

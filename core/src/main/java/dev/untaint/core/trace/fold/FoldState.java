@@ -136,6 +136,18 @@ public final class FoldState {
         }
     }
 
+    /** Frees the evaluated prefix. The next evaluation, or the feed, then starts from the base. */
+    public void dropEvaluated() {
+        evaluated = null;
+    }
+
+    /** Returns the size of the evaluated prefix, or 0 if {@code earlier} has the same one. */
+    int getAddedEvaluatedBytes(FoldState earlier) {
+        return evaluated == null || (earlier.evaluated != null && earlier.evaluated.writes.equals(evaluated.writes))
+                ? 0
+                : EventBlock.getValueBytes(evaluated.value);
+    }
+
     void makeOpaque() {
         opaque = true;
         pending = PendingWrites.createEmpty(getPendingWrites().start());
