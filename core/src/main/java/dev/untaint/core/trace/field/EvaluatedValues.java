@@ -27,8 +27,12 @@ final class EvaluatedValues {
 
     private record Checksum(Value base, long value) {}
 
-    /** {@code results} names the values that the shard may return, in order. */
-    private record Request(PendingEvaluation pending, Value base, PendingWrites target, List<PendingWrites> results) {}
+    /**
+     * @param results names the values that the shard may return, in order
+     * @param byteCount omits {@code base}, which the timeline's blocks count
+     */
+    private record Request(
+            PendingEvaluation pending, Value base, PendingWrites target, List<PendingWrites> results, long byteCount) {}
 
     private final Map<PendingWrites, Entry> entries = new HashMap<>();
     private final Map<PendingWrites, Checksum> checksums = new HashMap<>();
@@ -143,13 +147,17 @@ final class EvaluatedValues {
         var pending =
                 new PendingEvaluation(timeline.getShardId(), new Evaluation(start.value(), operations, firstIndex));
         request = new Request(
-                pending, state.getClean(), target, List.copyOf(results.subList(firstIndex, results.size())));
+                pending,
+                state.getClean(),
+                target,
+                List.copyOf(results.subList(firstIndex, results.size())),
+                pending.byteCount - (start.writes().count() == 0 ? EventBlock.getValueBytes(start.value()) : 0));
         isAwaitingResult = true;
         return pending;
     }
 
     long getAllocatedBytes() {
-        return byteCount + (long) ENTRY_BYTES * checksums.size() + (request == null ? 0 : request.pending.byteCount);
+        return byteCount + (long) ENTRY_BYTES * checksums.size() + (request == null ? 0 : request.byteCount);
     }
 
     /** Returns the prefix that the last request reached, if that was for the same value. */
