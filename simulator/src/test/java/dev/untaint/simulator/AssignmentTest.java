@@ -69,6 +69,20 @@ class AssignmentTest {
     }
 
     @Test
+    void passesOverAProcessThatHangsWhileItOpensAStore() {
+        ShardNode broken = cluster.startJoinedNode(B.service());
+        broken.getNewestInstance().disk().hangOpens();
+        submit(new MetadataCommand.SaveMember(broken.createMember()));
+        scenario.runFor(2_000);
+
+        listHosts(home).forEach(node -> node.getProcess().crash());
+        scenario.runFor(60_000);
+
+        assertThat(cluster.listServingInstances(home.getInfo())).hasSize(1);
+        assertThat(broken.getNewestInstance().host().findReadinessError()).isPresent();
+    }
+
+    @Test
     void replacesAStandbyOnlyAfterTheTimeOfARestart() {
         listHosts(home).stream()
                 .filter(node -> !node.equals(home))

@@ -27,7 +27,6 @@ import dev.untaint.core.shard.stream.StoreWriter;
 import dev.untaint.core.step.ServiceCode;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.EnumMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -90,8 +89,10 @@ public final class ShardHost {
     private final Int2ObjectLinkedOpenHashMap<HostedShard> shards = new Int2ObjectLinkedOpenHashMap<>();
     /** The shards that are to be hosted, until their stores are open. */
     private final Set<Integer> requestedShardIds = new TreeSet<>();
-    /** The shards whose stores are being opened or deleted. */
-    private final Set<Integer> busyShardIds = new HashSet<>();
+    /**
+     * The shards whose stores are being opened or deleted, with the duration in ticks, which a pause does not add to.
+     */
+    private final Map<Integer, Long> busyTicksByShard = new TreeMap<>();
     /** The shards whose stores could not be opened at the last attempt, with the time of the first failure. */
     private final Map<Integer, Long> failureMillisByShard = new TreeMap<>();
     /** The counts of the shards that are no longer hosted. */
@@ -343,7 +344,10 @@ public final class ShardHost {
 
     private PlacementMessage.Readiness prepareTakeover(int shardId) {
         HostedShard hosted = shards.get(shardId);
-        if (host.stopping || !NodeIds.isShard(shardId) || failureMillisByShard.containsKey(shardId)) {
+        if (host.stopping
+                || !NodeIds.isShard(shardId)
+                || failureMillisByShard.containsKey(shardId)
+                || isStoreHung(shardId)) {
             return PlacementMessage.Readiness.UNAVAILABLE;
         }
         requestedShardIds.add(shardId);
@@ -353,6 +357,7 @@ public final class ShardHost {
     private void onTick() {
         host.environment.clock().schedule(TICK_MILLIS, this::onTick);
         long now = host.getMonotonicMillis();
+        busyTicksByShard.replaceAll((_, tickCount) -> tickCount + 1);
         host.router.onTick();
         // A process that is not ready gets no requests, which would show that an owner is reachable again.
         shards.keySet().intStream().filter(host.router::isUnreachable).forEach(host.router::probeOwner);
@@ -403,13 +408,19 @@ public final class ShardHost {
         }
     }
 
-    /** Returns a report for each store that has kept failing to open. */
+    /** Returns a report for each store that has kept failing to open, or whose opening or deletion hangs. */
     private Stream<ShardReport> reportUnopenedShards() {
-        return failureMillisByShard.entrySet().stream()
+        Stream<Integer> failingShardIds = failureMillisByShard.entrySet().stream()
                 .filter(failure ->
                         host.getMonotonicMillis() - failure.getValue() >= StoreWriter.PERSISTENT_FAILURE_MILLIS)
-                .map(failure ->
-                        new ShardReport(failure.getKey(), ShardReport.Role.UNAVAILABLE, 0, false, 0, true, false));
+                .map(Map.Entry::getKey);
+        return Stream.concat(failingShardIds, busyTicksByShard.keySet().stream().filter(this::isStoreHung))
+                .distinct()
+                .map(shardId -> new ShardReport(shardId, ShardReport.Role.UNAVAILABLE, 0, false, 0, true, false));
+    }
+
+    private boolean isStoreHung(int shardId) {
+        return busyTicksByShard.getOrDefault(shardId, 0L) * TICK_MILLIS >= StoreWriter.HUNG_TASK_MILLIS;
     }
 
     private void addShard(int shardId) {
@@ -418,14 +429,14 @@ public final class ShardHost {
         if ((present != null && !present.isStopping())
                 || (info != null && !info.service().equals(host.self.service()))) {
             requestedShardIds.remove(shardId);
-        } else if (present == null && info != null && busyShardIds.add(shardId)) {
+        } else if (present == null && info != null && busyTicksByShard.putIfAbsent(shardId, 0L) == null) {
             host.environment
                     .background()
                     .submit(
                             () -> stores.openStores(shardId),
                             opened -> {
                                 failureMillisByShard.remove(shardId);
-                                busyShardIds.remove(shardId);
+                                busyTicksByShard.remove(shardId);
                                 ShardOptions options = host.options.withFeedMemoryBytes(
                                         host.options.feedMemoryBytes() / GUEST_FEED_DIVISOR);
                                 HostedShard hosted =
@@ -444,7 +455,7 @@ public final class ShardHost {
         int shardId = hosted.getId();
         shards.remove(shardId);
         addCounts(hosted, earlierCounts);
-        busyShardIds.add(shardId);
+        busyTicksByShard.put(shardId, 0L);
         host.environment
                 .background()
                 .submit(
@@ -452,12 +463,12 @@ public final class ShardHost {
                             stores.deleteStores(shardId);
                             return shardId;
                         },
-                        busyShardIds::remove,
+                        busyTicksByShard::remove,
                         error -> onStoreFailure(shardId, error));
     }
 
     private void onStoreFailure(int shardId, RuntimeException error) {
         LOG.error("{} cannot open or delete the store of shard_id {}", host.self.name(), shardId, error);
-        host.environment.clock().schedule(PlacementFollower.HEARTBEAT_MILLIS, () -> busyShardIds.remove(shardId));
+        host.environment.clock().schedule(PlacementFollower.HEARTBEAT_MILLIS, () -> busyTicksByShard.remove(shardId));
     }
 }

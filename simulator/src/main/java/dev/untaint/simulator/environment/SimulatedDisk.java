@@ -13,6 +13,7 @@ public final class SimulatedDisk implements ShardStores {
     private final EventQueue events;
     private final Map<Integer, SimulatedStore> stores = new TreeMap<>();
     private boolean isReadOnly;
+    private boolean isHung;
 
     public SimulatedDisk(EventQueue events) {
         this.events = events;
@@ -33,6 +34,11 @@ public final class SimulatedDisk implements ShardStores {
         this.isReadOnly = isReadOnly;
     }
 
+    /** Makes the opening of any further store hang without an error: its background task never ends. */
+    public void hangOpens() {
+        isHung = true;
+    }
+
     public void recover(SimulatedStore.Recovery recovery) {
         stores.values().forEach(store -> store.recover(recovery));
     }
@@ -44,6 +50,9 @@ public final class SimulatedDisk implements ShardStores {
 
     @Override
     public Stores openStores(int shardId) {
+        if (isHung) {
+            throw new SimulatedProcess.HungTaskException();
+        }
         if (isReadOnly) {
             throw new UncheckedIOException(new IOException("the simulated disk is read-only"));
         }

@@ -40,7 +40,7 @@ public final class StoreWriter {
     public static final long PERSISTENT_FAILURE_MILLIS = 3_000;
 
     /** A task that takes this long is taken as hung. It is far above a write stall of a slow disk. */
-    private static final long HUNG_TASK_MILLIS = 45_000;
+    public static final long HUNG_TASK_MILLIS = 45_000;
 
     /** A longer time between two ticks is a pause of the process, which says nothing about its disk. */
     private static final long MAX_TICK_GAP_MILLIS = 250;
