@@ -34,6 +34,7 @@ import dev.untaint.simulator.workload.ServiceKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -328,6 +329,47 @@ class LossWitnessTest {
 
         assertThat(cluster.getMetadataNodes().getFirst().getCoordinator().findMemberConflict(member))
                 .contains("has been removed");
+    }
+
+    @Test
+    void acceptanceKeepsTheRemovalOfAProcessThatOwnsAShardAgain() {
+        ShardNode home = scenario.getShard(B);
+        ShardNode joined = cluster.startJoinedNode(B.service());
+        Member member = joined.createMember();
+        submit(new MetadataCommand.SaveMember(member));
+        scenario.runFor(5_000);
+        submit(new MetadataCommand.SetMemberState(home.getInfo().getName(), Member.State.DRAINING));
+        scenario.runFor(5_000);
+        submit(new MetadataCommand.SetMemberState(home.getInfo().getName(), Member.State.ACTIVE));
+        scenario.runFor(2_000);
+        GroupBackup old = GroupBackup.create(cluster, 0);
+        submit(new MetadataCommand.SetMemberState(member.name(), Member.State.DRAINING));
+        scenario.runFor(5_000);
+        submit(new MetadataCommand.SetMemberState(member.name(), Member.State.REMOVED));
+        scenario.runCommand(USER, B, set(500));
+        scenario.runFor(2_000);
+        // As in the transport, a process that knows of the removal refuses the removed one.
+        Set<Integer> separatedIds = Set.of(home.getNodeId(), joined.getNodeId());
+        cluster.getNetwork()
+                .addPartition((sender, receiver) ->
+                        sender != receiver && separatedIds.containsAll(List.of(sender, receiver)));
+
+        old.restore();
+        scenario.waitUntil("the group stops", () -> hasGroupStopped(cluster));
+        scenario.runFor(1_000);
+        home.getProcess().pause();
+        old.acceptLoss();
+        scenario.runFor(10_000);
+        assertThat(cluster.listServingInstances(home.getInfo())).containsExactly(joined.getNewestInstance());
+        home.getProcess().resume();
+        scenario.runFor(5_000);
+
+        assertThat(cluster.getMetadataNodes().getFirst().getCoordinator().findMemberConflict(member))
+                .contains("has been removed");
+        cluster.getNetwork()
+                .addPartition((sender, receiver) -> sender == member.nodeId() || receiver == member.nodeId());
+        scenario.runFor(10_000);
+        assertThat(cluster.listServingInstances(home.getInfo())).containsExactly(home.getNewestInstance());
     }
 
     @Test

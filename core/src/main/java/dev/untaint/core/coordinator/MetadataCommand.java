@@ -180,6 +180,10 @@ public sealed interface MetadataCommand {
     @Tag(83)
     record StartPlacementTerm(long term) implements PlacementCommand {}
 
+    /** Removes a process whose removal was lost, even if it owns shards, which then fail over. */
+    @Tag(84)
+    record RepeatRemoval(String name) implements PlacementCommand {}
+
     /** Conflicts unless {@link ReplacementTable#canAdd} holds. */
     @Tag(90)
     record ReplaceReplica(Replacement replacement) implements MetadataCommand {}

@@ -108,14 +108,13 @@ final class PlacementControl {
         }
     }
 
-    /** The removal is refused while the process owns a shard. It is drained meanwhile, and the reports are repeated. */
+    /** The process is not drained first, since the nodes that remember its removal refuse a handover from it. */
     private void repeatRemoval(Member removed) {
         long acceptanceMillis = term.state.getLineage().getAcceptance().timeMillis();
         if (term.getClusterMillis() - acceptanceMillis < LOST_REMOVAL_MILLIS
                 && state.findConflict(removed).isEmpty()) {
             propose(new MetadataCommand.SaveMember(removed));
-            propose(new MetadataCommand.SetMemberState(removed.name(), Member.State.DRAINING));
-            propose(new MetadataCommand.SetMemberState(removed.name(), Member.State.REMOVED));
+            propose(new MetadataCommand.RepeatRemoval(removed.name()));
         }
     }
 

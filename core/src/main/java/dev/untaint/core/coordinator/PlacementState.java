@@ -53,7 +53,8 @@ public final class PlacementState {
     CommandResult apply(MetadataCommand.PlacementCommand command) {
         return switch (command) {
             case MetadataCommand.SaveMember(Member member) -> saveMember(member);
-            case MetadataCommand.SetMemberState(String name, Member.State state) -> setMemberState(name, state);
+            case MetadataCommand.SetMemberState(String name, Member.State state) -> setMemberState(name, state, false);
+            case MetadataCommand.RepeatRemoval(String name) -> setMemberState(name, Member.State.REMOVED, true);
             case MetadataCommand.StartPlacementTerm(long term) -> {
                 table.startTerm(term);
                 yield new CommandResult.Accepted(0);
@@ -114,7 +115,7 @@ public final class PlacementState {
         return new CommandResult.Accepted(nodeId);
     }
 
-    private CommandResult setMemberState(String name, Member.State state) {
+    private CommandResult setMemberState(String name, Member.State state, boolean removesOwner) {
         Member member = findMember(name);
         if (member == null) {
             return new CommandResult.NotFound("the cluster has no service process named " + name);
@@ -127,6 +128,7 @@ public final class PlacementState {
         } else if (state == Member.State.REMOVED && !NodeIds.isJoinedNode(member.nodeId())) {
             return new CommandResult.Conflict(name + " is a node of the cluster file, which can only be drained");
         } else if (state == Member.State.REMOVED
+                && !removesOwner
                 && table.streamAssignments().anyMatch(assignment -> assignment.ownerId() == member.nodeId())) {
             return new CommandResult.Conflict(name + " still owns a shard; drain it first");
         }
