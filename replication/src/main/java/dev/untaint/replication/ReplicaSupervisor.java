@@ -376,9 +376,10 @@ final class ReplicaSupervisor implements RaftReplica {
                     quarantine.deleteIfReplaced(context.network());
                 }
                 started.recordProgress();
+                long commandTerm = started.getDriver().getLastCommandTerm();
                 if (started.hasCommandOfLeader()) {
                     guard.markCurrent();
-                    continuity.onCurrent();
+                    continuity.onCurrent(commandTerm);
                 }
                 if (!started.isCaughtUp()
                         || started.getLeaderReplica() < 0
@@ -495,10 +496,11 @@ final class ReplicaSupervisor implements RaftReplica {
 
     private void handleStatusQuery(PeerConnection connection) throws IOException {
         int rejoiningReplica = connection.getInput().readByte();
+        PeerStatus status = getStatus();
         if (rejoiningReplica != PeerStatus.NOT_REJOINING) {
-            continuity.onPeerRejoining(rejoiningReplica);
+            continuity.onPeerRejoining(rejoiningReplica, status.term());
         }
-        getStatus().sendReply(connection);
+        status.sendReply(connection);
     }
 
     private RatisSession requireSession() throws IOException {

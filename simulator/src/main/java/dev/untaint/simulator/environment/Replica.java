@@ -17,6 +17,7 @@ public final class Replica<M extends ReplicatedStateMachine> implements Replicat
     private final ContinuityTracker continuity = new ContinuityTracker();
     private M stateMachine;
     private int appliedCount;
+    private long knownTerm;
     private boolean hasBeenCurrent;
     private long leaderTerm = NOT_LEADING;
     private long pendingBytes;
@@ -74,6 +75,7 @@ public final class Replica<M extends ReplicatedStateMachine> implements Replicat
     void becomeLeader(long term, int entryCount) {
         applyUpTo(entryCount);
         leaderTerm = term;
+        knownTerm = term;
         leaderReplica = getIndex();
         stateMachine.onLeadershipGained(term);
     }
@@ -84,14 +86,15 @@ public final class Replica<M extends ReplicatedStateMachine> implements Replicat
         }
         if (appliedCount > 0 && replicaSet.getEntry(appliedCount - 1).term() == term) {
             hasBeenCurrent = true;
-            continuity.onCurrent();
+            continuity.onCurrent(term);
         }
+        knownTerm = term;
         leaderReplica = currentLeaderReplica;
         stepDownMicros = nextStepDownMicros;
     }
 
     void onPeerRejoining(int peerIndex) {
-        continuity.onPeerRejoining(peerIndex);
+        continuity.onPeerRejoining(peerIndex, knownTerm);
     }
 
     void checkStepDownTimeout(long nowMicros) {
