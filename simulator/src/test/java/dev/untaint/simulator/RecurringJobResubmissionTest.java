@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.repair.Selector;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.cluster.DurableRecord;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
@@ -25,7 +26,7 @@ class RecurringJobResubmissionTest extends ResubmissionTestBase {
 
     @Test
     void runsThePeriodsAfterTheDroppedOneAsOrdinaryRequests() {
-        resubmitJob(B, B);
+        resubmitJob(B, B, PERIOD_MILLIS + 1_000);
         scenario.runFor(PERIOD_MILLIS + 1_000);
 
         scenario.runCommand(USER, B, set(7));
@@ -33,13 +34,101 @@ class RecurringJobResubmissionTest extends ResubmissionTestBase {
         scenario.runFor(PERIOD_COUNT * PERIOD_MILLIS);
         assertValue(B, 0);
         assertThat(listWithheld()).containsExactly(WithheldKind.NEW_EFFECT);
-        assertThat(scenario.getSimulation().getSink().getDeliveries()).hasSize(PERIOD_COUNT - 1);
+        assertThat(countDeliveries()).isEqualTo(PERIOD_COUNT - 1);
         scenario.assertPromisesHold();
     }
 
     @Test
+    void keepsAWriteThatFollowedTheDueTimeOfAnOverduePeriod() {
+        Program expiry = createCommand(B, set(0));
+        runTainted(CONFIG, sendNext(createCommand(B, sendNext(expiry))));
+        repairAndWait(2 * PERIOD_MILLIS + 1_000);
+        scenario.runCommand(USER, B, set(7));
+
+        resubmitRepair(1);
+
+        scenario.runFor(3 * PERIOD_MILLIS);
+        assertValue(B, 7);
+        assertThat(listWithheld()).containsExactly(WithheldKind.CONFLICTING_WRITE);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void keepsAWriteThatFollowedTheDueTimeOfASecondTimerWithAnotherTarget() {
+        Program expiry = createCommand(B, set(0));
+        runTainted(CONFIG, sendNext(createCommand(A, sendNext(expiry))));
+        repairAndWait(PERIOD_MILLIS + 1_000);
+        resubmitRepair(1);
+        scenario.runFor(PERIOD_MILLIS);
+
+        scenario.runCommand(USER, B, set(7));
+
+        scenario.runFor(2 * PERIOD_MILLIS);
+        assertValue(B, 7);
+        assertThat(listWithheld()).containsExactly(WithheldKind.CONFLICTING_WRITE);
+        scenario.assertPromisesHold();
+    }
+
+    /** The first run charges at once because of the forged value, and the new run only in its second period. */
+    @Test
+    void withholdsALaterPeriodsEmitIfTheNewRunOmittedAnExecutedEffect() {
+        Instruction poll = sendNext(createCommand(CONFIG, sendNext(createCommand(CONFIG, CHARGE))));
+        scenario.runCommand(USER, CONFIG, poll, new Instruction.AtLeast(Scenario.FIELD, 1, true), CHARGE);
+        scenario.runFor(1_000);
+        repairAndWait(0);
+
+        resubmitRepair(1);
+
+        scenario.runFor(3 * PERIOD_MILLIS);
+        assertThat(countDeliveries()).isOne();
+        assertThat(listWithheld()).containsExactly(WithheldKind.CHANGED_EFFECT);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void runsLaterPeriodsOnceTheExecutedEffectsOfAllEarlierStepsAndPeriodsAreRepeated() {
+        runTainted(B, CHARGE, new Instruction.Sleep(10), sendNext(createJob(B, B, CHARGE)));
+        scenario.runFor(2 * PERIOD_MILLIS + 1_000);
+        repairAndWait(0);
+
+        resubmitRepair(1);
+
+        scenario.runFor((PERIOD_COUNT + 1) * PERIOD_MILLIS);
+        assertThat(listWithheld()).filteredOn(WithheldKind::needsSignOff).containsExactly(WithheldKind.CHANGED_EFFECT);
+        assertThat(countDeliveries()).isEqualTo(PERIOD_COUNT);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    @ExpectedFailure(message = "the number of executed charges")
+    void executesTheLaterChargesOfAJobWhoseCalleeEmitsThem() {
+        runTainted(B, sendNext(createJob(B, B, Scenario.call(createCommand(A, CHARGE)))));
+        scenario.runFor(PERIOD_MILLIS + 1_000);
+        repairAndWait(0);
+
+        resubmitRepair(1);
+
+        scenario.runFor((PERIOD_COUNT + 1) * PERIOD_MILLIS);
+        scenario.assertPromisesHold();
+        assertThat(countDeliveries()).as("the number of executed charges").isEqualTo(PERIOD_COUNT - 1);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the number of executed charges")
+    void continuesAJobAfterAWriteThatConflictsWithAnOverduePeriod() {
+        resubmitJob(B, B, 2 * PERIOD_MILLIS + 1_000);
+        scenario.runFor(PERIOD_MILLIS + 1_000);
+
+        scenario.runCommand(USER, B, set(7));
+
+        scenario.runFor(PERIOD_COUNT * PERIOD_MILLIS);
+        scenario.assertPromisesHold();
+        assertThat(countDeliveries()).as("the number of executed charges").isGreaterThanOrEqualTo(PERIOD_COUNT - 2);
+    }
+
+    @Test
     void runsThePeriodsOnAlternatingKeysAsOrdinaryRequestsOnceTheyAreDueAfterTheResubmission() {
-        resubmitJob(B, A);
+        resubmitJob(B, A, 2 * PERIOD_MILLIS + 1_000);
         scenario.runFor(4 * PERIOD_MILLIS);
 
         scenario.runCommand(USER, B, set(7));
@@ -47,14 +136,14 @@ class RecurringJobResubmissionTest extends ResubmissionTestBase {
         scenario.runFor(PERIOD_COUNT * PERIOD_MILLIS);
         assertValue(B, 0);
         assertThat(listWithheld()).containsExactly(WithheldKind.NEW_EFFECT, WithheldKind.NEW_EFFECT);
-        assertThat(scenario.getSimulation().getSink().getDeliveries()).hasSize(PERIOD_COUNT - 2);
+        assertThat(countDeliveries()).isEqualTo(PERIOD_COUNT - 2);
         scenario.assertPromisesHold();
     }
 
     @Test
     void repeatsNoChargeOfAnOrdinaryPeriodAfterAnotherRepair() {
         scenario.runCommand("eve", CONFIG, new Instruction.Add("fee", 1));
-        resubmitJob(B, B);
+        resubmitJob(B, B, PERIOD_MILLIS + 1_000);
         scenario.runFor(4 * PERIOD_MILLIS);
 
         repairAndResubmit("eve");
@@ -65,24 +154,35 @@ class RecurringJobResubmissionTest extends ResubmissionTestBase {
                 .contains(WithheldKind.UNCHANGED_EFFECT)
                 .filteredOn(WithheldKind::needsSignOff)
                 .hasSize(2);
-        assertThat(scenario.getSimulation().getSink().getDeliveries()).hasSize(PERIOD_COUNT - 2);
+        assertThat(countDeliveries()).isEqualTo(PERIOD_COUNT - 2);
         scenario.assertPromisesHold();
     }
 
-    /** The resubmission starts after the due time of the second period. */
-    private void resubmitJob(ServiceKey oddPeriodKey, ServiceKey evenPeriodKey) {
-        Program job = createCommand(evenPeriodKey, set(0), CHARGE);
-        for (int period = PERIOD_COUNT - 1; period > 0; period--) {
-            job = createCommand(
-                    period % 2 == 1 ? oddPeriodKey : evenPeriodKey,
-                    set(0),
-                    CHARGE,
-                    new Instruction.Send(job, PERIOD_MILLIS));
-        }
-        runTainted(CONFIG, new Instruction.Get("fee"), new Instruction.Send(job, PERIOD_MILLIS));
-        runRepair(now -> new Selector(FORGER, 0, now, null, null));
-        scenario.runFor(2 * PERIOD_MILLIS + 1_000);
+    private void resubmitJob(ServiceKey oddPeriodKey, ServiceKey evenPeriodKey, long waitMillis) {
+        runTainted(CONFIG, new Instruction.Get("fee"), sendNext(createJob(oddPeriodKey, evenPeriodKey, CHARGE)));
+        repairAndWait(waitMillis);
         resubmitRepair(1);
+    }
+
+    private void repairAndWait(long waitMillis) {
+        runRepair(now -> new Selector(FORGER, 0, now, null, null));
+        scenario.runFor(waitMillis);
+    }
+
+    private static Program createJob(ServiceKey oddPeriodKey, ServiceKey evenPeriodKey, Instruction charge) {
+        Program job = createCommand(evenPeriodKey, set(0), charge);
+        for (int period = PERIOD_COUNT - 1; period > 0; period--) {
+            job = createCommand(period % 2 == 1 ? oddPeriodKey : evenPeriodKey, set(0), charge, sendNext(job));
+        }
+        return job;
+    }
+
+    private static Instruction sendNext(Program period) {
+        return new Instruction.Send(period, PERIOD_MILLIS);
+    }
+
+    private int countDeliveries() {
+        return scenario.getSimulation().getSink().getDeliveries().size();
     }
 
     private List<WithheldKind> listWithheld() {

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  * @param recordedDueMillis the time of the first run's send of that request, plus its delay. Unlike {@code dueMillis},
  *     it includes the senders' sleeps and calls. It is 0 for the root, and before schema version 6.
  * @param orderedWrites the writes of the first run whose order within the tree decided a value
+ * @param pairedSiteCount the number of sites of attempted {@code effects} with which the ancestors of the request that
+ *     has this copy had paired an emit when they sent it
  */
 @SelfVersioned
 public record Rerun(
@@ -53,7 +57,8 @@ public record Rerun(
         @Since(5) boolean inputChanged,
         @Since(5) long dueMillis,
         @Since(6) long recordedDueMillis,
-        @Since(6) List<OrderedWrite> orderedWrites) {
+        @Since(6) List<OrderedWrite> orderedWrites,
+        @Since(6) int pairedSiteCount) {
     /** The call path of the step that sends a resubmitted request. No handler ran for that step. */
     public static final String SENDER_PATH = "-1";
 
@@ -124,7 +129,8 @@ public record Rerun(
             long site,
             boolean inputChanged,
             long dueMillis,
-            @Since(6) long recordedDueMillis) {}
+            @Since(6) long recordedDueMillis,
+            @Since(6) int pairedSiteCount) {}
 
     /** {@code targetDigest} covers the service, the key and the handler. */
     public record PriorDescendant(long id, long site, long targetDigest, long inputDigest, boolean started) {}
@@ -167,45 +173,72 @@ public record Rerun(
         ChildSite own = childSites.stream()
                 .filter(child -> child.childId == childId)
                 .findFirst()
-                .orElse(new ChildSite(childId, NEW_SITE, false, dueMillis, recordedDueMillis));
+                .orElse(new ChildSite(childId, NEW_SITE, false, dueMillis, recordedDueMillis, pairedSiteCount));
         return own.site == NO_SITE ? null : createCopy(senderId, requestId, List.of(), own);
     }
 
-    /** Returns what a child needs to know of its {@code send} at {@code site}, or null if that is the default. */
-    public @Nullable ChildSite describeChild(Op.Send send, long site, long targetDigest) {
+    /**
+     * Returns what a child needs to know of its {@code send} at {@code site}, or null if that is the default.
+     *
+     * @param childPairedSiteCount the result of {@link #countPairedSites} for the sending step
+     */
+    public @Nullable ChildSite describeChild(Op.Send send, long site, long targetDigest, int childPairedSiteCount) {
         boolean isKnown = emitSites.contains(site);
         if (!isKnown && send.delayMillis() == 0) {
             return null;
         }
-        if (!isKnown && startsNewPeriod(send, targetDigest)) {
-            return new ChildSite(send.childId(), NO_SITE, false, 0, 0);
+        if (!isKnown && startsNewPeriod(send, targetDigest, childPairedSiteCount)) {
+            return new ChildSite(send.childId(), NO_SITE, false, 0, 0, 0);
         }
         long inputDigest = PriorEffect.computeDigest(send.input());
         return createChildSite(
                 send.childId(),
                 isKnown ? site : NEW_SITE,
                 listDescendants(site).stream().anyMatch(prior -> prior.inputDigest != inputDigest),
-                send.delayMillis());
+                send.delayMillis(),
+                childPairedSiteCount);
     }
 
     /**
-     * Returns whether a delayed {@code send} that no earlier run had is beyond the undone work. Otherwise a recurring
-     * job would keep its copy for ever. Its sender must be a delayed request that did not start in the first run. The
-     * child must be that request's next period, or have been due only after the resubmission.
+     * Returns whether a delayed {@code send} that no earlier run had is a recurring job's period beyond the undone
+     * work. Otherwise the job would keep its copy for ever. An ordinary request has no guard, so the child must not be
+     * overdue, and no attempted effect may be left for its emits to repeat.
      */
-    private boolean startsNewPeriod(Op.Send send, long targetDigest) {
-        boolean repeatsSender = !inputChanged
-                && listDescendants(requestSite).stream().anyMatch(prior -> prior.targetDigest == targetDigest);
+    private boolean startsNewPeriod(Op.Send send, long targetDigest, int childPairedSiteCount) {
         return isUnstartedDelayedRequest()
-                && (repeatsSender || getEarliestStartMillis() + send.delayMillis() >= Ids.getTimeMillis(requestId));
+                && descendants.stream().anyMatch(prior -> !prior.started && prior.targetDigest == targetDigest)
+                && getEarliestStartMillis() + send.delayMillis() >= Ids.getTimeMillis(requestId)
+                && childPairedSiteCount == countAttemptedSites(_ -> true);
+    }
+
+    /**
+     * Returns the {@code pairedSiteCount} for the children of the request that has this copy, which has paired its
+     * emits with the effects {@code partnerIds}. Requests with {@link #NEW_SITE} add nothing, since two could count one
+     * site.
+     */
+    public int countPairedSites(Set<Long> partnerIds) {
+        return requestSite == NEW_SITE
+                ? pairedSiteCount
+                : pairedSiteCount
+                        + countAttemptedSites(effect -> effect.site != 0 && partnerIds.contains(effect.effectId));
+    }
+
+    private int countAttemptedSites(Predicate<PriorEffect> filter) {
+        return (int) effects.stream()
+                .filter(effect -> effect.status != EffectStatus.CANCELLED && filter.test(effect))
+                .mapToLong(PriorEffect::site)
+                .distinct()
+                .count();
     }
 
     /** Returns the copy that a child will have if the request with this copy repeats its send at {@code site}. */
     public Rerun predictChild(long site, long delayMillis) {
-        return createCopy(senderId, requestId, List.of(), createChildSite(Ids.NONE, site, false, delayMillis));
+        return createCopy(
+                senderId, requestId, List.of(), createChildSite(Ids.NONE, site, false, delayMillis, pairedSiteCount));
     }
 
-    private ChildSite createChildSite(long childId, long site, boolean hasOtherInput, long delayMillis) {
+    private ChildSite createChildSite(
+            long childId, long site, boolean hasOtherInput, long delayMillis, int childPairedSiteCount) {
         long sendMillis = findFirstDescendant(site)
                 .map(prior -> Ids.getTimeMillis(prior.id))
                 .orElse(0L);
@@ -214,7 +247,8 @@ public record Rerun(
                 site,
                 hasOtherInput,
                 dueMillis > 0 || delayMillis > 0 ? getScheduledMillis() + delayMillis : 0,
-                Math.max(getEarliestStartMillis(), sendMillis) + delayMillis);
+                Math.max(getEarliestStartMillis(), sendMillis) + delayMillis,
+                childPairedSiteCount);
     }
 
     /** Returns the time of the original's first step, plus the delays that lead to the request that has this copy. */
@@ -240,7 +274,7 @@ public record Rerun(
     }
 
     private ChildSite getOwnSite() {
-        return new ChildSite(Ids.NONE, requestSite, inputChanged, dueMillis, recordedDueMillis);
+        return new ChildSite(Ids.NONE, requestSite, inputChanged, dueMillis, recordedDueMillis, pairedSiteCount);
     }
 
     private Rerun createCopy(long newSenderId, long newRequestId, List<ChildSite> newChildSites, ChildSite own) {
@@ -262,7 +296,8 @@ public record Rerun(
                 own.inputChanged,
                 own.dueMillis,
                 own.recordedDueMillis,
-                orderedWrites);
+                orderedWrites,
+                own.pairedSiteCount);
     }
 
     /** Returns the descendants of the original, and of its earlier runs, at {@code site}. */

@@ -200,6 +200,7 @@ public final class TreeFootprint {
                 false,
                 earlier == null ? 0 : earlier.dueMillis(),
                 earlier == null ? 0 : earlier.recordedDueMillis(),
-                earlier == null ? writes.listOrderedWrites(effects::findRequestSite) : earlier.orderedWrites());
+                earlier == null ? writes.listOrderedWrites(effects::findRequestSite) : earlier.orderedWrites(),
+                earlier == null ? 0 : earlier.pairedSiteCount());
     }
 }

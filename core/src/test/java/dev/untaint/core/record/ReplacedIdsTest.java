@@ -13,13 +13,13 @@ class ReplacedIdsTest {
 
     @Test
     void pairsAChildWithTheSameSiteAndInput() {
-        assertThat(listReplacedIds(new Rerun.ChildSite(CHILD_ID, FIRST_SITE, false, 0, 0)))
+        assertThat(listReplacedIds(new Rerun.ChildSite(CHILD_ID, FIRST_SITE, false, 0, 0, 0)))
                 .containsExactly(11L);
     }
 
     @Test
     void takesAChildWithAnotherInputForEachSiblingWithItsTarget() {
-        assertThat(listReplacedIds(new Rerun.ChildSite(CHILD_ID, FIRST_SITE, true, 0, 0)))
+        assertThat(listReplacedIds(new Rerun.ChildSite(CHILD_ID, FIRST_SITE, true, 0, 0, 0)))
                 .containsExactly(11L, 12L);
     }
 
@@ -51,7 +51,8 @@ class ReplacedIdsTest {
                 false,
                 0,
                 0,
-                List.of());
+                List.of(),
+                0);
         return new RequestInfo(REQUEST_ID, 20, "buyer", TraceId.NONE, rerun)
                 .createChild(CHILD_ID)
                 .listReplacedIds();

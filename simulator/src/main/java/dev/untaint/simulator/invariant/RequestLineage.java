@@ -1,5 +1,6 @@
 package dev.untaint.simulator.invariant;
 
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.Rerun;
@@ -183,18 +184,35 @@ final class RequestLineage {
     }
 
     /**
-     * Returns whether a child of a rerun may run as an ordinary request: it has a delay, no earlier run sent it, and
-     * the first run did not start its sender.
+     * Returns whether the order of its writes lets a child of a rerun run as an ordinary request. It has a delay, and
+     * the target of a dropped request. No earlier run sent it, the first run did not start its sender, and it would
+     * have been due only after the resubmission.
      */
     boolean mayBeOrdinary(long childId) {
         long senderId = getRequest(childId).parentId();
+        SentChild own = getSentChild(childId);
         List<SendSite> path = listSendSites(childId);
         List<Long> priorIds = listPriorDescendants(senderId);
-        return getSentChild(childId).send.delayMillis() > 0
+        long resubmittedId =
+                Objects.requireNonNull(getRequest(senderId).rerun()).requestId();
+        return own.send.delayMillis() > 0
                 && followsDelay(senderId)
+                && priorIds.stream()
+                        .anyMatch(id -> !steps.containsKey(id)
+                                && getSentChild(id).site.target.equals(own.site.target))
                 && priorIds.stream().noneMatch(id -> listSendSites(id).equals(path))
                 && listCounterparts(senderId).stream()
-                        .noneMatch(id -> getRequest(id).rerun() == null && steps.containsKey(id));
+                        .noneMatch(id -> getRequest(id).rerun() == null && steps.containsKey(id))
+                && computeOriginalStartMillis(senderId) + own.send.delayMillis() >= Ids.getTimeMillis(resubmittedId);
+    }
+
+    /** Returns the requests whose sends lead to {@code requestId}. */
+    List<Long> listAncestors(long requestId) {
+        List<Long> ids = new ArrayList<>();
+        for (long id = requestId; sentChildren.containsKey(id); id = ids.getLast()) {
+            ids.add(getRequest(id).parentId());
+        }
+        return ids;
     }
 
     private boolean isPairable(long requestId) {

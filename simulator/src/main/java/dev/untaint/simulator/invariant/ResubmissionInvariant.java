@@ -7,6 +7,7 @@ import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.ResubmissionProgress;
+import dev.untaint.core.record.StepDetails.PairedEmit;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.WithheldKind;
 import dev.untaint.simulator.cluster.DurableRecord;
@@ -21,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -144,7 +146,8 @@ final class ResubmissionInvariant implements Invariant {
                 .map(lineage::getRequest)
                 .filter(child -> child.rerun() == null
                         && ownIds.contains(child.parentId())
-                        && !lineage.mayBeOrdinary(child.id()))
+                        && (!lineage.mayBeOrdinary(child.id())
+                                || hasOmittedAttempt(lineage, child.id(), earlierEffects, deliveredIds)))
                 .forEach(child ->
                         report.accept("request " + child.id() + " has no rerun, but may repeat an earlier one"));
         collectEmits(lineage, ownIds).forEach((target, emits) -> {
@@ -152,7 +155,8 @@ final class ResubmissionInvariant implements Invariant {
             List<Op.Emit> attempted = earlier.stream()
                     .filter(emit -> deliveredIds.contains(emit.effectId()))
                     .toList();
-            boolean hasUnrepeatedAttempts = countEqualWithheldEmits(lineage, ownIds, target) < attempted.size();
+            boolean hasUnrepeatedAttempts =
+                    countWithheldEmits(lineage, ownIds, target, PairedEmit::samePayload) < attempted.size();
             if (emits.size() + attempted.size()
                             > firstEffects.getOrDefault(target, List.of()).size()
                     || emits.stream()
@@ -161,6 +165,20 @@ final class ResubmissionInvariant implements Invariant {
                 report.accept("request " + rerun.requestId() + " adds or repeats an effect: " + target);
             }
         });
+    }
+
+    /** Returns whether the ancestors of {@code childId} have withheld fewer emits than earlier runs delivered. */
+    private static boolean hasOmittedAttempt(
+            RequestLineage lineage,
+            long childId,
+            Map<EmitTarget, List<Op.Emit>> earlierEffects,
+            Set<Long> deliveredIds) {
+        List<Long> ancestorIds = lineage.listAncestors(childId);
+        return earlierEffects.entrySet().stream()
+                .anyMatch(entry -> countWithheldEmits(lineage, ancestorIds, entry.getKey(), _ -> true)
+                        < entry.getValue().stream()
+                                .filter(emit -> deliveredIds.contains(emit.effectId()))
+                                .count());
     }
 
     private static List<Op.Emit> listDueEmits(List<Op.Emit> emits, Op.Emit emit) {
@@ -173,12 +191,13 @@ final class ResubmissionInvariant implements Invariant {
         return emits.stream().anyMatch(other -> Arrays.equals(other.payload(), emit.payload()));
     }
 
-    private static long countEqualWithheldEmits(RequestLineage lineage, List<Long> requestIds, EmitTarget target) {
+    private static long countWithheldEmits(
+            RequestLineage lineage, List<Long> requestIds, EmitTarget target, Predicate<PairedEmit> filter) {
         long count = 0;
         for (DurableRecord durable : lineage.listSteps(requestIds)) {
             var step = (StreamRecord.Step) durable.record();
             count += step.details().pairedEmits().stream()
-                    .filter(paired -> paired.withheld() && paired.samePayload())
+                    .filter(paired -> paired.withheld() && filter.test(paired))
                     .map(paired -> Objects.requireNonNull(paired.pairing()).type())
                     .filter(type -> target.equals(new EmitTarget(durable.shard().service(), step.key(), type)))
                     .count();

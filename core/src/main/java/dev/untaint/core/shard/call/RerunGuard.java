@@ -1,11 +1,13 @@
 package dev.untaint.core.shard.call;
 
 import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.OrderedWrite;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.Rerun;
+import dev.untaint.core.record.StepDetails.PairedEmit;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.resubmission.EmitSites;
@@ -13,8 +15,11 @@ import dev.untaint.core.resubmission.KeyWrites;
 import dev.untaint.core.resubmission.ServiceTraits;
 import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.step.StepException;
+import dev.untaint.core.store.RunEffects;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Keeps one call of a resubmitted request from overwriting later writes, orders its writes among those of the request's
@@ -32,6 +37,7 @@ final class RerunGuard {
 
     private final Rerun rerun;
     private final Call call;
+    private final ShardContext context;
     private final ServiceTraits traits;
     private final EmitSites emitSites;
     private final List<StreamRecord.Withheld> withheld = new ArrayList<>();
@@ -48,6 +54,7 @@ final class RerunGuard {
     private RerunGuard(Rerun rerun, Call call, ShardContext context, KeyWrites keyWrites) {
         this.rerun = rerun;
         this.call = call;
+        this.context = context;
         traits = context.code.getTraits();
         emitSites = new EmitSites(context.info.service(), call.key, call.handler, call.path);
         this.keyWrites = keyWrites;
@@ -142,11 +149,13 @@ final class RerunGuard {
     }
 
     /** Returns the request for the record of the step with {@code ops}, which its children inherit. Once per step. */
-    RequestInfo createRecordedRequest(List<Op> ops) {
+    RequestInfo createRecordedRequest(List<Op> ops, List<PairedEmit> pairedEmits) {
+        int pairedSiteCount = ops.stream().anyMatch(Op.Send.class::isInstance) ? countPairedSites(pairedEmits) : 0;
         List<Rerun.ChildSite> childSites = new ArrayList<>();
         for (Op op : ops) {
             Rerun.ChildSite child = op instanceof Op.Send send
-                    ? rerun.describeChild(send, createNextSendSite(send), EmitSites.computeTargetDigest(send))
+                    ? rerun.describeChild(
+                            send, createNextSendSite(send), EmitSites.computeTargetDigest(send), pairedSiteCount)
                     : null;
             if (child != null) {
                 childSites.add(child);
@@ -159,6 +168,16 @@ final class RerunGuard {
                 request.principal(),
                 request.traceId(),
                 rerun.withChildSites(childSites));
+    }
+
+    /** Includes the request's earlier steps on the key. Its emits on other keys are not known here. */
+    private int countPairedSites(List<PairedEmit> pairedEmits) {
+        Set<Long> partnerIds =
+                new HashSet<>(RunEffects.readKey(context.store, KeyedRun.create(call.request.id()), call.key)
+                        .getConsumedById()
+                        .keySet());
+        pairedEmits.forEach(paired -> partnerIds.add(paired.getPartnerId()));
+        return rerun.countPairedSites(partnerIds);
     }
 
     /** Returns the records for the step that has ended. */

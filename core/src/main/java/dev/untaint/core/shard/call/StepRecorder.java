@@ -140,7 +140,7 @@ final class StepRecorder {
         StepDetails details = detailed ? createDetails(step, ops, digest, output) : StepDetails.NONE;
         codeVersions.recordIfChanged();
         var record = new StreamRecord.Step(
-                call.guard == null ? call.request : call.guard.createRecordedRequest(ops),
+                call.guard == null ? call.request : call.guard.createRecordedRequest(ops, details.pairedEmits()),
                 call.path,
                 call.key,
                 call.handler,
