@@ -9,6 +9,7 @@ import static dev.untaint.simulator.workload.Program.createCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.Value;
 import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.faults.ExpectedFailure;
@@ -124,6 +125,26 @@ class RecurringJobResubmissionTest extends ResubmissionTestBase {
         scenario.runFor(PERIOD_COUNT * PERIOD_MILLIS);
         scenario.assertPromisesHold();
         assertThat(countDeliveries()).as("the number of executed charges").isGreaterThanOrEqualTo(PERIOD_COUNT - 2);
+    }
+
+    /** The second repair undoes the second of two restored periods. */
+    @Test
+    @ExpectedFailure(message = "the result of the second resubmission")
+    void resubmitsARestoredPeriodThatFollowsItsOwnJobsWrite() {
+        Program second = createCommand(B, Scenario.call(createCommand(A, Scenario.GET)), set(2));
+        runTainted(B, set(1), sendNext(second));
+        scenario.runFor(PERIOD_MILLIS + 1_000);
+        scenario.runCommand("eve", A, set(1));
+        repairAndResubmit(FORGER);
+        scenario.runFor(PERIOD_MILLIS + 1_000);
+        assertValue(B, 2);
+
+        repairAndResubmit("eve");
+
+        scenario.runFor(PERIOD_MILLIS + 1_000);
+        assertThat(scenario.readField(B))
+                .as("the result of the second resubmission")
+                .isEqualTo(new Value.Int(2));
     }
 
     @Test

@@ -117,6 +117,37 @@ class ResubmissionTest {
     }
 
     @Test
+    void doesNotWaitForAWriteThatAnEarlierCallOfTheSameRequestOmits() {
+        Program reader = Program.createCommand(
+                B, new Instruction.AtLeast(Scenario.FIELD, 2, true), call(Program.createCommand(A, add(1))));
+        scenario.runCommand(
+                USER,
+                A,
+                new Instruction.Send(reader, 1_000),
+                call(Program.createCommand(
+                        A, new Instruction.AtLeast(Scenario.FIELD, 1, true), call(Program.createCommand(B, set(1))))),
+                call(Program.createCommand(B, set(2))));
+        scenario.runFor(2_000);
+
+        startRepairAndResubmission();
+
+        scenario.assertPromisesHold();
+        assertThat(scenario.readField(A)).isEqualTo(new Value.Int(1));
+    }
+
+    @Test
+    void repeatsTheOutcomeOfARaceBetweenParallelCalls() {
+        Program first = Program.createCommand(A, GET, call(Program.createCommand(B, set(1))));
+        Program second = Program.createCommand(B, new Instruction.Sleep(500), set(2));
+        scenario.runCommand(USER, B, new Instruction.Call(List.of(first, second), false));
+
+        resubmitWithSlowCallee(1_000);
+
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(2));
+        assertThat(listWithheld()).isEmpty();
+    }
+
+    @Test
     void waitsOnlyOnceForWritesThatTheNewRunsOmit() {
         int requestCount = 10;
         Instruction setIfForged = call(Program.createCommand(
@@ -146,6 +177,10 @@ class ResubmissionTest {
                 new Instruction.Send(Program.createCommand(B, childInstructions), 500),
                 readForgedValue,
                 set(2));
+        resubmitWithSlowCallee(calleeDelayMillis);
+    }
+
+    private void resubmitWithSlowCallee(long calleeDelayMillis) {
         scenario.runFor(1_000);
         Scenario.Hold slowCallee =
                 scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.KeyWritesResult

@@ -68,6 +68,9 @@ public record Rerun(
     /** The site of a child that replaces nothing, and has no copy: it runs as an ordinary request. */
     private static final long NO_SITE = -2;
 
+    /** A handler reads its clock before the send that gives the child its id. */
+    private static final long DUE_TOLERANCE_MILLIS = 1_000;
+
     /**
      * The position of the original's first write to the field, or first step on the key, with index {@code term}.
      *
@@ -132,8 +135,19 @@ public record Rerun(
             @Since(6) long recordedDueMillis,
             @Since(6) int pairedSiteCount) {}
 
-    /** {@code targetDigest} covers the service, the key and the handler. */
-    public record PriorDescendant(long id, long site, long targetDigest, long inputDigest, boolean started) {}
+    /**
+     * A request that an earlier run sent.
+     *
+     * @param targetDigest covers the service, the key and the handler
+     * @param delayMillis 0 before schema version 6
+     */
+    public record PriorDescendant(
+            long id,
+            long site,
+            long targetDigest,
+            long inputDigest,
+            boolean started,
+            @Since(6) long delayMillis) {}
 
     /** Returns null if the original has no position for {@code term}. */
     public @Nullable PriorPosition findPosition(long term) {
@@ -195,8 +209,21 @@ public record Rerun(
                 send.childId(),
                 isKnown ? site : NEW_SITE,
                 listDescendants(site).stream().anyMatch(prior -> prior.inputDigest != inputDigest),
-                send.delayMillis(),
+                findOriginalDelayMillis(send, site, inputDigest),
                 childPairedSiteCount);
+    }
+
+    /** A timer for a fixed time has a shorter delay in the new run, and is still due when the first run's was. */
+    private long findOriginalDelayMillis(Op.Send send, long site, long inputDigest) {
+        long newDueMillis = Ids.getTimeMillis(send.childId()) + send.delayMillis();
+        return findFirstDescendant(site)
+                .filter(prior -> prior.inputDigest == inputDigest
+                        && send.delayMillis() > 0
+                        && prior.delayMillis > send.delayMillis()
+                        && Math.abs(Ids.getTimeMillis(prior.id) + prior.delayMillis - newDueMillis)
+                                < DUE_TOLERANCE_MILLIS)
+                .map(PriorDescendant::delayMillis)
+                .orElse(send.delayMillis());
     }
 
     /**

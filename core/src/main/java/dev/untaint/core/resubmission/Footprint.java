@@ -31,6 +31,7 @@ public record Footprint(
         List<FieldWrites> nonCommutingWrites,
         List<Rerun.PriorDescendant> pairableChildren,
         List<StepWrite> stepWrites,
+        boolean hasParallelCalls,
         boolean tooLarge) {
     /** For the written fields, effects and descendants of a request together. Each of its new calls carries them. */
     static final int MAX_ENTRIES = 1_024;

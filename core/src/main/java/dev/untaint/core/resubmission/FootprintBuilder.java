@@ -33,6 +33,7 @@ final class FootprintBuilder {
     private final EffectFootprintBuilder effects;
     private @Nullable RequestInfo sender;
     private Footprint.@Nullable Start start;
+    private boolean hasParallelCalls;
 
     FootprintBuilder(
             SurvivorHistory history,
@@ -74,6 +75,8 @@ final class FootprintBuilder {
                     Math.max(0, step.childDueMillis() - Ids.getTimeMillis(requestId)),
                     traits.resubmittableHandlers().contains(step.handler()));
         }
+        hasParallelCalls |= step.details().suspensions().stream()
+                .anyMatch(suspension -> suspension.replies().size() > 1);
         long keyTerm = Terms.ofKey(service, step.key());
         positionsByKey.putIfAbsent(keyTerm, new Rerun.PriorPosition(keyTerm, position, step.timeMillis()));
         for (Op op : step.ops()) {
@@ -97,7 +100,8 @@ final class FootprintBuilder {
                     0,
                     EmitSites.computeTargetDigest(send),
                     Rerun.PriorEffect.computeDigest(send.input()),
-                    false));
+                    false,
+                    send.delayMillis()));
         }
     }
 
@@ -147,6 +151,7 @@ final class FootprintBuilder {
                     List.of(),
                     List.of(),
                     List.of(),
+                    false,
                     true);
         }
         return new Footprint(
@@ -161,6 +166,7 @@ final class FootprintBuilder {
                 List.copyOf(nonCommutingWrites),
                 pairableChildren,
                 List.copyOf(stepWrites),
+                hasParallelCalls,
                 false);
     }
 }

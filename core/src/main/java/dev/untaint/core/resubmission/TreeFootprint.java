@@ -78,7 +78,7 @@ public final class TreeFootprint {
         nonCommutingWritesByRequest
                 .computeIfAbsent(footprint.requestId(), _ -> new HashSet<>())
                 .addAll(footprint.nonCommutingWrites());
-        writes.addWrites(footprint.requestId(), footprint.stepWrites());
+        writes.addFootprint(footprint);
         pairableDescendants.addAll(footprint.pairableChildren());
         tooLarge = footprint.tooLarge()
                 || writePositions.size() + effects.getEffectCount() + descendantIds.size() > Footprint.MAX_ENTRIES;
@@ -171,7 +171,8 @@ public final class TreeFootprint {
                     effects.findRequestSite(child.id()),
                     child.targetDigest(),
                     child.inputDigest(),
-                    startedIds.contains(child.id())));
+                    startedIds.contains(child.id()),
+                    child.delayMillis()));
         }
         return descendants;
     }

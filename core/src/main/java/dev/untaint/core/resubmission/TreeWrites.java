@@ -21,6 +21,7 @@ final class TreeWrites {
     private record Entry(long requestId, Footprint.StepWrite write) {}
 
     private final Map<Long, List<Entry>> entriesByField = new LinkedHashMap<>();
+    private final Set<Long> parallelRequestIds = new HashSet<>();
     private int writeCount;
 
     /** Identifies a call within its request. */
@@ -32,8 +33,12 @@ final class TreeWrites {
         return EmitSites.resolveSite(requestSite, ByteSlice.computeHash(callDigest, Integer.toString(stepIndex)));
     }
 
-    void addWrites(long requestId, List<Footprint.StepWrite> writes) {
-        for (Footprint.StepWrite write : writes) {
+    void addFootprint(Footprint footprint) {
+        long requestId = footprint.requestId();
+        if (footprint.hasParallelCalls()) {
+            parallelRequestIds.add(requestId);
+        }
+        for (Footprint.StepWrite write : footprint.stepWrites()) {
             if (writeCount++ < MAX_WRITES) {
                 entriesByField
                         .computeIfAbsent(write.term(), _ -> new ArrayList<>(1))
@@ -50,18 +55,33 @@ final class TreeWrites {
             }
             entries.sort(Comparator.comparingLong(entry -> entry.write.position()));
             Set<Long> stepSites = new HashSet<>();
-            long previousPosition = 0;
+            List<Entry> earlierEntries = new ArrayList<>();
             for (Entry entry : entries) {
                 Footprint.StepWrite write = entry.write;
                 long stepSite = computeStepSite(
                         findRequestSite.applyAsLong(entry.requestId), write.callDigest(), write.stepIndex());
                 if (ordered.size() < MAX_ORDERED_WRITES && stepSites.add(stepSite)) {
-                    ordered.add(new OrderedWrite(stepSite, write.term(), write.position(), previousPosition));
-                    previousPosition = write.position();
+                    ordered.add(new OrderedWrite(
+                            stepSite, write.term(), write.position(), findPreviousPosition(earlierEntries, entry)));
+                    earlierEntries.add(entry);
                 }
             }
         }
         return ordered;
+    }
+
+    /**
+     * Returns the position of the last earlier write that can race with {@code entry}, or 0. If the handler's code
+     * orders two writes, a wait could only be for an omitted one, and would let a child read too early.
+     */
+    private long findPreviousPosition(List<Entry> earlierEntries, Entry entry) {
+        return earlierEntries.reversed().stream()
+                .filter(earlier -> earlier.requestId != entry.requestId
+                        || (parallelRequestIds.contains(entry.requestId)
+                                && earlier.write.callDigest() != entry.write.callDigest()))
+                .mapToLong(earlier -> earlier.write.position())
+                .findFirst()
+                .orElse(0);
     }
 
     private static boolean dependsOnOrder(List<Entry> entries) {

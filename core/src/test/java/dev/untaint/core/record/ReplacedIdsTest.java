@@ -30,9 +30,9 @@ class ReplacedIdsTest {
 
     private static List<Long> listReplacedIds(Rerun.ChildSite... childSites) {
         List<Rerun.PriorDescendant> descendants = List.of(
-                new Rerun.PriorDescendant(11, FIRST_SITE, 7, 1, true),
-                new Rerun.PriorDescendant(12, 102, 7, 2, true),
-                new Rerun.PriorDescendant(13, 103, 8, 1, true));
+                new Rerun.PriorDescendant(11, FIRST_SITE, 7, 1, true, 0),
+                new Rerun.PriorDescendant(12, 102, 7, 2, true, 0),
+                new Rerun.PriorDescendant(13, 103, 8, 1, true, 0));
         var rerun = new Rerun(
                 1,
                 10,

@@ -1,5 +1,6 @@
 package dev.untaint.simulator.invariant;
 
+import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.RequestInfo;
@@ -26,7 +27,20 @@ final class RequestLineage {
     /** The {@code index}th send of a call to {@code target}. */
     private record SendSite(Target caller, String callPath, Target target, int index) {}
 
-    private record SentChild(SendSite site, Op.Send send, long sendMillis) {}
+    private record SentChild(SendSite site, Op.Send send, long sendMillis) {
+        /** Returns whether it has the delay of {@code first}, or is the same timer for a fixed time. */
+        boolean hasScheduleOf(SentChild first) {
+            return send.delayMillis() == first.send.delayMillis()
+                    || (send.delayMillis() > 0
+                            && send.delayMillis() < first.send.delayMillis()
+                            && Arrays.equals(send.input(), first.send.input())
+                            && Math.abs(getDueMillis() - first.getDueMillis()) < ClusterClock.MAX_SKEW_MILLIS);
+        }
+
+        private long getDueMillis() {
+            return Ids.getTimeMillis(send.childId()) + send.delayMillis();
+        }
+    }
 
     private final Map<Long, RequestInfo> requests = new LinkedHashMap<>();
     private final Map<Long, Integer> creationEpochs = new HashMap<>();
@@ -275,8 +289,7 @@ final class RequestLineage {
             return computeOriginalStartMillis(rerun.originalId());
         }
         return listCounterparts(requestId).stream()
-                .filter(id -> getRequest(id).rerun() == null
-                        && getSentChild(id).send.delayMillis() == sent.send.delayMillis())
+                .filter(id -> getRequest(id).rerun() == null && sent.hasScheduleOf(getSentChild(id)))
                 .mapToLong(this::computeOriginalStartMillis)
                 .min()
                 .orElseGet(() -> computeOriginalStartMillis(request.parentId()) + sent.send.delayMillis());
