@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 class RecurringJobResubmissionTest extends ResubmissionTestBase {
     private static final long PERIOD_MILLIS = 5_000;
     private static final int PERIOD_COUNT = 10;
+    private static final Instruction COUNT_ATTEMPT = new Instruction.Add("attempts", 1);
 
     @Test
     void runsThePeriodsAfterTheDroppedOneAsOrdinaryRequests() {
@@ -42,7 +43,7 @@ class RecurringJobResubmissionTest extends ResubmissionTestBase {
     @Test
     void keepsAWriteThatFollowedTheDueTimeOfAnOverduePeriod() {
         Program expiry = createCommand(B, set(0));
-        runTainted(CONFIG, sendNext(createCommand(B, sendNext(expiry))));
+        runTainted(CONFIG, sendNext(createCommand(B, COUNT_ATTEMPT, sendNext(expiry))));
         repairAndWait(2 * PERIOD_MILLIS + 1_000);
         scenario.runCommand(USER, B, set(7));
 
@@ -57,7 +58,7 @@ class RecurringJobResubmissionTest extends ResubmissionTestBase {
     @Test
     void keepsAWriteThatFollowedTheDueTimeOfASecondTimerWithAnotherTarget() {
         Program expiry = createCommand(B, set(0));
-        runTainted(CONFIG, sendNext(createCommand(A, sendNext(expiry))));
+        runTainted(CONFIG, sendNext(createCommand(A, COUNT_ATTEMPT, sendNext(expiry))));
         repairAndWait(PERIOD_MILLIS + 1_000);
         resubmitRepair(1);
         scenario.runFor(PERIOD_MILLIS);
@@ -70,10 +71,23 @@ class RecurringJobResubmissionTest extends ResubmissionTestBase {
         scenario.assertPromisesHold();
     }
 
+    @Test
+    void withholdsTheNewEffectOfARequestThatOnlyPolls() {
+        runTainted(B, sendNext(createCommand(B, sendNext(createCommand(B, CHARGE)))));
+        repairAndWait(0);
+
+        resubmitRepair(1);
+
+        scenario.runFor(3 * PERIOD_MILLIS);
+        assertThat(countDeliveries()).isZero();
+        assertThat(listWithheld()).containsExactly(WithheldKind.NEW_EFFECT);
+        scenario.assertPromisesHold();
+    }
+
     /** The first run charges at once because of the forged value, and the new run only in its second period. */
     @Test
     void withholdsALaterPeriodsEmitIfTheNewRunOmittedAnExecutedEffect() {
-        Instruction poll = sendNext(createCommand(CONFIG, sendNext(createCommand(CONFIG, CHARGE))));
+        Instruction poll = sendNext(createCommand(CONFIG, COUNT_ATTEMPT, sendNext(createCommand(CONFIG, CHARGE))));
         scenario.runCommand(USER, CONFIG, poll, new Instruction.AtLeast(Scenario.FIELD, 1, true), CHARGE);
         scenario.runFor(1_000);
         repairAndWait(0);

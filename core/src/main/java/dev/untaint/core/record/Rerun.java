@@ -195,13 +195,16 @@ public record Rerun(
      * Returns what a child needs to know of its {@code send} at {@code site}, or null if that is the default.
      *
      * @param childPairedSiteCount the result of {@link #countPairedSites} for the sending step
+     * @param hasChanges the sending call has written or emitted
      */
-    public @Nullable ChildSite describeChild(Op.Send send, long site, long targetDigest, int childPairedSiteCount) {
+    public @Nullable ChildSite describeChild(
+            Op.Send send, long site, long targetDigest, int childPairedSiteCount, boolean hasChanges) {
         boolean isKnown = emitSites.contains(site);
         if (!isKnown && send.delayMillis() == 0) {
             return null;
         }
-        if (!isKnown && startsNewPeriod(send, targetDigest, childPairedSiteCount)) {
+        // A request that only polls has not done the restored work yet.
+        if (!isKnown && hasChanges && startsNewPeriod(send, targetDigest, childPairedSiteCount)) {
             return new ChildSite(send.childId(), NO_SITE, false, 0, 0, 0);
         }
         long inputDigest = PriorEffect.computeDigest(send.input());

@@ -23,7 +23,8 @@ class RestoredDueTimeTest {
     void computesTheDueTimeInTheFirstRun(String description, byte input, long delayMillis, long expectedDelayMillis) {
         var send = new Op.Send(createId(6_000, 2), "lots", "lot", "close", new byte[] {input}, delayMillis);
 
-        Rerun.ChildSite child = Objects.requireNonNull(createRerun().describeChild(send, SITE, TARGET_DIGEST, 0));
+        Rerun.ChildSite child =
+                Objects.requireNonNull(createRerun().describeChild(send, SITE, TARGET_DIGEST, 0, false));
 
         assertThat(List.of(child.dueMillis(), child.recordedDueMillis()))
                 .as(description)

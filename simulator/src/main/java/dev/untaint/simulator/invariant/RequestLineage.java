@@ -211,6 +211,7 @@ final class RequestLineage {
                 Objects.requireNonNull(getRequest(senderId).rerun()).requestId();
         return own.send.delayMillis() > 0
                 && followsDelay(senderId)
+                && hasChanges(senderId)
                 && priorIds.stream()
                         .anyMatch(id -> !steps.containsKey(id)
                                 && getSentChild(id).site.target.equals(own.site.target))
@@ -218,6 +219,14 @@ final class RequestLineage {
                 && listCounterparts(senderId).stream()
                         .noneMatch(id -> getRequest(id).rerun() == null && steps.containsKey(id))
                 && computeOriginalStartMillis(senderId) + own.send.delayMillis() >= Ids.getTimeMillis(resubmittedId);
+    }
+
+    /** Returns whether the request has written or emitted, unlike one that only polls. */
+    private boolean hasChanges(long requestId) {
+        return listSteps(List.of(requestId)).stream()
+                .map(durable -> (StreamRecord.Step) durable.record())
+                .anyMatch(step -> !step.details().pairedEmits().isEmpty()
+                        || step.ops().stream().anyMatch(op -> op instanceof Op.Write || op instanceof Op.Emit));
     }
 
     /** Returns the requests whose sends lead to {@code requestId}. */

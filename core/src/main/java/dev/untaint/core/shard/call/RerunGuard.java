@@ -43,6 +43,9 @@ final class RerunGuard {
     private final List<StreamRecord.Withheld> withheld = new ArrayList<>();
     private KeyWrites keyWrites;
 
+    /** Whether a step has written or emitted. After a failover it is false, which guards one more period of a job. */
+    private boolean hasChanges;
+
     /**
      * The ordered writes of the step with {@link #orderedStepIndex}, and the end of its wait for their predecessors.
      */
@@ -150,12 +153,18 @@ final class RerunGuard {
 
     /** Returns the request for the record of the step with {@code ops}, which its children inherit. Once per step. */
     RequestInfo createRecordedRequest(List<Op> ops, List<PairedEmit> pairedEmits) {
+        hasChanges |=
+                !pairedEmits.isEmpty() || ops.stream().anyMatch(op -> op instanceof Op.Write || op instanceof Op.Emit);
         int pairedSiteCount = ops.stream().anyMatch(Op.Send.class::isInstance) ? countPairedSites(pairedEmits) : 0;
         List<Rerun.ChildSite> childSites = new ArrayList<>();
         for (Op op : ops) {
             Rerun.ChildSite child = op instanceof Op.Send send
                     ? rerun.describeChild(
-                            send, createNextSendSite(send), EmitSites.computeTargetDigest(send), pairedSiteCount)
+                            send,
+                            createNextSendSite(send),
+                            EmitSites.computeTargetDigest(send),
+                            pairedSiteCount,
+                            hasChanges)
                     : null;
             if (child != null) {
                 childSites.add(child);
