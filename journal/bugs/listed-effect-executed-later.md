@@ -12,6 +12,10 @@ Its pairing has the run's id, so that no other request of the run consumes the s
 
 **Failed attempt.** Those effects first took precedence over the footprint's. A request then left unused an equal effect that only it could consume, and its child listed one (seed 51).
 
-**Cost.** Such a request waits until its shard has finished the current repair. The entries expire 48 hours after the first run; a later resubmission lists the effect, as before.
+**Cost.** Such a request waits until its shard has finished the current repair.
 
-**Tests.** `RepeatedEffectsTest.resubmittedChildOfANewRunRecognizesTheEffectOfTheAbortedRun`, `resubmissionOfANewRunKnowsAnEffectThatOnlyTheAbortedRunEmitted`.
+**Left open.** The entries expire 48 hours after the first run, and a later resubmission lists the effect, as before. A fix must keep them for the retention, and was not attempted.
+The expected failure is `RepeatedEffectsTest.resubmittedChildOfANewRunRecognizesTheEffectOfTheAbortedRunDaysLater`.
+
+**Tests.** `RepeatedEffectsTest.resubmittedChildOfANewRunRecognizesTheEffectOfTheAbortedRun`, `resubmissionOfANewRunKnowsAnEffectThatOnlyTheAbortedRunEmitted`, and seed 847 in `RandomIncidentsTest`.
+All three fail with the fix disabled. Seed 256 no longer reaches the case.

@@ -11,7 +11,10 @@ One append deletes the entry, and adds either a step with the emit or a `Withhel
 
 **Failed attempts.** A timeout of 2 s still delayed the command, and then listed its effects. At first it also applied to children, so a short outage put a delayed child's payout on the worklist.
 
-**Cost.** Each effect of a new run waits for a round of messages and a flush of the stores, and its payload is in the log twice. If its request is undone before the decision, it is listed, not cancelled.
+**Cost.** Each effect of a new run waits for a round of messages and a flush of the stores, and its payload is in the log twice.
 A new stream record and a new table. The question also goes to the shard of the root call, which may belong to another service and then reports only whether the request runs.
+
+**Left open.** If its request is undone before the decision, an emit is listed, not cancelled, since a repair sees only effects that are ops. A resubmission then does not execute it. No fix was attempted.
+The expected failure is `DeferredEffectsTest.resubmissionExecutesAnEmitWhoseRequestWasUndoneBeforeTheDecision`.
 
 **Test.** `DeferredEffectsTest`, with a restart, a move, a split and a repair before the decision.

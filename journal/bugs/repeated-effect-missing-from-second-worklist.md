@@ -10,4 +10,7 @@
 
 **Cost.** A further pass over the `unchanged_effect` records, if the repair has undone one. The list `effects` and the preview still have only the members' own emits, and the row lasts only for the retention.
 
+**Left open.** The list `effects` and the preview are built from the members' ops, and a repetition is none. No fix was attempted.
+The expected failure is `UndoneWithheldEffectTest.effectsOfARepairIncludeThoseThatItsRequestsHaveRepeated`.
+
 **Test.** `UndoneWithheldEffectTest.repairListsAnExecutedEffectThatAnUndoneRequestHasRepeated`.

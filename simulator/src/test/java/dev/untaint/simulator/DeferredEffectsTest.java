@@ -14,11 +14,14 @@ import dev.untaint.core.cluster.LayoutChange;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.message.CallMessage;
+import dev.untaint.faults.ExpectedFailure;
+import dev.untaint.simulator.cluster.ShardNode;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.ServiceKey;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -113,6 +116,12 @@ class DeferredEffectsTest {
 
     @Test
     void emitOfARequestThatIsUndoneBeforeTheDecisionIsListed() {
+        undoRequestBeforeDecision();
+
+        incidents.assertEffects(List.of(), List.of("pay"));
+    }
+
+    private void undoRequestBeforeDecision() {
         Program program = Program.createCommand(
                 A, READ_FIRST, new Instruction.Get(SECOND), SLEEP, callKey(key, emitPayout("pay", 0)));
         incidents.abortRun(program, FIRST);
@@ -120,8 +129,41 @@ class DeferredEffectsTest {
         incidents.completeRun(program);
         incidents.runResubmission(incidents.runRepair(SECOND));
         answers.release();
+    }
 
-        incidents.assertEffects(List.of(), List.of("pay"));
+    @Test
+    @ExpectedFailure(message = "\\[executed]")
+    void resubmissionExecutesAnEmitWhoseRequestWasUndoneBeforeTheDecision() {
+        undoRequestBeforeDecision();
+
+        incidents.assertEffects(List.of("pay"), List.of());
+    }
+
+    /** With one scan for each child's question, the shard would read each of the run's effects hundreds of times. */
+    @Test
+    void questionsAboutTheChildrenOfOneRunShareTheirScans() {
+        int childCount = 500;
+        List<Instruction> instructions = new ArrayList<>(List.of(READ_FIRST, SLEEP));
+        IntStream.range(0, childCount)
+                .forEach(index -> instructions.add(
+                        sendChild(new ServiceKey(key.service(), "seller" + index), 0, emitPayout("pay " + index, 0))));
+        Program program = new Program(A, false, instructions);
+        incidents.abortRun(program, FIRST);
+        Scenario.Hold answers = holdAnswersOfOtherShard();
+        incidents.completeRun(program);
+        scenario.runFor(2_000);
+        answers.release();
+        scenario.waitUntil(
+                "all payouts are executed",
+                () -> scenario.getSimulation().getSink().getDeliveries().size() >= childCount);
+
+        for (ShardNode node : scenario.getCluster().getShardNodes(key.service())) {
+            assertThat(node.getNewestInstance().store().getScannedEntryCount())
+                    .as("the entries that shard %d has scanned", node.getNodeId())
+                    .isLessThan(50L * childCount);
+        }
+        scenario.assertPromisesHold();
+        assertThat(incidents.listExecutedPayloads()).hasSize(childCount).doesNotHaveDuplicates();
     }
 
     /** The root call is on another service. The aborted run has executed only the receipt. */

@@ -24,6 +24,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Takes keyed commands, with children and equal payloads, through several containments, repairs and resubmissions in a
@@ -175,6 +177,13 @@ class RandomIncidentsTest {
                         WithheldKind.CHANGED_EFFECT,
                         WithheldKind.COMPENSATED_EFFECT,
                         WithheldKind.NEW_EFFECT);
+    }
+
+    /** Each has failed once. In 847, a repair undoes a request of a new run before it repeats an executed effect. */
+    @ParameterizedTest
+    @ValueSource(longs = {51, 256, 847})
+    void listsNoEffectBeyondTheEmitsOfItsCommand(long seed) {
+        runAndCheck(seed);
     }
 
     private static Run runAndCheck(long seed) {

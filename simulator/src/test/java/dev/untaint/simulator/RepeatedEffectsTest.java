@@ -14,11 +14,14 @@ import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.WithheldKind;
+import dev.untaint.faults.ExpectedFailure;
+import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.ServiceKey;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -94,6 +97,30 @@ class RepeatedEffectsTest {
 
         assertThat(scenario.waitForOutcome(newRun)).isEqualTo(Outcome.OK);
         incidents.assertEffects(List.of("pay"), List.of());
+    }
+
+    @Test
+    @ExpectedFailure(message = "on a worklist after 49 hours")
+    void resubmittedChildOfANewRunRecognizesTheEffectOfTheAbortedRunDaysLater() {
+        Program program = Program.createCommand(
+                A, READ_FIRST, sendChild(B, 0, READ_SECOND, new Instruction.Sleep(1_000), emitPayout("pay", 0)), SLEEP);
+        incidents.abortRun(program, FIRST);
+        ClientRequest newRun = incidents.submitWithKey(program, "key");
+        scenario.runFor(100);
+        int repairId = incidents.runRepair(SECOND);
+        assertThat(scenario.waitForOutcome(newRun)).isEqualTo(Outcome.OK);
+        Cluster cluster = scenario.getCluster();
+        Stream.of(cluster.getLogNodes(), cluster.getShardNodes())
+                .flatMap(List::stream)
+                .forEach(node ->
+                        node.getClock().setWallOffsetMillis(Duration.ofHours(49).toMillis()));
+        scenario.runFor(130_000);
+        incidents.runResubmission(repairId);
+
+        assertThat(incidents.listExecutedPayloads()).containsExactly("pay");
+        assertThat(incidents.listWorklistPayloads())
+                .as("on a worklist after 49 hours")
+                .isEmpty();
     }
 
     @Test

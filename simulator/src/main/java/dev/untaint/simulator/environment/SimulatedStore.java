@@ -29,6 +29,7 @@ public final class SimulatedStore implements Store {
     private final List<InMemoryStore> flushedImages = new ArrayList<>(List.of(new InMemoryStore()));
     private InMemoryStore contents = new InMemoryStore();
     private UnaryOperator<List<Mutation>> writeFilter = UnaryOperator.identity();
+    private long scannedEntryCount;
     private boolean isFull;
     private boolean isCorrupt;
     private boolean isBroken;
@@ -83,7 +84,14 @@ public final class SimulatedStore implements Store {
 
     @Override
     public void scan(byte[] prefix, BiPredicate<byte[], byte[]> visitor) {
-        getVerifiedContents().scan(prefix, visitor);
+        getVerifiedContents().scan(prefix, (key, value) -> {
+            scannedEntryCount++;
+            return visitor.test(key, value);
+        });
+    }
+
+    public long getScannedEntryCount() {
+        return scannedEntryCount;
     }
 
     @Override

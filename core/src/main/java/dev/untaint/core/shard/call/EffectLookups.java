@@ -8,6 +8,7 @@ import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.store.RunEffects;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,12 +19,24 @@ import java.util.SequencedMap;
  * and answers the questions of {@link DeferredEffects} about all keys of this shard. Owner thread only.
  */
 public final class EffectLookups {
+    /** A shard has one lookup at a time for each request. */
+    private record QuestionKey(int senderId, long requestId) {}
+
+    /** The questions about one run. One scan at a time answers all that arrived before it was queued. */
+    private static final class RunQuestions {
+        Map<QuestionKey, CallMessage.FindUnpairedEffects> scanning = Map.of();
+        Map<QuestionKey, CallMessage.FindUnpairedEffects> waiting = new LinkedHashMap<>();
+    }
+
     private final CallComponents parts;
     private final SessionScope session;
     private final ShardContext context;
 
     /** The last step with paired emits of each run or resubmitted request, in position order, until it is stored. */
     private final SequencedMap<Long, Long> positionsByRun = new LinkedHashMap<>();
+
+    /** Has the runs with a scan in progress. */
+    private final Map<KeyedRun, RunQuestions> questionsByRun = new HashMap<>();
 
     /** The store gets the records up to this position as soon as they are durable. */
     private long flushPosition;
@@ -99,11 +112,33 @@ public final class EffectLookups {
         } else if (question.layoutVersion() == context.topology.getVersion()
                 && question.epoch() <= parts.repair.getEpoch()
                 && session.isRepairFinished()) {
-            session.stream.awaitDurable(
-                    session.stream.getLastPosition(),
-                    () -> session.storeWriter.submit(
-                            () -> RunEffects.findUnpairedRunIds(context.store, question.run(), context::ownsKey),
-                            session.guard(runIdsByType -> sendAnswer(senderId, question, runIdsByType))));
+            RunQuestions questions = questionsByRun.computeIfAbsent(question.run(), _ -> new RunQuestions());
+            var key = new QuestionKey(senderId, question.requestId());
+            if (!question.equals(questions.scanning.get(key))) {
+                questions.waiting.put(key, question);
+            }
+            if (questions.scanning.isEmpty()) {
+                startScan(question.run(), questions);
+            }
+        }
+    }
+
+    private void startScan(KeyedRun run, RunQuestions questions) {
+        questions.scanning = questions.waiting;
+        questions.waiting = new LinkedHashMap<>();
+        session.stream.awaitDurable(
+                session.stream.getLastPosition(),
+                () -> session.storeWriter.submit(
+                        () -> RunEffects.findUnpairedRunIds(context.store, run, context::ownsKey),
+                        session.guard(runIdsByType -> finishScan(run, questions, runIdsByType))));
+    }
+
+    private void finishScan(KeyedRun run, RunQuestions questions, Map<String, Long> runIdsByType) {
+        questions.scanning.forEach((key, question) -> sendAnswer(key.senderId, question, runIdsByType));
+        if (questions.waiting.isEmpty()) {
+            questionsByRun.remove(run);
+        } else {
+            startScan(run, questions);
         }
     }
 
