@@ -10,14 +10,20 @@ import dev.untaint.api.HandlerOption;
 import dev.untaint.api.Service;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.Selector;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.launcher.ClusterSpec;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -26,12 +32,17 @@ import tools.jackson.databind.JsonNode;
 class UndoneWithheldEffectTest {
     private static final CommandRef<Long, Void> SET_RATE = CommandRef.of("shop", "set_rate", Long.class);
     private static final CommandRef<Long, Void> ORDER = CommandRef.of("shop", "order", Long.class);
+    private static final CommandRef<Long, Void> REVIEWED_ORDER = CommandRef.of("shop", "reviewed_order", Long.class);
+    private static final CommandRef<Long, Void> PAY_FEE = CommandRef.of("shop", "pay_fee", Long.class);
     private static final EffectType<Long> PAYOUT = new EffectType<>("payout", Long.class);
     private static final Field<Long> RATE = Field.int64("rate");
+    private static final Field<Long> SALES = Field.int64("sales");
     private static final long FEE_CENTS = 7;
 
     private final Instant start = Instant.now();
     private final AtomicInteger payoutCount = new AtomicInteger();
+    private final AtomicBoolean isReviewPending = new AtomicBoolean();
+    private final AtomicInteger pendingReviewCount = new AtomicInteger();
 
     @TempDir
     Path directory;
@@ -57,6 +68,19 @@ class UndoneWithheldEffectTest {
                             },
                             HandlerOption.PUBLIC,
                             HandlerOption.RESUBMITTABLE)
+                    .voidCommand(
+                            REVIEWED_ORDER,
+                            (context, cents) -> {
+                                context.add(SALES, cents * context.getOrDefault(RATE, 1L));
+                                while (isReviewPending.get()) {
+                                    pendingReviewCount.incrementAndGet();
+                                    context.sleep(Duration.ofMillis(200));
+                                }
+                                context.call(PAY_FEE, "bank", FEE_CENTS);
+                            },
+                            HandlerOption.PUBLIC,
+                            HandlerOption.RESUBMITTABLE)
+                    .voidCommand(PAY_FEE, (context, cents) -> context.emit(PAYOUT, cents))
                     .effect(PAYOUT, (_, _) -> payoutCount.incrementAndGet())
                     .build());
         }
@@ -141,6 +165,102 @@ class UndoneWithheldEffectTest {
             assertThat(listOpenEffects(admin, secondId))
                     .containsExactlyInAnyOrder("undone_effect 7", "undone_effect 80");
         }
+    }
+
+    @Test
+    void executedEffectIsOpenOnlyOnTheWorklistOfTheLastRepairThatHasUndoneIt() throws Exception {
+        try (TestCluster cluster = startCluster()) {
+            AdminClient admin = cluster.getAdminClient();
+            String firstId = undoPaidOrder(cluster);
+            runResubmission(admin, firstId);
+
+            String secondId = runRepair(cluster, "buyer");
+
+            waitForPayouts(admin, firstId, "7 undone by " + secondId, "720", "80 undone by " + secondId);
+            assertThat(listOpenEffects(admin, firstId)).containsExactly("irreversible 720");
+            assertThat(admin.getWorklistSummary(firstId).path("open").asInt()).isOne();
+        }
+    }
+
+    @Test
+    @ExpectedFailure(message = "the list of effects")
+    void effectsOfARepairIncludeThoseThatItsRequestsHaveRepeated() throws Exception {
+        try (TestCluster cluster = startCluster()) {
+            AdminClient admin = cluster.getAdminClient();
+            runResubmission(admin, undoPaidOrder(cluster));
+
+            String secondId = runRepair(cluster, "buyer");
+
+            assertThat(admin.getList(AdminClient.getRepairPath(secondId) + "/effects"))
+                    .extracting(row -> row.path("payload").asLong())
+                    .as("the list of effects")
+                    .contains(FEE_CENTS);
+        }
+    }
+
+    /** The order is undone and restored three times. The fee is signed off only on one of the worklists. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void repetitionReopensOnlyTheRowThatWasSignedOff(int signedIndex) throws Exception {
+        try (TestCluster cluster = startCluster()) {
+            AdminClient admin = cluster.getAdminClient();
+            List<String> forgers = List.of("first", "second", "third");
+            for (int index = forgers.size() - 1; index >= 0; index--) {
+                cluster.call(forgers.get(index), SET_RATE, "shop", 9L - index);
+            }
+            cluster.call("buyer", ORDER, "shop", 80L);
+            ProcessCluster.waitUntil("both payouts", () -> payoutCount.get() >= 2);
+            List<String> repairIds = new ArrayList<>();
+            for (String forger : forgers) {
+                String repairId = runRepair(cluster, forger);
+                if (repairIds.size() == signedIndex) {
+                    signOffAll(admin, repairId);
+                }
+                repairIds.add(repairId);
+                runResubmission(admin, repairId);
+            }
+
+            for (String repairId : repairIds) {
+                assertThat(waitForRepeatedFee(admin, repairId).path("open").asBoolean())
+                        .as("the fee is open on worklist %s of %s", repairId, repairIds)
+                        .isEqualTo(repairId.equals(repairIds.get(signedIndex)));
+            }
+        }
+    }
+
+    @Test
+    void repetitionReopensAnEffectThatWasSignedOffWhileItsRequestRan() throws Exception {
+        try (TestCluster cluster = startCluster()) {
+            AdminClient admin = cluster.getAdminClient();
+            cluster.call("inflater", SET_RATE, "shop", 9L);
+            cluster.call("buyer", REVIEWED_ORDER, "shop", 80L);
+            ProcessCluster.waitUntil("the fee", () -> payoutCount.get() >= 1);
+            String repairId = runRepair(cluster, "inflater");
+            isReviewPending.set(true);
+            admin.post(AdminClient.getResubmissionPath(repairId), Map.of());
+            ProcessCluster.waitUntil("the review of the restored order", () -> pendingReviewCount.get() > 0);
+
+            signOffAll(admin, repairId);
+            int reviewCount = pendingReviewCount.get();
+            ProcessCluster.waitUntil("two steps after the sign-off", () -> pendingReviewCount.get() > reviewCount + 1);
+            isReviewPending.set(false);
+
+            assertThat(waitForRepeatedFee(admin, repairId).path("open").asBoolean())
+                    .as("the fee is open")
+                    .isTrue();
+        }
+    }
+
+    private static JsonNode waitForRepeatedFee(AdminClient admin, String repairId) throws Exception {
+        List<JsonNode> rows = new ArrayList<>();
+        ProcessCluster.waitUntil("the repeated fee on worklist " + repairId, () -> {
+            admin.getList(AdminClient.getRepairPath(repairId) + "/worklist").stream()
+                    .filter(row -> row.path("payload").asLong() == FEE_CENTS
+                            && row.path("repeated").asBoolean())
+                    .forEach(rows::add);
+            return !rows.isEmpty();
+        });
+        return rows.getFirst();
     }
 
     /** Returns the id of the repair that has found both payouts executed. */

@@ -112,8 +112,8 @@ export function renderWorklistTab(context) {
     if (!open && signOff === null)
       return renderMuted(
         undoingRepairId
-          ? `Do not execute it: repair ${undoingRepairId} has undone its request.`
-          : "A later run has repeated it: see its earlier worklist.",
+          ? `Do not execute it: repair ${undoingRepairId} has undone its request. See that repair's worklist.`
+          : "A later run has repeated it: see its other worklist.",
       );
     if (!context.isOperator) return open && createBadge("open");
     const subject = `effect ${effectId}`;

@@ -2,7 +2,12 @@ package dev.untaint.core.report.worklist;
 
 import dev.untaint.core.report.worklist.EffectIdStorage.IdSet;
 import dev.untaint.core.trace.collection.PagedLongs;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.PrimitiveIterator;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /** The effects of undone requests that surviving requests have repeated, and now rely on. */
 public final class Repetitions {
@@ -11,14 +16,27 @@ public final class Repetitions {
         void visitRepetition(long effectId, long timeMillis);
     }
 
+    /** {@code epoch} is that of the repetition that the repair has undone. */
+    private record UndoingRepair(int epoch, long repairId) {}
+
+    private final EffectIdStorage storage;
     private final IdSet effectIds;
     private final PagedLongs timesMillis;
-    private final IdSet excludedIds;
+
+    /** The effects that are also on the worklist of a later repair. */
+    private final IdSet undoneIds;
+
+    /** Newest first. */
+    private final Map<UndoingRepair, IdSet> undoneIdsByRepair =
+            new TreeMap<>(Comparator.comparingInt(UndoingRepair::epoch)
+                    .thenComparingLong(UndoingRepair::repairId)
+                    .reversed());
 
     Repetitions(EffectIdStorage storage) {
+        this.storage = storage;
         effectIds = storage.createSet(true);
         timesMillis = storage.createValues();
-        excludedIds = storage.createSet(false);
+        undoneIds = storage.createSet(true);
     }
 
     public void addRepetition(long effectId, long timeMillis) {
@@ -28,23 +46,48 @@ public final class Repetitions {
         }
     }
 
-    /** The effect is also on the worklist of a later repair, whose sign-offs its repetition supersedes instead. */
-    public void excludeEffect(long effectId) {
-        excludedIds.add(effectId);
+    /** A later repair than this worklist's has undone a repetition of {@code epoch}, and so lists the effect too. */
+    public void addUndoneRepetition(long effectId, int epoch, long repairId) {
+        undoneIds.add(effectId);
+        undoneIdsByRepair
+                .computeIfAbsent(new UndoingRepair(epoch, repairId), _ -> storage.createSet(false))
+                .add(effectId);
+    }
+
+    /** Returns the later repairs that have undone a repetition. */
+    public LongStream streamUndoingRepairIds() {
+        return undoneIdsByRepair.keySet().stream()
+                .mapToLong(UndoingRepair::repairId)
+                .distinct();
+    }
+
+    /** Returns the later repair that has undone the last repetition of the effect, unless one survives. */
+    public OptionalLong findUndoingRepairId(long effectId) {
+        if (!hasUndoneRepetition(effectId) || isRepeated(effectId)) {
+            return OptionalLong.empty();
+        }
+        return undoneIdsByRepair.entrySet().stream()
+                .filter(entry -> entry.getValue().contains(effectId))
+                .mapToLong(entry -> entry.getKey().repairId)
+                .findFirst();
+    }
+
+    boolean hasUndoneRepetition(long effectId) {
+        return undoneIds.contains(effectId);
+    }
+
+    LongStream streamUndoneIds() {
+        return undoneIds.streamIds();
     }
 
     public boolean isRepeated(long effectId) {
         return effectIds.contains(effectId);
     }
 
-    /** Omits the excluded effects. */
     void forEachRepetition(Visitor visitor) {
         PrimitiveIterator.OfLong ids = effectIds.streamIds().iterator();
         for (int index = 0; ids.hasNext(); index++) {
-            long effectId = ids.nextLong();
-            if (!excludedIds.contains(effectId)) {
-                visitor.visitRepetition(effectId, timesMillis.get(index));
-            }
+            visitor.visitRepetition(ids.nextLong(), timesMillis.get(index));
         }
     }
 }

@@ -72,8 +72,9 @@ public final class Worklist {
                 .orElse(null);
     }
 
-    public WorklistView createView(List<SignOff> signOffs) {
-        return new WorklistView(idsByCategory, suspendedIds, repetitions, signOffs);
+    /** {@code laterSignOffs} are those of the repairs of {@link Repetitions#streamUndoingRepairIds}. */
+    public WorklistView createView(List<SignOff> signOffs, List<SignOff> laterSignOffs) {
+        return new WorklistView(idsByCategory, suspendedIds, repetitions, signOffs, laterSignOffs);
     }
 
     /** Returns false if the effect needs no person, or is listed already. */

@@ -5,8 +5,10 @@ import dev.untaint.core.coordinator.SignOff.Category;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.report.worklist.EffectIdStorage.IdSet;
 import dev.untaint.core.trace.collection.RequestSet;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -14,7 +16,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 
-/** A {@link Worklist} with its sign-offs, of which an effect may have several. Immutable. */
+/**
+ * A {@link Worklist} with its sign-offs, of which an effect may have several. Immutable.
+ *
+ * <p>Each repair that undoes a repetition lists the effect again, and the last such row supersedes the others. Once the
+ * effect is repeated again, the last row with a sign-off before that repetition does, or else the first row.
+ */
 public final class WorklistView {
     private final Map<Category, IdSet> idsByCategory;
     private final IdSet suspendedIds;
@@ -28,13 +35,20 @@ public final class WorklistView {
     /** The effects whose sign-offs all precede their repetition: a person may have reversed what is needed again. */
     private final RequestSet reopenedIds = new RequestSet();
 
+    /** The repeated effects that were signed off on a later worklist before their repetition. */
+    private final RequestSet laterSignedIds = new RequestSet();
+
     private final Map<Category, Integer> reopenedCounts = new HashMap<>();
 
     /** {@code index} is the order of the sign-offs in the log. */
     private record Entry(int index, SignOff signOff, boolean includesSigned) {}
 
     WorklistView(
-            Map<Category, IdSet> idsByCategory, IdSet suspendedIds, Repetitions repetitions, List<SignOff> signOffs) {
+            Map<Category, IdSet> idsByCategory,
+            IdSet suspendedIds,
+            Repetitions repetitions,
+            List<SignOff> signOffs,
+            List<SignOff> laterSignOffs) {
         this.repetitions = repetitions;
         this.idsByCategory = idsByCategory;
         this.suspendedIds = suspendedIds;
@@ -53,16 +67,49 @@ public final class WorklistView {
                 }
             }
         }
+        if (!laterSignOffs.isEmpty()) {
+            addLaterSignOffs(laterSignOffs);
+        }
         if (!signOffs.isEmpty()) {
             repetitions.forEachRepetition(this::reopenIfSignedBefore);
         }
     }
 
+    /** On a later worklist the effect is in a category that can grow, whose sign-offs list their effects. */
+    private void addLaterSignOffs(List<SignOff> signOffs) {
+        var firstMillisById = new Long2LongOpenHashMap();
+        for (SignOff signOff : signOffs) {
+            Stream.concat(
+                            Stream.of(signOff.effectIds()),
+                            signOff.categories().stream().map(SignOff.CategorySize::effectIds))
+                    .flatMapToLong(Arrays::stream)
+                    .filter(repetitions::hasUndoneRepetition)
+                    .forEach(effectId -> firstMillisById.mergeLong(effectId, signOff.timeMillis(), Math::min));
+        }
+        repetitions.forEachRepetition((effectId, timeMillis) -> {
+            if (firstMillisById.getOrDefault(effectId, Long.MAX_VALUE) < timeMillis) {
+                laterSignedIds.add(effectId);
+            }
+        });
+    }
+
     /** The sign-off of a withheld effect has executed or refused it, which a repetition does not change. */
+    private static boolean isReversalCategory(Category category, IdSet ids) {
+        return !ids.isListed() || category.status().equals(Worklist.UNDONE_STATUS);
+    }
+
+    /** Returns whether the effect's row on a later worklist replaces this one. */
+    private boolean isSuperseded(long effectId, Category category) {
+        return repetitions.hasUndoneRepetition(effectId)
+                && isReversalCategory(category, Objects.requireNonNull(idsByCategory.get(category)))
+                && (!isRepeated(effectId) || laterSignedIds.contains(effectId));
+    }
+
     private void reopenIfSignedBefore(long effectId, long timeMillis) {
         idsByCategory.forEach((category, ids) -> {
-            if ((!ids.isListed() || category.status().equals(Worklist.UNDONE_STATUS))
+            if (isReversalCategory(category, ids)
                     && ids.contains(effectId)
+                    && !isSuperseded(effectId, category)
                     && streamEntries(effectId, category)
                                     .mapToLong(entry -> entry.signOff.timeMillis())
                                     .max()
@@ -124,8 +171,7 @@ public final class WorklistView {
     public SignOff.CategorySize selectEffects(Worklist.CategoryCounts counts, boolean includesSigned) {
         long[] effectIds = Objects.requireNonNull(idsByCategory.get(counts.toCategory()))
                 .streamIds()
-                .filter(id -> reopenedIds.contains(id)
-                        || (entriesById.containsKey(id) ? includesSigned : !suspendedIds.contains(id)))
+                .filter(id -> isOpen(id, counts.toCategory()) || (includesSigned && entriesById.containsKey(id)))
                 .toArray();
         int effectCount = counts.canGrow() ? effectIds.length : includesSigned ? counts.total() : counts.open();
         return new SignOff.CategorySize(counts.toCategory(), effectCount, effectIds, includesSigned);
@@ -134,6 +180,7 @@ public final class WorklistView {
     public boolean isOpen(long effectId, Category category) {
         return reopenedIds.contains(effectId)
                 || (!suspendedIds.contains(effectId)
+                        && !isSuperseded(effectId, category)
                         && !entriesById.containsKey(effectId)
                         && !entriesByCategory.containsKey(category));
     }
@@ -159,14 +206,16 @@ public final class WorklistView {
         if (ids.isListed()) {
             return (int) ids.streamIds().filter(id -> isOpen(id, category)).count();
         }
-        int unsignedCount = entriesByCategory.containsKey(category)
-                ? 0
-                : ids.size()
-                        - (int) entriesById
-                                .keySet()
-                                .longStream()
-                                .filter(ids::contains)
-                                .count();
-        return unsignedCount + reopenedCounts.getOrDefault(category, 0);
+        int reopenedCount = reopenedCounts.getOrDefault(category, 0);
+        if (entriesByCategory.containsKey(category)) {
+            return reopenedCount;
+        }
+        long signedCount =
+                entriesById.keySet().longStream().filter(ids::contains).count();
+        long supersededCount = repetitions
+                .streamUndoneIds()
+                .filter(id -> ids.contains(id) && !entriesById.containsKey(id) && isSuperseded(id, category))
+                .count();
+        return (int) (ids.size() - signedCount - supersededCount) + reopenedCount;
     }
 }

@@ -28,7 +28,7 @@ class WorklistViewTest {
             var signed = new SignOff.CategorySize(CATEGORY, 18, new long[0], false);
             var signOff =
                     new SignOff(1, "alice", Ids.START_MILLIS + signedMillis, "paid", new long[0], List.of(signed));
-            var view = worklist.createView(List.of(signOff));
+            var view = worklist.createView(List.of(signOff), List.of());
             assertThat(view.createSummary().open()).isEqualTo(expectedOpenCount);
         });
     }
@@ -42,7 +42,8 @@ class WorklistViewTest {
             worklist.addResubmissionEffect(CATEGORY, createId(2 * index + 1), false);
         }
 
-        assertThat(worklist.createView(List.of()).createSummary().open()).isEqualTo(200_000);
+        assertThat(worklist.createView(List.of(), List.of()).createSummary().open())
+                .isEqualTo(200_000);
         assertThat(worklist.findCategory(createId(200_000))).isEqualTo(executed);
         assertThat(worklist.findCategory(createId(200_001))).isEqualTo(CATEGORY);
     }
@@ -53,7 +54,7 @@ class WorklistViewTest {
         Worklist worklist = createWorklist(new MemoryBudget(1 << 20));
         worklist.addResubmissionEffect(CATEGORY, createId(1), true);
         worklist.addResubmissionEffect(CATEGORY, createId(2), false);
-        WorklistView view = worklist.createView(List.of());
+        WorklistView view = worklist.createView(List.of(), List.of());
         Worklist.CategoryCounts counts = view.createSummary().categories().getFirst();
 
         assertThat(counts).extracting("total", "open").containsExactly(2, 1);

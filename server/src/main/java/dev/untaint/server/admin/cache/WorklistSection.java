@@ -105,7 +105,8 @@ public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) 
                 repetitions.addRepetition(
                         getEffectId(row), row.path(TIME_MEMBER).asLong());
             } else if (row.path(EPOCH_MEMBER).asInt() >= subject.epoch()) {
-                repetitions.excludeEffect(getEffectId(row));
+                repetitions.addUndoneRepetition(
+                        getEffectId(row), row.path(EPOCH_MEMBER).asInt(), RequestRows.getUndoingRepairId(row));
             }
         });
         if (undoneIds.size() == 0 && idsUndoneBySubject.size() == 0) {
@@ -190,7 +191,10 @@ public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) 
         return rows.readPage(cursor, limit, row -> filter.test(addSignOffs(view, row)));
     }
 
-    private static ObjectNode addSignOffs(WorklistView view, ObjectNode row) {
+    private ObjectNode addSignOffs(WorklistView view, ObjectNode row) {
+        worklist.getRepetitions()
+                .findUndoingRepairId(getEffectId(row))
+                .ifPresent(repairId -> RequestRows.addUndoingRepair(row, repairId));
         row.put("open", view.isOpen(getEffectId(row), getCategory(row)))
                 .put("repeated", view.isRepeated(getEffectId(row)))
                 .putNull("sign_off");

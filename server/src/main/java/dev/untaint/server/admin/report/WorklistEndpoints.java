@@ -91,11 +91,20 @@ public final class WorklistEndpoints {
     }
 
     private WorklistView createView(Context context, Worklist worklist) {
-        return worklist.createView(listSignOffs(context));
+        return createView(worklist, listSignOffs(Parameters.getRepairId(context)));
     }
 
-    private List<SignOff> listSignOffs(Context context) {
-        long repairId = Parameters.getRepairId(context);
+    private WorklistView createView(Worklist worklist, List<SignOff> signOffs) {
+        return worklist.createView(
+                signOffs,
+                worklist.getRepetitions()
+                        .streamUndoingRepairIds()
+                        .mapToObj(this::listSignOffs)
+                        .flatMap(List::stream)
+                        .toList());
+    }
+
+    private List<SignOff> listSignOffs(long repairId) {
         return local.readCoordinator(
                 coordinator -> coordinator.getAdminRecords().listSignOffs(repairId));
     }
@@ -166,8 +175,8 @@ public final class WorklistEndpoints {
     /** One at a time, so that each sign-off is checked against all earlier ones. */
     private synchronized void submitSignOff(Context context, SignOffRequest request, String note, Worklist worklist) {
         String actor = AccessControl.getIdentity(context).name();
-        List<SignOff> earlier = listSignOffs(context);
-        WorklistView view = worklist.createView(earlier);
+        List<SignOff> earlier = listSignOffs(Parameters.getRepairId(context));
+        WorklistView view = createView(worklist, earlier);
         // A client repeats a call whose response was lost, and that must add nothing.
         Predicate<SignOff> isSame =
                 other -> other.actor().equals(actor) && other.note().equals(note);

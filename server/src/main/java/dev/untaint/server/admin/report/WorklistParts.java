@@ -24,7 +24,6 @@ import dev.untaint.server.admin.routing.AccessControl;
 import dev.untaint.server.admin.routing.AdminServices;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.Predicate;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -35,27 +34,37 @@ final class WorklistParts {
         void visitRecord(ShardInfo shard, StreamRecord record, long offset, long undoingRepairId);
     }
 
-    /** Finds the step that precedes the {@link StreamRecord.Withheld} records of one append. */
+    /** Finds the step of a {@link StreamRecord.Withheld} record, which is the last one of its request before it. */
     private static final class StepTimes {
+        private final History history;
         private final HistoryReader reader;
-        private long lastOffset = Long.MIN_VALUE;
+        private long requestId = Ids.NONE;
+        private long lastOffset;
+        private long stepOffset;
         private long timeMillis;
 
-        StepTimes(HistoryReader reader) {
-            this.reader = reader;
+        StepTimes(History history) {
+            this.history = history;
+            reader = history.createReader();
         }
 
-        /** Takes each such record, in offset order. If the step has expired, it returns the time of the request. */
+        /** If the step has expired, it returns the time of the request. */
         long findTimeMillis(StreamRecord.Withheld withheld, long offset) {
-            if (offset != lastOffset + 1) {
-                LongArrayList offsets = new LongArrayList(1);
-                reader.findRecords(Math.max(0, offset - 1), offset, 1, offsets);
-                StoredRecord previous = offsets.isEmpty() ? null : reader.readRecord(offsets.getLong(0));
-                timeMillis = previous != null && previous.record() instanceof StreamRecord.Step step
-                        ? step.timeMillis()
-                        : Ids.getTimeMillis(withheld.requestId());
+            if (withheld.requestId() != requestId || offset < lastOffset) {
+                requestId = withheld.requestId();
+                timeMillis = Ids.getTimeMillis(requestId);
+                lastOffset = Math.min(offset, history.findFirstOffset(timeMillis));
             }
+            stepOffset = HistoryReader.NONE;
+            reader.visitOffsets(Index.REQUEST, Terms.ofRequest(requestId), false, lastOffset, offset, found -> {
+                stepOffset = found;
+                return true;
+            });
             lastOffset = offset;
+            StoredRecord stored = stepOffset == HistoryReader.NONE ? null : reader.readRecord(stepOffset);
+            if (stored != null && stored.record() instanceof StreamRecord.Step step) {
+                timeMillis = step.timeMillis();
+            }
             return timeMillis;
         }
     }
@@ -89,14 +98,13 @@ final class WorklistParts {
         routes.get(getPath(name), services.routing().asGroupList(context -> {
             int lastEpoch = listsRepetitions ? services.local().readGroup(LogGroup::getEpoch) : getEpoch(context);
             GroupHistory repairs = services.openHistory();
-            StepTimes times = new StepTimes(
-                    services.local().readGroup(LogGroup::getHistory).createReader());
+            StepTimes times = new StepTimes(services.local().readGroup(LogGroup::getHistory));
             return json -> forEachRecord(1, lastEpoch, (shard, record, offset, undoingRepairId) -> {
                 if (!(record instanceof StreamRecord.Withheld withheld)) {
                     return;
                 }
-                long timeMillis = listsRepetitions ? times.findTimeMillis(withheld, offset) : 0;
                 if (kindFilter.test(withheld.kind())) {
+                    long timeMillis = listsRepetitions ? times.findTimeMillis(withheld, offset) : 0;
                     ObjectNode row = ResubmissionLists.convertWithheld(shard, withheld)
                             .put("status", Json.formatConstant(withheld.kind()))
                             .put(WorklistSection.EPOCH_MEMBER, withheld.epoch())
