@@ -55,14 +55,15 @@ Each line removes one safeguard from a copy of `core`, and runs seeds 0 to 1,999
 | the watermark rejects an old delivery | 9 |
 | the lease's margin (2.5 s in place of 3.4 s) | 6 |
 | a closed stream counts as fenced only after its lease | 5 |
-| every query is flagged after a feed restarts | **0** |
-| a group that lacks the epoch answers no lookup | **0** |
-| a lookup also applies the selector | **0** |
-| the fix of the stale prepare | **0** (1 with an earlier workload) |
+| every query is flagged after a feed restarts | **0**; `CutoverTest.fencedShardWithRestartedFeedFlagsEveryQuery` fails |
+| a group that lacks the epoch answers no lookup | **0**; `LookupTest.groupRespondsOnlyOnceItHasTheShardsEpoch` fails |
+| a lookup also applies the selector | **0**; `LookupTest.markedRequestIsUndoneEvenIfTheHistoryLacksIt` fails |
+| the fix of the stale prepare | **0** (1 with an earlier workload); `RegressionScheduleTest.prepareOfACancelledRepairIsAppliedJustBeforeThatOfTheNext` fails |
 
 The check of a closed stream's lease first failed 2 seeds, and then none after a change of the workload. It took a fault
 that drops directives but not appends, and requests aimed at the faulty shard. 2,000 seeds reach no schedule that needs
-the four safeguards with a zero, so run a long range before a release.
+the four safeguards with a zero, so each has a directed test. Before those, the last three could be removed without a failure in the simulator's scripted tests,
+or in those of `core.shard` and `core.group`. The first schedule of the stale prepare no longer needs its fix, because a run of the same repair keeps the tracer.
 
 ## 200,000 seeds before the release
 

@@ -5,11 +5,13 @@ import static dev.untaint.simulator.Scenario.FORGER;
 import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.Value;
 import dev.untaint.simulator.cluster.LogNode;
 import dev.untaint.simulator.environment.SimulatedStore;
+import dev.untaint.simulator.workload.Administrator;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +36,26 @@ class RegressionScheduleTest {
 
         scenario.getCluster().getGroupLog(1).electLeader(); // The coordinator starts a new run.
         scenario.runFor(1);
+        deliverPrepare(() -> {});
+        scenario.getCluster().getGroupLog(0).setStalled(false);
+
+        scenario.waitForCommit();
+        scenario.getShard(A).restart(SimulatedStore.Recovery.INTACT);
+    }
+
+    /** A run of the same repair keeps its predecessor's tracer. That of another repair has its own. */
+    @Test
+    void prepareOfACancelledRepairIsAppliedJustBeforeThatOfTheNext() {
+        scenario.runCommand(FORGER, A, set(110));
+        scenario.getShard(A).getProcess().crash();
+        scenario.startRepair();
+        deliverPrepare(() -> scenario.getCluster().getGroupLog(0).setStalled(true));
+
+        scenario.getSimulation()
+                .getAdministrator()
+                .submitAfter(0, new MetadataCommand.Cancel(1, Administrator.CANCEL_REASON));
+        scenario.runFor(100);
+        scenario.startRepair();
         deliverPrepare(() -> {});
         scenario.getCluster().getGroupLog(0).setStalled(false);
 
