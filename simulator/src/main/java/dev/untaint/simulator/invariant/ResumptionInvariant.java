@@ -2,24 +2,30 @@ package dev.untaint.simulator.invariant;
 
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.RecordedOutput;
 import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.StepDetails;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.ExecutedStep;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
 import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * No step of any request has two records, and no request is listed as interrupted. Every step of a child request that
  * is not undone, and of an acknowledged command with an idempotency key, has one, up to where its program ends.
- * A call is exempt if its request has recorded that the callee's service is retired.
+ * A call is exempt if its caller has recorded, as the reply to it, that the callee's service is retired.
  */
 final class ResumptionInvariant implements Invariant {
     private record StepId(long requestId, String callPath, int stepIndex) {}
@@ -43,6 +49,12 @@ final class ResumptionInvariant implements Invariant {
                                     step)
                             != null) {
                 report.accept("a step ran twice: " + durable);
+            }
+        });
+        Set<Long> deferredEffectIds = new HashSet<>();
+        run.forEachOp(Op.Emit.class, (step, emit) -> {
+            if (step.callPath().equals(StreamRecord.EmitsDeferred.EMIT_PATH) && !deferredEffectIds.add(emit.effectId())) {
+                report.accept("the deferred effect " + emit.effectId() + " has two steps");
             }
         });
         run.forEachRecord(StreamRecord.RequestInterrupted.class, (_, record) -> report.accept("it has " + record));
@@ -74,16 +86,32 @@ final class ResumptionInvariant implements Invariant {
     }
 
     private record ProgramCheck(Map<StepId, StreamRecord.Step> steps, long requestId, Consumer<String> report) {
-        private boolean wasRefusedAsRetired(String path, Program callee) {
-            String refusal = "service " + callee.target().service() + " is retired";
-            List<StreamRecord.Step> recorded = steps.values().stream()
-                    .filter(step -> step.request().id() == requestId)
-                    .toList();
-            return recorded.stream().noneMatch(step -> step.callPath().equals(path))
-                    && recorded.stream()
-                            .flatMap(step -> step.details().suspensions().stream())
-                            .flatMap(suspension -> suspension.replies().stream())
-                            .anyMatch(reply -> new String(reply.body(), StandardCharsets.UTF_8).contains(refusal));
+        /** Returns whether the caller has recorded that this call was refused, and the callee has no record. */
+        private boolean wasRefusedAsRetired(@Nullable RecordedOutput reply, String path, Program callee) {
+            return reply != null
+                    && reply.outcome() == Outcome.INVALID_REQUEST
+                    && new String(reply.body(), StandardCharsets.UTF_8)
+                            .equals("service " + callee.target().service() + " is retired")
+                    && streamSteps(path).findAny().isEmpty();
+        }
+
+        /** Returns the reply to the call number {@code calleeIndex} of a step, which the caller's next record has. */
+        private @Nullable RecordedOutput findReply(String path, int stepIndex, int calleeIndex) {
+            return streamSteps(path)
+                    .filter(details -> details.stepIndex() > stepIndex)
+                    .min(Comparator.comparingInt(StepDetails::stepIndex))
+                    .filter(details -> !details.incomplete())
+                    .map(details -> details.suspensions()
+                            .get(details.suspensions().size() - (details.stepIndex() - stepIndex))
+                            .replies()
+                            .get(calleeIndex))
+                    .orElse(null);
+        }
+
+        private Stream<StepDetails> streamSteps(String path) {
+            return steps.values().stream()
+                    .filter(step -> step.request().id() == requestId && step.callPath().equals(path))
+                    .map(StreamRecord.Step::details);
         }
 
         /** Returns whether the call has succeeded. */
@@ -99,9 +127,10 @@ final class ResumptionInvariant implements Invariant {
                     }
                     case Instruction.Call(List<Program> callees, boolean ignoresFailures) -> {
                         boolean succeeded = true;
-                        for (Program callee : callees) {
+                        for (int index = 0; index < callees.size(); index++) {
+                            Program callee = callees.get(index);
                             String calleePath = (path.isEmpty() ? "" : path + ".") + calleeCount++;
-                            succeeded &= !wasRefusedAsRetired(calleePath, callee) && checkCall(calleePath, callee);
+                            succeeded &= !wasRefusedAsRetired(findReply(path, stepIndex, index), calleePath, callee) && checkCall(calleePath, callee);
                         }
                         if (!succeeded && !ignoresFailures) {
                             return false;
