@@ -100,7 +100,7 @@ final class LineageGuard {
             statuses.add(own);
             try {
                 if (replica != options.replica()) {
-                    statuses.set(replica, PeerStatus.query(network, replica, PeerStatus.NOT_REJOINING));
+                    statuses.set(replica, PeerStatus.query(network, replica));
                     reachablePeers.add(replica);
                 }
             } catch (IOException e) {

@@ -21,8 +21,6 @@ record PeerStatus(
         boolean isServing,
         boolean hasBeenCurrent,
         @Nullable LogLineage lineage) {
-    static final int NOT_REJOINING = -1;
-
     private static final Codec<Encoded> CODEC = Codecs.get(Encoded.class);
 
     record Encoded(
@@ -49,11 +47,9 @@ record PeerStatus(
         this(term, lastEntry, health, false, false, null);
     }
 
-    /** {@code rejoiningReplica} is the caller's index if it may have lost data, and else {@link #NOT_REJOINING}. */
-    static PeerStatus query(PeerNetwork network, int replica, int rejoiningReplica) throws IOException {
+    static PeerStatus query(PeerNetwork network, int replica) throws IOException {
         try (PeerConnection connection = network.connect(replica)) {
             connection.beginRequest(PeerConnection.RequestType.GET_STATUS);
-            connection.getOutput().writeByte(rejoiningReplica);
             connection.awaitReply();
             return readFrom(connection);
         }

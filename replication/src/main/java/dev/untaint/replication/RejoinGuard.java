@@ -50,8 +50,7 @@ final class RejoinGuard {
                 continue;
             }
             try {
-                PeerStatus status = PeerStatus.query(
-                        network, replica, hasVoteFloor() ? PeerStatus.NOT_REJOINING : options.replica());
+                PeerStatus status = PeerStatus.query(network, replica);
                 statuses.put(replica, status);
                 received.add(status);
                 raiseMinTerm(status.term());

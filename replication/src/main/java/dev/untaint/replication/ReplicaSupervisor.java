@@ -1,7 +1,6 @@
 package dev.untaint.replication;
 
 import dev.untaint.core.lineage.LossAcceptance;
-import dev.untaint.core.log.ContinuityTracker;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
@@ -50,7 +49,6 @@ final class ReplicaSupervisor implements RaftReplica {
     private final SegmentRepairer segmentRepairer;
     private final Quarantine quarantine;
     private final MachineFailures failures = new MachineFailures();
-    private final ContinuityTracker continuity = new ContinuityTracker();
     private final Thread thread;
     private final CountDownLatch closeSignal = new CountDownLatch(1);
     /** The last entry when the previous session stopped. A shorter log at the next start has lost entries. */
@@ -141,11 +139,6 @@ final class ReplicaSupervisor implements RaftReplica {
     @Override
     public boolean hasBeenCurrent() {
         return guard.hasBeenCurrent();
-    }
-
-    @Override
-    public long getContinuityId() {
-        return continuity.getId();
     }
 
     @Override
@@ -286,7 +279,6 @@ final class ReplicaSupervisor implements RaftReplica {
     }
 
     private void runSession() throws IOException {
-        continuity.reset();
         if (lineage.isObsolete()) {
             storedStatus = null;
             guard.resetVoteFloor();
@@ -376,10 +368,8 @@ final class ReplicaSupervisor implements RaftReplica {
                     quarantine.deleteIfReplaced(context.network());
                 }
                 started.recordProgress();
-                long commandTerm = started.getDriver().getLastCommandTerm();
                 if (started.hasCommandOfLeader()) {
                     guard.markCurrent();
-                    continuity.onCurrent(commandTerm);
                 }
                 if (!started.isCaughtUp()
                         || started.getLeaderReplica() < 0
@@ -476,7 +466,7 @@ final class ReplicaSupervisor implements RaftReplica {
         switch (type) {
             case APPEND_ENTRIES -> requireSession().handleAppendEntries(connection);
             case REQUEST_VOTE -> requireSession().handleRequestVote(connection);
-            case GET_STATUS -> handleStatusQuery(connection);
+            case GET_STATUS -> getStatus().sendReply(connection);
             case FOLLOW_LEADER -> lineage.handleLeader(connection, lineage.createStatus(requireSession()::getStatus));
             case ACCEPT_LOSS -> lineage.handleAcceptance(connection, getStatus());
             case CHECK_INTEGRITY -> quarantine.handleIntegrityCheck(requireSession(), connection);
@@ -492,15 +482,6 @@ final class ReplicaSupervisor implements RaftReplica {
             case CHECK_READINESS -> LeadershipBalancer.handleReadinessCheck(requireSession(), connection);
             case START_ELECTION -> requireSession().handleStartElection(connection);
         }
-    }
-
-    private void handleStatusQuery(PeerConnection connection) throws IOException {
-        int rejoiningReplica = connection.getInput().readByte();
-        PeerStatus status = getStatus();
-        if (rejoiningReplica != PeerStatus.NOT_REJOINING) {
-            continuity.onPeerRejoining(rejoiningReplica, status.term());
-        }
-        status.sendReply(connection);
     }
 
     private RatisSession requireSession() throws IOException {

@@ -76,48 +76,6 @@ class RejoinTest {
     }
 
     @Test
-    void continuityEndsOnlyWhenBothPeersHaveRestarted() throws IOException {
-        TestReplica observer = group.getReplicas().getFirst();
-        restartReplica(observer);
-        waitForContinuity(observer);
-        long continuityId = observer.getLog().getContinuityId();
-
-        restartReplica(group.getReplicas().get(1));
-        assertThat(observer.getLog().getContinuityId()).isEqualTo(continuityId);
-
-        restartReplica(group.getReplicas().get(2));
-        assertThat(observer.getLog().getContinuityId()).isNotEqualTo(continuityId);
-    }
-
-    /** A replica that was suspended during a loss still knows the old leader, and has its entries to apply. */
-    @Test
-    void continuityNeedsANewTermAfterBothPeersHaveRestarted() throws IOException {
-        TestReplica observer = group.awaitLeader();
-        long term = observer.getLog().getMetrics().term();
-        for (TestReplica peer : group.getOthers(observer)) {
-            restartReplica(peer);
-        }
-
-        await().during(Duration.ofMillis(500))
-                .until(() -> observer.getLog().getContinuityId() == RaftReplica.NO_CONTINUITY
-                        || observer.getLog().getMetrics().term() > term);
-    }
-
-    private void restartReplica(TestReplica replica) throws IOException {
-        replica.stop();
-        group.start(replica);
-        group.commitCommands(1);
-        group.assertConverges();
-    }
-
-    private void waitForContinuity(TestReplica replica) {
-        TestGroup.waitUntil("the continuity of replica " + replica.getIndex(), () -> {
-            group.commitCommands(1);
-            return replica.getLog().getContinuityId() != RaftReplica.NO_CONTINUITY;
-        });
-    }
-
-    @Test
     void replicaThatReachedBothPeersButDidNotCatchUpElectsNoStaleLeader() throws IOException {
         Roles roles = commitOnTwoReplicasAndDamageOne(DiskFault.ROLLBACK);
         // With a full disk, the holder answers status queries but replicates nothing.

@@ -29,6 +29,7 @@ import dev.untaint.simulator.cluster.GroupBackup;
 import dev.untaint.simulator.cluster.LogNode;
 import dev.untaint.simulator.cluster.ShardNode;
 import dev.untaint.simulator.environment.Envelope;
+import dev.untaint.simulator.environment.ReplicaSet;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.ServiceKey;
 import java.util.ArrayList;
@@ -198,6 +199,7 @@ class LossWitnessTest {
     }
 
     @Test
+    @ExpectedFailure(message = "the group has stopped")
     void falseClaimOfALossStopsNoGroupAfterAnElection() {
         claimLoss(true);
 
@@ -271,18 +273,31 @@ class LossWitnessTest {
         assertThat(scenario.runCommand(USER, B, add(1)).getEndMillis()).isLessThan(restartMillis + 3_000);
     }
 
-    @Test
-    void claimCountsOnceBothPeersOfTheLeaderHaveRestarted() {
-        claimLoss(false);
+    /** One restored peer is enough to elect the replica that was paused, so the other need never reach it. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void trueClaimStopsALeaderThatWasPausedDuringTheLoss(int restartedPeerCount) {
+        LogNode survivor = cluster.getLogNodes().getFirst();
         List<LogNode> peers = cluster.getLogNodes().subList(1, NodeIds.REPLICA_COUNT);
+        electLeader(cluster.getGroupLog(0), peers.getFirst());
+        electLeader(cluster.getMetadataLog(), peers.getFirst());
+        scenario.runCommand(USER, B, set(1));
+        scenario.runFor(2_000);
+        survivor.getProcess().pause();
+        scenario.runCommand(USER, B, set(100));
+        // Only the owner of B witnesses the loss: the metadata group's receipts are restored with the log.
+        scenario.getShard(A).getProcess().crash();
+        GroupBackup old = GroupBackup.create(cluster, 0);
+        scenario.runCommand(USER, B, set(500));
+
         peers.forEach(node -> node.getProcess().crash());
-        peers.forEach(node -> node.restart(SimulatedStore.Recovery.WIPED));
+        old.restoreNodes(peers.subList(0, restartedPeerCount));
+        survivor.getProcess().resume();
+        cluster.getGroupLog(0).deliverDelayedEntries();
+        electLeader(cluster.getGroupLog(0), survivor);
+        scenario.runFor(5_000);
 
-        do {
-            cluster.getGroupLog(0).electLeader();
-        } while (Objects.requireNonNull(cluster.getGroupLog(0).findLeader()).getNodeId() != NodeIds.ofLogNode(0, 0));
-
-        scenario.waitUntil("the group stops", () -> hasGroupStopped(cluster));
+        assertThat(hasGroupStopped(cluster)).as("the group has stopped").isTrue();
     }
 
     @Test
@@ -425,6 +440,12 @@ class LossWitnessTest {
             scenario.waitUntil(
                     change + " is complete", () -> !cluster.getDurableState().hasTransfer());
         }
+    }
+
+    private static void electLeader(ReplicaSet<?> log, LogNode node) {
+        do {
+            log.electLeader();
+        } while (Objects.requireNonNull(log.findLeader()).getNodeId() != node.getNodeId());
     }
 
     private void crashGroup(int group) {

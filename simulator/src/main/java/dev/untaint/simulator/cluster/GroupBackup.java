@@ -38,9 +38,13 @@ public final class GroupBackup {
      * the lost records.
      */
     public void restore() {
-        List<LogNode> nodes = cluster.getLogNodes().stream()
+        restoreNodes(cluster.getLogNodes().stream()
                 .filter(node -> NodeIds.getGroup(node.getNodeId()) == group)
-                .toList();
+                .toList());
+    }
+
+    /** Restarts only {@code nodes}. The others must have crashed, or have applied nothing beyond this copy. */
+    public void restoreNodes(List<LogNode> nodes) {
         nodes.forEach(node -> node.getProcess().crash());
         cluster.getGroupLog(group).replaceEntries(groupEntries);
         cluster.getDurableState().restoreGroup(group, groupEntries);

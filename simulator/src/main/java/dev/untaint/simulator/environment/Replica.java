@@ -3,7 +3,6 @@ package dev.untaint.simulator.environment;
 import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.lineage.LossAcceptance;
-import dev.untaint.core.log.ContinuityTracker;
 import dev.untaint.core.log.ReplicatedLog;
 import dev.untaint.core.log.ReplicatedStateMachine;
 
@@ -14,10 +13,8 @@ public final class Replica<M extends ReplicatedStateMachine> implements Replicat
     private final ReplicaSet<M> replicaSet;
     private final LogNodeContext node;
     private final SimulatedProcess process;
-    private final ContinuityTracker continuity = new ContinuityTracker();
     private M stateMachine;
     private int appliedCount;
-    private long knownTerm;
     private boolean hasBeenCurrent;
     private long leaderTerm = NOT_LEADING;
     private long pendingBytes;
@@ -55,7 +52,6 @@ public final class Replica<M extends ReplicatedStateMachine> implements Replicat
 
     void restore(ReplicaSet.SavedState<M> saved) {
         stepDown();
-        continuity.reset();
         stateMachine = saved.checkpoint().restore(node, this);
         appliedCount = saved.entryCount();
     }
@@ -75,7 +71,6 @@ public final class Replica<M extends ReplicatedStateMachine> implements Replicat
     void becomeLeader(long term, int entryCount) {
         applyUpTo(entryCount);
         leaderTerm = term;
-        knownTerm = term;
         leaderReplica = getIndex();
         stateMachine.onLeadershipGained(term);
     }
@@ -84,17 +79,10 @@ public final class Replica<M extends ReplicatedStateMachine> implements Replicat
         if (term > leaderTerm) {
             stepDown();
         }
-        if (appliedCount > 0 && replicaSet.getEntry(appliedCount - 1).term() == term) {
-            hasBeenCurrent = true;
-            continuity.onCurrent(term);
-        }
-        knownTerm = term;
+        hasBeenCurrent |=
+                appliedCount > 0 && replicaSet.getEntry(appliedCount - 1).term() == term;
         leaderReplica = currentLeaderReplica;
         stepDownMicros = nextStepDownMicros;
-    }
-
-    void onPeerRejoining(int peerIndex) {
-        continuity.onPeerRejoining(peerIndex, knownTerm);
     }
 
     void checkStepDownTimeout(long nowMicros) {
@@ -150,10 +138,5 @@ public final class Replica<M extends ReplicatedStateMachine> implements Replicat
     @Override
     public boolean hasBeenCurrent() {
         return hasBeenCurrent;
-    }
-
-    @Override
-    public long getContinuityId() {
-        return continuity.getId();
     }
 }

@@ -70,7 +70,6 @@ public final class ReplicaSet<M extends ReplicatedStateMachine> {
         }
         Replica<M> replica = new Replica<>(this, node, process, savedStates.get(index));
         replicas.removeIf(old -> old.getProcess().isCrashed());
-        replicas.forEach(peer -> peer.onPeerRejoining(index));
         replicas.add(replica);
         return replica;
     }
@@ -110,7 +109,10 @@ public final class ReplicaSet<M extends ReplicatedStateMachine> {
         return List.copyOf(entries);
     }
 
-    /** Breaks the contract: the log, and its term, become those of {@code copy}. All replicas must have crashed. */
+    /**
+     * Breaks the contract: the log, and its term, become those of {@code copy}. Each replica must have crashed, or be a
+     * follower that has applied no entry beyond {@code copy}.
+     */
     public void replaceEntries(List<Entry> copy) {
         entries.clear();
         entries.addAll(copy);
@@ -118,6 +120,16 @@ public final class ReplicaSet<M extends ReplicatedStateMachine> {
         Collections.fill(savedStates, emptyState);
         leader = null;
         term = copy.isEmpty() ? 0 : copy.getLast().term();
+    }
+
+    /** Delivers the heartbeat and entries that have waited in the socket of a replica that was paused. */
+    public void deliverDelayedEntries() {
+        for (Replica<M> replica : replicas) {
+            if (replica.getProcess().isRunning() && replica.getAppliedCount() > 0) {
+                replica.onHeartbeat(term, replica.getLeaderReplica(), events.getMicros());
+                replica.applyUpTo(entries.size());
+            }
+        }
     }
 
     public void setLossAcceptance(LossAcceptance lossAcceptance) {
