@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param waitingFor the groups and shards that may not follow the last change yet
  * @param uncounted the groups and shards that are missing from {@code heldEffects} and {@code heldChildren}
  * @param holdingAll a trace is incomplete, so that no effect can be proved clean
+ * @param blockingRequestIds the oldest unfinished requests, if clean effects wait because their dependents are unknown
  * @param pinnedMillis the time of the oldest tainted request, if that is past the retention
  */
 public record ContainmentStatus(
@@ -19,6 +20,7 @@ public record ContainmentStatus(
         long heldChildren,
         List<String> uncounted,
         boolean holdingAll,
+        List<Long> blockingRequestIds,
         @Nullable Long pinnedMillis) {
     /**
      * One containment.

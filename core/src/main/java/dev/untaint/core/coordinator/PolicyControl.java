@@ -104,13 +104,19 @@ public final class PolicyControl {
         List<HoldReport> holds = streamReports().map(PolicyReport::holds).toList();
         long oldestMillis = getOldestMemberMillis();
         long retainedFromMillis = term.node.clusterClock().findMillis().orElse(0) - term.node.retentionMillis();
+        List<Long> blockingRequestIds = holds.stream()
+                .flatMap(report -> report.blockingRequestIds().stream())
+                .distinct()
+                .sorted()
+                .toList();
         return new ContainmentStatus(
                 containments.stream().map(containmentRuns::createEntry).toList(),
                 waitingFor,
                 holds.stream().mapToLong(HoldReport::effectCount).sum(),
                 holds.stream().mapToLong(HoldReport::childCount).sum(),
                 containments.isEmpty() ? List.of() : List.copyOf(uncounted),
-                !containments.isEmpty() && !isTraced(),
+                !containments.isEmpty() && !(isTraced() && blockingRequestIds.isEmpty()),
+                blockingRequestIds,
                 oldestMillis < retainedFromMillis ? oldestMillis : null);
     }
 

@@ -187,6 +187,11 @@ final class GroupLeader {
         }
     }
 
+    /** The group need not hold the stream of {@code shardId}. */
+    void onDependentLookup(int shardId, StreamMessage.DependentLookup lookup) {
+        policy.onRequest(shardId, lookup);
+    }
+
     private boolean mayOpenStream(int shardId, @Nullable StreamReceipt receipt) {
         if (receipt != null && checkReceipt(shardId, receipt) == StreamLineages.Verdict.LOG_LOSS) {
             return false;

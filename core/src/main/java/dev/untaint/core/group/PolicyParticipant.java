@@ -3,6 +3,7 @@ package dev.untaint.core.group;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.ByteSlice;
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.repair.Policy;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -76,6 +77,7 @@ final class PolicyParticipant {
         long effectCount = 0;
         long childCount = 0;
         List<String> uncounted = new ArrayList<>();
+        List<Long> blockingRequestIds = new ArrayList<>();
         Policy policy = term.state.getPolicy();
         for (ShardSession session : policy.containments().isEmpty() ? List.<ShardSession>of() : sessions) {
             StreamMessage.PolicyStatus status = session.getPolicyStatus();
@@ -83,6 +85,9 @@ final class PolicyParticipant {
             if (held != null && status.version() == policy.version() && !session.isDown()) {
                 effectCount += held.effectCount();
                 childCount += held.childCount();
+                if (held.blockingRequestId() != Ids.NONE) {
+                    blockingRequestIds.add(held.blockingRequestId());
+                }
             } else if (session.getStream().getState().endPosition() > 0) {
                 uncounted.add(session.describe());
             }
@@ -91,6 +96,7 @@ final class PolicyParticipant {
                 effectCount,
                 childCount,
                 uncounted,
+                blockingRequestIds,
                 holdChecks.getOldestMemberMillis(),
                 term.state.getExpiredBeforeMillis());
     }

@@ -152,6 +152,11 @@ public final class CounterSummary {
         }
     }
 
+    /** Returns whether the result of an at_least could depend on the value. */
+    public boolean hasThresholds() {
+        return maxReachedThreshold != Long.MIN_VALUE || minMissedThreshold != Long.MAX_VALUE;
+    }
+
     /** Returns whether every at_least keeps its result if values fall or rise by up to these small amounts. */
     public boolean keepsResults(long maxFall, long maxRise) {
         return minValue - maxFall >= maxReachedThreshold && maxValue + maxRise < minMissedThreshold;

@@ -174,9 +174,9 @@ public sealed interface CallMessage extends ShardMessage {
     @Tag(82)
     record RequestsEnded(int layoutVersion, List<EndedRequest> requests) implements CallMessage {}
 
-    /** Asks, during a containment, for the commands that have a call on the receiver. */
+    /** Asks, during a containment, for the commands that have a call on the receiver, or can resume there. */
     @Tag(83)
-    record ListRunning(long searchId) implements Request {}
+    record ListRunning(long searchId, int layoutVersion) implements Request {}
 
     /**
      * All records that the sender had written before it listed the requests are durable.
@@ -185,14 +185,6 @@ public sealed interface CallMessage extends ShardMessage {
      */
     @Tag(84)
     record RunningRequests(long searchId, long[] requestIds) implements CallMessage {}
-
-    /** The receiver passes this on to its log group, as a {@link StreamMessage.DependentLookup}. */
-    @Tag(85)
-    record FindDependents(long lookupId, int layoutVersion, long maxIdMillis, long[] requestIds)
-            implements CallMessage {}
-
-    @Tag(86)
-    record Dependents(long lookupId, BoundedIds requests) implements CallMessage {}
 
     /**
      * Asks a shard for the attempted effects of a command's aborted runs that {@code run} has not consumed, and whether

@@ -234,6 +234,7 @@ public sealed interface ControlMessage extends Message {
      * What the containments hold in a group's shards.
      *
      * @param uncountedShards those that are missing from the counts
+     * @param blockingRequestIds see {@link StreamMessage.HeldCounts}
      * @param oldestMemberMillis the time of the oldest tainted request, or {@link Long#MAX_VALUE}
      * @param expiredBeforeMillis the time from which none of the group's records has expired
      */
@@ -241,6 +242,7 @@ public sealed interface ControlMessage extends Message {
             long effectCount,
             long childCount,
             List<String> uncountedShards,
+            List<Long> blockingRequestIds,
             long oldestMemberMillis,
             long expiredBeforeMillis) {}
 

@@ -91,9 +91,7 @@ public final class MessagePolicy {
             case CallMessage.CheckRequests _,
                     CallMessage.RequestsEnded _,
                     CallMessage.ListRunning _,
-                    CallMessage.RunningRequests _,
-                    CallMessage.FindDependents _,
-                    CallMessage.Dependents _ -> true;
+                    CallMessage.RunningRequests _ -> true;
             case CallMessage.FindUnpairedEffects _, CallMessage.UnpairedEffects _ -> true;
             // These carry a client's principal, or name another node as the sender.
             case CallMessage.Forward _, CallMessage.RedirectedForward _, CallMessage.RedirectedInvoke _ ->

@@ -303,8 +303,13 @@ public sealed interface StreamMessage extends ShardMessage {
     @Tag(22)
     record StreamPending(long term, boolean canPrefetch, long copyId) implements FromGroup {}
 
-    /** The effects and child requests that containments hold in a shard's outbox. */
-    record HeldCounts(long effectCount, long childCount) {}
+    /**
+     * The effects and child requests that containments hold in a shard's outbox.
+     *
+     * @param blockingRequestId the oldest unfinished request, if clean effects wait because the dependents of those are
+     *     unknown; else 0
+     */
+    record HeldCounts(long effectCount, long childCount, long blockingRequestId) {}
 
     /**
      * How far a shard follows the policy.
@@ -346,14 +351,14 @@ public sealed interface StreamMessage extends ShardMessage {
 
     /**
      * Asks the history for the further requests that depend on {@code requestIds}, by reads or sends, and whose ids are
-     * not later than {@code maxIdMillis}.
+     * not later than {@code maxIdMillis}. A shard sends it to the replicas of every group, and only leaders respond.
      */
     @Tag(87)
-    record DependentLookup(int requesterId, long lookupId, int layoutVersion, long maxIdMillis, long[] requestIds)
+    record DependentLookup(long lookupId, int layoutVersion, long maxIdMillis, long[] requestIds)
             implements PolicyRequest {}
 
     @Tag(88)
-    record DependentResult(int requesterId, long lookupId, BoundedIds requests) implements PolicyReply {}
+    record DependentResult(long lookupId, BoundedIds requests) implements FromGroup {}
 
     /** The shard runs no resubmitted request, and has recorded no result after {@code position}. */
     @Tag(26)

@@ -216,10 +216,8 @@ final class Session extends SessionScope {
             case CallMessage.OwnersEnded ended -> calls.cleaner.onOwnersEnded(senderNodeId, ended);
             case CallMessage.CheckRequests check -> calls.endReporter.onCheck(senderNodeId, check);
             case CallMessage.RequestsEnded ended -> effects.holds.onRequestsEnded(senderNodeId, ended);
-            case CallMessage.ListRunning(long searchId) -> calls.endReporter.onListRunning(senderNodeId, searchId);
+            case CallMessage.ListRunning query -> calls.endReporter.onListRunning(senderNodeId, query);
             case CallMessage.RunningRequests running -> effects.holds.onRunningRequests(senderNodeId, running);
-            case CallMessage.FindDependents find -> calls.endReporter.onFindDependents(senderNodeId, find);
-            case CallMessage.Dependents dependents -> effects.holds.onDependents(senderNodeId, dependents);
             case CallMessage.FindUnpairedEffects question -> calls.effectLookups.onQuestion(senderNodeId, question);
             case CallMessage.UnpairedEffects answer -> calls.deferredEffects.onAnswer(senderNodeId, answer);
             case CallMessage.ChildWaiting waiting -> outbox.onChildWaiting(waiting);

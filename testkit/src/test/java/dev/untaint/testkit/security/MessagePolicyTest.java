@@ -55,8 +55,6 @@ class MessagePolicyTest {
                         CallMessage.UnpairedEffects.class,
                         CallMessage.ListRunning.class,
                         CallMessage.RunningRequests.class,
-                        CallMessage.FindDependents.class,
-                        CallMessage.Dependents.class,
                         CallMessage.Confirm.class,
                         CallMessage.CallerConfirm.class,
                         CallMessage.Probe.class,

@@ -54,6 +54,9 @@ public final class PolicyFollower {
     public void onPolicy(Policy next) {
         if (next.version() > policy.version()) {
             policy = next;
+            if (next.containments().isEmpty()) {
+                parts.journal.stopTrackingRequests();
+            }
             discardVerdicts();
         }
     }
@@ -82,7 +85,6 @@ public final class PolicyFollower {
         switch (message) {
             case StreamMessage.HoldVerdict verdict -> effectHolds.onVerdict(verdict);
             case StreamMessage.SenderResult result -> parts.endReporter.onResult(result);
-            case StreamMessage.DependentResult result -> parts.endReporter.onDependentResult(result);
             case StreamMessage.CandidatePage page -> resubmitter.onPage(page);
             case StreamMessage.KeyWritesResult result -> writeGuards.onResult(result);
         }
@@ -125,7 +127,8 @@ public final class PolicyFollower {
                                 && (childCountKnown || policy.containments().isEmpty())
                         ? new StreamMessage.HeldCounts(
                                 effectHolds.getHeldCount(),
-                                parts.outbox.getWaitingCount(CallMessage.WaitCause.CONTAINED))
+                                parts.outbox.getWaitingCount(CallMessage.WaitCause.CONTAINED),
+                                effectHolds.getBlockingRequestId())
                         : null,
                 worklistPosition);
     }

@@ -63,29 +63,31 @@ public final class RequestEndReporter {
         session.send(result.requesterId(), new CallMessage.RequestsEnded(result.layoutVersion(), result.requests()));
     }
 
-    public void onListRunning(int requesterId, long searchId) {
-        if (session.isServing(context.getMonotonicMillis())) {
-            LongSet ids = collectRunningRequestIds();
-            ids.removeIf((long id) -> id == Ids.NONE || Ids.isQuery(id));
-            var response = new CallMessage.RunningRequests(
-                    searchId,
-                    LongStream.of(ids.toLongArray())
-                            .sorted()
-                            .limit(BoundedIds.MAX_COUNT + 1)
-                            .toArray());
-            session.stream.awaitDurable(session.stream.getLastPosition(), () -> session.send(requesterId, response));
+    public void onListRunning(int requesterId, CallMessage.ListRunning query) {
+        if (!session.isServing(context.getMonotonicMillis())) {
+            return;
         }
-    }
-
-    public void onFindDependents(int requesterId, CallMessage.FindDependents find) {
-        if (find.requestIds().length <= BoundedIds.MAX_COUNT) {
-            context.group.send(new StreamMessage.DependentLookup(
-                    requesterId, find.lookupId(), find.layoutVersion(), find.maxIdMillis(), find.requestIds()));
+        OpenRequests openRequests = parts.journal.trackRequests();
+        if (!openRequests.isLoaded()) {
+            return;
         }
-    }
-
-    void onDependentResult(StreamMessage.DependentResult result) {
-        session.send(result.requesterId(), new CallMessage.Dependents(result.lookupId(), result.requests()));
+        LongSet ids = collectRunningRequestIds();
+        // A requester with another layout may not ask the new owner of a key.
+        boolean isSameLayout = query.layoutVersion() == context.topology.getVersion();
+        try {
+            openRequests.addResumableIds(ids, key -> !isSameLayout || context.ownsKey(key));
+        } catch (RuntimeException error) {
+            session.onStoreError(error);
+            return;
+        }
+        ids.removeIf((long id) -> id == Ids.NONE || Ids.isQuery(id));
+        var response = new CallMessage.RunningRequests(
+                query.searchId(),
+                LongStream.of(ids.toLongArray())
+                        .sorted()
+                        .limit(BoundedIds.MAX_COUNT + 1)
+                        .toArray());
+        session.stream.awaitDurable(session.stream.getLastPosition(), () -> session.send(requesterId, response));
     }
 
     /** A child request is delivered until it has ended, and a client may repeat an idempotency key. */

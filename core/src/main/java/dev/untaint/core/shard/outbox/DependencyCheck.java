@@ -1,9 +1,10 @@
 package dev.untaint.core.shard.outbox;
 
 import dev.untaint.core.cluster.ClusterClock;
-import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.message.BoundedIds;
 import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
@@ -14,7 +15,6 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +22,17 @@ import org.jspecify.annotations.Nullable;
  * {@link RunningRequestPoll}, the log groups follow the writes of the remaining requests, in rounds, until no group
  * finds another reader. If that exceeds a limit or times out, every request counts as dependent.
  *
+ * <p>A request that can resume counts as running.
+ *
  * <p>Under steady traffic such a chain may never end. So a request waits only while one of those runs that were running
  * at its first check. Nothing here is durable. Owner thread only.
  */
 final class DependencyCheck {
     private static final long RESEND_MILLIS = 250;
     private static final long SEARCH_TIMEOUT_MILLIS = 3_000;
+
+    /** For this long, the result of a poll stands in for the response of a shard that has become silent. */
+    private static final long POLL_LIFETIME_MILLIS = 10_000;
 
     /** A request that is evicted waits for later requests too. */
     private static final int MAX_WAITING_IDS = 65_536;
@@ -46,14 +51,17 @@ final class DependencyCheck {
     private long oldestRunningCheckNumber;
     private @Nullable RunningRequestPoll poll;
 
-    /** By log group: the shard that passes on the lookups. */
-    private final Map<Integer, Integer> relayIdsByGroup = new TreeMap<>();
+    /** The result of the last poll. */
+    private Map<Integer, LongSet> runningIdsByShard = Map.of();
 
-    private final BitSet pendingRelayIds = new BitSet();
+    private long polledMillis;
+    private long probeMillis = Long.MIN_VALUE;
+    private final BitSet pendingGroups = new BitSet();
     private LongSet dependentIds = new LongOpenHashSet();
     private final LongArrayList unfollowedIds = new LongArrayList();
-    private CallMessage.@Nullable FindDependents lookup;
+    private StreamMessage.@Nullable DependentLookup lookup;
     private boolean areAllDependent;
+    private boolean hasHeldUnknownRequest;
     private long maxIdMillis;
     private long deadlineMillis;
     private long resendMillis;
@@ -74,6 +82,7 @@ final class DependencyCheck {
         poll = null;
         lookup = null;
         areAllDependent = false;
+        hasHeldUnknownRequest = false;
         dependentIds = new LongOpenHashSet();
         unfollowedIds.clear();
     }
@@ -88,11 +97,28 @@ final class DependencyCheck {
         if (oldestRunningCheckNumber > firstCheckNumber || !(areAllDependent || dependentIds.contains(requestId))) {
             return false;
         }
+        hasHeldUnknownRequest |= !dependentIds.contains(requestId);
         checkNumbersByWaitingId.put(requestId, firstCheckNumber);
         if (checkNumbersByWaitingId.size() > MAX_WAITING_IDS) {
             checkNumbersByWaitingId.removeFirstLong();
         }
         return true;
+    }
+
+    /** Returns the oldest running request if the finished check has held a request that may be unrelated, or else 0. */
+    long getBlockingRequestId() {
+        return hasHeldUnknownRequest
+                ? checkNumbersByRunningId.keySet().longStream().min().orElse(Ids.NONE)
+                : Ids.NONE;
+    }
+
+    /** Finds the shards that have recovered, so that the next poll waits for them. */
+    void probeSilentShards(long nowMillis) {
+        if (poll == null && nowMillis >= probeMillis && !silentShardIds.isEmpty()) {
+            probeMillis = nowMillis + RESEND_MILLIS;
+            var query = new CallMessage.ListRunning(context.createMessageId(), context.topology.getVersion());
+            silentShardIds.stream().forEach(shardId -> session.send(shardId, query));
+        }
     }
 
     void onTick(long nowMillis) {
@@ -116,21 +142,18 @@ final class DependencyCheck {
         }
     }
 
-    void onDependents(int shardId, CallMessage.Dependents response) {
-        if (lookup == null
-                || lookup.lookupId() != response.lookupId()
-                || context.topology.findShard(shardId) == null
-                || !pendingRelayIds.get(shardId)) {
+    void onDependents(int group, StreamMessage.DependentResult response) {
+        if (lookup == null || lookup.lookupId() != response.lookupId() || !pendingGroups.get(group)) {
             return;
         }
-        pendingRelayIds.clear(shardId);
+        pendingGroups.clear(group);
         long[] ids = response.requests().ids();
         if (response.requests().exceedsLimit() || ids.length > BoundedIds.MAX_COUNT) {
             abandonSearch();
             return;
         }
         addDependents(ids);
-        if (pendingRelayIds.isEmpty()) {
+        if (pendingGroups.isEmpty()) {
             startRound();
         }
     }
@@ -141,19 +164,18 @@ final class DependencyCheck {
             return;
         }
         poll = null;
-        long[] runningIds = finished.collectRunningIds().toLongArray();
+        boolean isLastPollRecent = context.getMonotonicMillis() - polledMillis <= POLL_LIFETIME_MILLIS;
+        runningIdsByShard = finished.collectRunningIds(isLastPollRecent ? runningIdsByShard : Map.of());
+        polledMillis = context.getMonotonicMillis();
+        long[] runningIds = runningIdsByShard.values().stream()
+                .flatMapToLong(LongSet::longStream)
+                .toArray();
         Long2LongMap earlierNumbers = checkNumbersByRunningId;
         checkNumbersByRunningId = new Long2LongOpenHashMap();
         for (long id : runningIds) {
             checkNumbersByRunningId.put(id, earlierNumbers.getOrDefault(id, checkNumber));
         }
         oldestRunningCheckNumber = checkNumbersByRunningId.values().longStream().reduce(Long.MAX_VALUE, Math::min);
-        relayIdsByGroup.clear();
-        for (ShardInfo shard : context.topology.getShards()) {
-            if (finished.hasResponded(shard.id())) {
-                relayIdsByGroup.putIfAbsent(shard.group(), shard.id());
-            }
-        }
         maxIdMillis = context.getClusterMillis() + ClusterClock.MAX_SKEW_MILLIS;
         deadlineMillis = context.getMonotonicMillis() + SEARCH_TIMEOUT_MILLIS;
         addDependents(runningIds);
@@ -171,23 +193,21 @@ final class DependencyCheck {
     private void startRound() {
         if (unfollowedIds.isEmpty()) {
             lookup = null;
-        } else if (dependentIds.size() > BoundedIds.MAX_COUNT
-                || context.topology.getShards().stream()
-                        .anyMatch(shard -> !relayIdsByGroup.containsKey(shard.group()))) {
+        } else if (dependentIds.size() > BoundedIds.MAX_COUNT) {
             abandonSearch();
         } else {
-            lookup = new CallMessage.FindDependents(
+            lookup = new StreamMessage.DependentLookup(
                     context.createMessageId(), context.topology.getVersion(), maxIdMillis, unfollowedIds.toLongArray());
             unfollowedIds.clear();
-            pendingRelayIds.clear();
-            relayIdsByGroup.values().forEach(pendingRelayIds::set);
+            pendingGroups.clear();
+            context.topology.getShards().forEach(shard -> pendingGroups.set(shard.group()));
             sendLookup(lookup);
         }
     }
 
-    private void sendLookup(CallMessage.FindDependents message) {
+    private void sendLookup(StreamMessage.DependentLookup message) {
         resendMillis = context.getMonotonicMillis() + RESEND_MILLIS;
-        pendingRelayIds.stream().forEach(shardId -> session.send(shardId, message));
+        pendingGroups.stream().forEach(group -> context.group.sendToReplicas(group, message));
     }
 
     private void abandonSearch() {

@@ -66,6 +66,7 @@ public final class EffectHolds {
     private boolean lateRecheck;
 
     private StreamMessage.@Nullable HoldCheck check;
+    private long blockingRequestId = Ids.NONE;
     private long checkMillis;
     private long resendMillis;
 
@@ -86,6 +87,11 @@ public final class EffectHolds {
             }
         }
         return count;
+    }
+
+    /** See {@link StreamMessage.HeldCounts}. */
+    public long getBlockingRequestId() {
+        return blockingRequestId;
     }
 
     private List<Long2ObjectLinkedOpenHashMap<Item>> listStages() {
@@ -143,6 +149,7 @@ public final class EffectHolds {
         rechecking = true;
         ends.cancelQueries();
         dependencies.cancel();
+        blockingRequestId = Ids.NONE;
         awaitedSenderIdsByChild.clear();
         List.of(uncheckedChildIds, checkingChildIds, clearedChildIds).forEach(LongLinkedOpenHashSet::clear);
         for (Long2ObjectLinkedOpenHashMap<Item> items : listStages()) {
@@ -161,8 +168,8 @@ public final class EffectHolds {
         sendCheckIfDue(context.getMonotonicMillis());
     }
 
-    public void onDependents(int shardId, CallMessage.Dependents response) {
-        dependencies.onDependents(shardId, response);
+    public void onDependents(int group, StreamMessage.DependentResult response) {
+        dependencies.onDependents(group, response);
         sendCheckIfDue(context.getMonotonicMillis());
     }
 
@@ -170,6 +177,7 @@ public final class EffectHolds {
         if (!host.getPolicy().containments().isEmpty()) {
             collectEndedRequests(nowMillis);
             ends.onTick(nowMillis);
+            dependencies.probeSilentShards(nowMillis);
         }
         if (check == null && unchecked.isEmpty() && uncheckedChildIds.isEmpty()) {
             rechecking = rechecking && hasFurtherEffects();
@@ -252,6 +260,7 @@ public final class EffectHolds {
         }
         checkingChildIds.removeAll(taintedIds);
         checkingChildIds.removeIf(dependencies::checkDependent);
+        blockingRequestId = dependencies.getBlockingRequestId();
         clearedChildIds.addAll(checkingChildIds);
         while (clearedChildIds.size() > MAX_CHILD_IDS) {
             clearedChildIds.removeFirstLong();

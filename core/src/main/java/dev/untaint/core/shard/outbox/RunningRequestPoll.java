@@ -31,7 +31,7 @@ final class RunningRequestPoll {
 
     /**
      * @param longRunningIds the requests that have outlasted an earlier poll, which this one does not wait for
-     * @param silentShardIds the shards that it does not wait for, to which it adds those that time out
+     * @param silentShardIds the shards that get only {@link #END_TIMEOUT_MILLIS}, to which it adds those that time out
      */
     RunningRequestPoll(SessionScope session, ShardContext context, LongSet longRunningIds, BitSet silentShardIds) {
         this.session = session;
@@ -46,7 +46,7 @@ final class RunningRequestPoll {
         for (ShardInfo shard : context.topology.getShards()) {
             LongSet ids = runningIdsByShard.get(shard.id());
             if (ids == null || !longRunningIds.containsAll(ids)) {
-                session.send(shard.id(), new CallMessage.ListRunning(searchId));
+                session.send(shard.id(), new CallMessage.ListRunning(searchId, context.topology.getVersion()));
             }
         }
     }
@@ -65,8 +65,8 @@ final class RunningRequestPoll {
     boolean checkFinished() {
         long elapsedMillis = context.getMonotonicMillis() - startMillis;
         for (ShardInfo shard : context.topology.getShards()) {
-            if (!runningIdsByShard.containsKey(shard.id()) && !silentShardIds.get(shard.id())) {
-                if (elapsedMillis < RESPONSE_TIMEOUT_MILLIS) {
+            if (!runningIdsByShard.containsKey(shard.id())) {
+                if (elapsedMillis < (silentShardIds.get(shard.id()) ? END_TIMEOUT_MILLIS : RESPONSE_TIMEOUT_MILLIS)) {
                     return false;
                 }
                 silentShardIds.set(shard.id());
@@ -76,13 +76,23 @@ final class RunningRequestPoll {
                 || runningIdsByShard.values().stream().allMatch(longRunningIds::containsAll);
     }
 
-    LongSet collectRunningIds() {
-        LongSet ids = new LongOpenHashSet();
-        runningIdsByShard.values().forEach(ids::addAll);
-        return ids;
+    /** Returns the running requests by shard. A silent shard keeps those of {@code earlierIdsByShard}. */
+    Map<Integer, LongSet> collectRunningIds(Map<Integer, LongSet> earlierIdsByShard) {
+        for (ShardInfo shard : context.topology.getShards()) {
+            runningIdsByShard.computeIfAbsent(shard.id(), _ -> findEarlierIds(shard, earlierIdsByShard));
+        }
+        return runningIdsByShard;
     }
 
-    boolean hasResponded(int shardId) {
-        return runningIdsByShard.containsKey(shardId);
+    /** A shard that a split has created since may have any request of its service. */
+    private LongSet findEarlierIds(ShardInfo shard, Map<Integer, LongSet> earlierIdsByShard) {
+        boolean isNew = !earlierIdsByShard.containsKey(shard.id());
+        LongSet ids = new LongOpenHashSet();
+        for (ShardInfo source : context.topology.getShards()) {
+            if (isNew ? source.service().equals(shard.service()) : source.id() == shard.id()) {
+                ids.addAll(earlierIdsByShard.getOrDefault(source.id(), LongSet.of()));
+            }
+        }
+        return ids;
     }
 }

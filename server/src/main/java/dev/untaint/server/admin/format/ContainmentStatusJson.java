@@ -1,6 +1,7 @@
 package dev.untaint.server.admin.format;
 
 import dev.untaint.core.coordinator.ContainmentStatus;
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.repair.Containment;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +46,11 @@ public record ContainmentStatusJson(
                 warnings.add("all effects of the cluster are held, also clean ones, until the closure of "
                         + entry.containment().principal() + " can be traced again: " + entry.problem());
             }
+        }
+        if (!status.blockingRequestIds().isEmpty()) {
+            warnings.add("clean effects are held too, because the search for the requests that depend on unfinished"
+                    + " ones has exceeded its limits or timed out; the oldest unfinished request is "
+                    + Ids.formatRequestId(status.blockingRequestIds().getFirst()));
         }
         if (!status.uncounted().isEmpty()) {
             warnings.add("the held counts are incomplete: there is none for " + String.join(", ", status.uncounted()));

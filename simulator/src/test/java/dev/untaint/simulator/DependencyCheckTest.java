@@ -1,0 +1,196 @@
+package dev.untaint.simulator;
+
+import static dev.untaint.simulator.EffectScenario.callKey;
+import static dev.untaint.simulator.EffectScenario.emitPayout;
+import static dev.untaint.simulator.EffectScenario.sendChild;
+import static dev.untaint.simulator.Scenario.A;
+import static dev.untaint.simulator.Scenario.B;
+import static dev.untaint.simulator.Scenario.FORGER;
+import static dev.untaint.simulator.Scenario.GET;
+import static dev.untaint.simulator.Scenario.USER;
+import static dev.untaint.simulator.Scenario.set;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.coordinator.ContainmentStatus;
+import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.shard.stream.ShardOptions;
+import dev.untaint.simulator.cluster.ClusterOptions;
+import dev.untaint.simulator.environment.SimulatedStore;
+import dev.untaint.simulator.workload.ClientRequest;
+import dev.untaint.simulator.workload.Instruction;
+import dev.untaint.simulator.workload.Program;
+import dev.untaint.simulator.workload.Responder;
+import dev.untaint.simulator.workload.ServiceKey;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Which effects wait for an unfinished request while shards stop, recover or split. The forger has written {@code C},
+ * and {@code B} is the only shard of its log group.
+ */
+class DependencyCheckTest {
+    private static final ServiceKey C = new ServiceKey("s2", "c");
+    private static final Instruction EMIT = emitPayout("receipt", 0);
+    private static final Instruction SLEEP = new Instruction.Sleep(120_000);
+
+    private final Scenario scenario =
+            new Scenario(new ClusterOptions(2, 3, 1, ClusterOptions.LONG_RETENTION_MILLIS, 0, ShardOptions.DEFAULTS));
+    private final Responder responder = scenario.getSimulation().getResponder();
+
+    @BeforeEach
+    void containForger() {
+        scenario.waitUntilServing(C);
+        scenario.runCommand(FORGER, C, set(99));
+        responder.containPrincipal(FORGER, () -> {});
+        scenario.waitUntil("the containment is in force", () -> responder.isInForce(FORGER));
+    }
+
+    @Test
+    void effectWaitsForAChildThatASplitHasSuspended() {
+        ServiceKey movedKey = IntStream.range(0, 100)
+                .mapToObj(index -> new ServiceKey(B.service(), "k" + index))
+                .filter(key -> Topology.getSplitHash(key.key()) > Integer.MAX_VALUE / 2)
+                .findFirst()
+                .orElseThrow();
+        int shardId = scenario.getShard(movedKey).getNodeId();
+        scenario.runCommand(USER, C, sendChild(movedKey, 0, callKey(A, set(5)), SLEEP));
+        runDependentCommand();
+
+        scenario.holdMessages(envelope -> envelope.message() instanceof CallMessage.Deliver);
+        var split = scenario.getCluster()
+                .getDurableState()
+                .getTopology()
+                .createSplit(
+                        shardId,
+                        scenario.getCluster().startShard(B.service(), 1).getInfo());
+        scenario.getSimulation().getAdministrator().submitAfter(0, new MetadataCommand.ChangeLayout(split));
+        scenario.waitUntil("the split", () -> scenario.getShard(movedKey).getNodeId() != shardId);
+
+        assertExecutedCount(0);
+    }
+
+    @Test
+    void effectWaitsForAChildThatIsNotDeliveredAgainYet() {
+        scenario.runCommand(USER, C, sendChild(B, 0, callKey(A, set(5)), SLEEP));
+        scenario.runFor(500);
+        scenario.holdMessages(envelope -> envelope.message() instanceof CallMessage.Deliver);
+        scenario.getShard(B).getProcess().crash();
+        restartShard(B);
+        runDependentCommand();
+
+        assertExecutedCount(0);
+    }
+
+    @Test
+    void heldEffectStaysHeldWhenTheShardOfTheRunningChildStops() {
+        scenario.runCommand(USER, C, sendChild(B, 0, callKey(A, set(5)), SLEEP));
+        runDependentCommand();
+        scenario.getShard(B).getProcess().crash();
+
+        assertExecutedCount(0);
+    }
+
+    @Test
+    void effectWaitsForAKeyedCommandUntilItsClientHasRepeatedIt() {
+        Program program = Program.createCommand(A, set(5), callKey(B, GET));
+        scenario.getShard(B).getProcess().crash();
+        assertThat(scenario.waitForOutcome(submitWithKey(program))).isEqualTo(Outcome.OUTCOME_UNKNOWN);
+        restartShard(B);
+        runDependentCommand();
+        assertExecutedCount(0);
+
+        assertThat(scenario.waitForOutcome(submitWithKey(program))).isEqualTo(Outcome.OK);
+        assertExecutedCount(1);
+    }
+
+    @Test
+    void effectDoesNotWaitForAKeyedCommandThatARepairHasUndone() {
+        ClientRequest request =
+                submitWithKey(Program.createCommand(A, callKey(C, GET), set(5), new Instruction.Sleep(10_000), GET));
+        scenario.runFor(500);
+        scenario.startRepair();
+        scenario.waitForDone();
+        assertThat(scenario.waitForOutcome(request)).isEqualTo(Outcome.REQUEST_UNDONE);
+        runDependentCommand();
+
+        assertExecutedCount(1);
+    }
+
+    @Test
+    void pollWaitsForAShardThatHasRecovered() {
+        scenario.getShard(B).getProcess().crash();
+        scenario.runCommand(USER, A, EMIT);
+        assertExecutedCount(1);
+        restartShard(B);
+        scenario.startCommand(USER, B, callKey(A, set(5)), SLEEP);
+        scenario.runFor(500);
+
+        int shardId = scenario.getShard(B).getNodeId();
+        Scenario.Hold responses = scenario.holdMessages(
+                envelope -> envelope.sender() == shardId && envelope.message() instanceof CallMessage.RunningRequests);
+        scenario.runCommand(USER, A, GET, EMIT);
+        scenario.runFor(1_000);
+        responses.release();
+
+        assertExecutedCount(1);
+    }
+
+    @Test
+    void unrelatedEffectIsExecutedWhileAllShardsOfAGroupAreDown() {
+        scenario.getShard(B).getProcess().crash();
+        scenario.startCommand(USER, A, set(5), SLEEP);
+        runDependentCommand();
+        scenario.runCommand(USER, A, EMIT);
+
+        assertExecutedCount(1);
+        assertThat(getStatus().heldEffects()).isOne();
+    }
+
+    @Test
+    void statusNamesTheUnfinishedRequestWhileItsDependentsAreUnknown() {
+        scenario.startCommand(USER, A, set(5), SLEEP);
+        Scenario.Hold results =
+                scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.DependentResult);
+        scenario.runCommand(USER, B, GET, EMIT);
+        assertExecutedCount(0);
+        assertThat(getStatus().holdingAll()).isTrue();
+        assertThat(getStatus().blockingRequestIds()).hasSize(1);
+
+        results.discard();
+        assertExecutedCount(1);
+        assertThat(getStatus().holdingAll()).isFalse();
+    }
+
+    private void runDependentCommand() {
+        scenario.runFor(500);
+        scenario.runCommand(USER, A, GET, EMIT);
+        scenario.runFor(2_000);
+    }
+
+    private ClientRequest submitWithKey(Program program) {
+        return scenario.getSimulation()
+                .getClients()
+                .submit(scenario.getShard(program.target()).getNewestInstance(), USER, program, "key");
+    }
+
+    private void restartShard(ServiceKey key) {
+        scenario.getShard(key).restart(SimulatedStore.Recovery.INTACT);
+        scenario.waitUntilServing(key);
+    }
+
+    private ContainmentStatus getStatus() {
+        return responder.listContainmentStatuses().getFirst();
+    }
+
+    private void assertExecutedCount(int expected) {
+        scenario.runFor(15_000);
+        assertThat(scenario.getSimulation().getSink().getDeliveries())
+                .as("executed effects")
+                .hasSize(expected);
+    }
+}
