@@ -7,7 +7,8 @@
 **Cause.** The second repair added an `undone_effect` row, and nothing closed the first row.
 
 **Fix.** A row is not open while a later repair has undone the effect's last repetition. It names that repair in `undone_by_repair`.
+A review found a relative: a repetition reopened the `undone_effect` row of a withheld effect whose own row was still open. That now needs an earlier sign-off of the own row too.
 
 **Cost.** None measured.
 
-**Test.** `UndoneWithheldEffectTest.executedEffectIsOpenOnlyOnTheWorklistOfTheLastRepairThatHasUndoneIt`.
+**Test.** `UndoneWithheldEffectTest.executedEffectIsOpenOnlyOnTheWorklistOfTheLastRepairThatHasUndoneIt`, `repeatedWithheldEffectIsOpenOnOneWorklistAfterASignOffOfItsUndoing`.

@@ -104,6 +104,29 @@ class UndoneWithheldEffectTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatedWithheldEffectIsOpenOnOneWorklistAfterASignOffOfItsUndoing(boolean isExecuted) throws Exception {
+        try (TestCluster cluster = startCluster()) {
+            AdminClient admin = cluster.getAdminClient();
+            String firstId = runFirstIncident(cluster);
+            if (isExecuted) {
+                signOffAll(admin, firstId);
+            }
+            String secondId = runRepair(cluster, "inflater");
+            signOffAll(admin, secondId);
+
+            runResubmission(admin, secondId);
+
+            assertThat(waitForRepeatedFee(admin, firstId).path("open").asBoolean())
+                    .as("the withheld fee is open")
+                    .isEqualTo(!isExecuted);
+            assertThat(waitForRepeatedFee(admin, secondId).path("open").asBoolean())
+                    .as("the undone fee is open")
+                    .isEqualTo(isExecuted);
+        }
+    }
+
     @Test
     void undoneEffectDoesNotCountAsOpen() throws Exception {
         try (TestCluster cluster = startCluster()) {

@@ -32,6 +32,9 @@ public final class Repetitions {
                     .thenComparingLong(UndoingRepair::repairId)
                     .reversed());
 
+    /** The undone effects that were withheld, by the epoch of their own worklist. */
+    private final Map<Integer, IdSet> withheldIdsByEpoch = new TreeMap<>();
+
     Repetitions(EffectIdStorage storage) {
         this.storage = storage;
         effectIds = storage.createSet(true);
@@ -52,6 +55,15 @@ public final class Repetitions {
         undoneIdsByRepair
                 .computeIfAbsent(new UndoingRepair(epoch, repairId), _ -> storage.createSet(false))
                 .add(effectId);
+    }
+
+    /** This worklist's repair has undone an effect that was withheld for the worklist of {@code epoch}. */
+    public void addWithheldEffect(long effectId, int epoch) {
+        withheldIdsByEpoch.computeIfAbsent(epoch, _ -> storage.createSet(false)).add(effectId);
+    }
+
+    Map<Integer, IdSet> getWithheldIdsByEpoch() {
+        return withheldIdsByEpoch;
     }
 
     /** Returns the later repairs that have undone a repetition. */

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,8 +74,9 @@ public final class Worklist {
     }
 
     /** {@code laterSignOffs} are those of the repairs of {@link Repetitions#streamUndoingRepairIds}. */
-    public WorklistView createView(List<SignOff> signOffs, List<SignOff> laterSignOffs) {
-        return new WorklistView(idsByCategory, suspendedIds, repetitions, signOffs, laterSignOffs);
+    public WorklistView createView(
+            List<SignOff> signOffs, List<SignOff> laterSignOffs, IntFunction<List<SignOff>> signOffsByEpoch) {
+        return new WorklistView(idsByCategory, suspendedIds, repetitions, signOffs, laterSignOffs, signOffsByEpoch);
     }
 
     /** Returns false if the effect needs no person, or is listed already. */

@@ -14,6 +14,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntFunction;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -21,6 +23,7 @@ import java.util.stream.Stream;
  *
  * <p>Each repair that undoes a repetition lists the effect again, and the last such row supersedes the others. Once the
  * effect is repeated again, the last row with a sign-off before that repetition does, or else the first row.
+ * The first row of a withheld effect always does until it is signed off.
  */
 public final class WorklistView {
     private final Map<Category, IdSet> idsByCategory;
@@ -36,7 +39,7 @@ public final class WorklistView {
     private final RequestSet reopenedIds = new RequestSet();
 
     /** The repeated effects that were signed off on a later worklist before their repetition. */
-    private final RequestSet laterSignedIds = new RequestSet();
+    private final RequestSet laterSignedIds;
 
     private final Map<Category, Integer> reopenedCounts = new HashMap<>();
 
@@ -48,7 +51,8 @@ public final class WorklistView {
             IdSet suspendedIds,
             Repetitions repetitions,
             List<SignOff> signOffs,
-            List<SignOff> laterSignOffs) {
+            List<SignOff> laterSignOffs,
+            IntFunction<List<SignOff>> signOffsByEpoch) {
         this.repetitions = repetitions;
         this.idsByCategory = idsByCategory;
         this.suspendedIds = suspendedIds;
@@ -67,30 +71,41 @@ public final class WorklistView {
                 }
             }
         }
-        if (!laterSignOffs.isEmpty()) {
-            addLaterSignOffs(laterSignOffs);
-        }
+        laterSignedIds = findSignedBeforeRepetition(laterSignOffs, repetitions::hasUndoneRepetition);
         if (!signOffs.isEmpty()) {
-            repetitions.forEachRepetition(this::reopenIfSignedBefore);
+            List<LongPredicate> unsignedFilters = new ArrayList<>();
+            repetitions.getWithheldIdsByEpoch().forEach((epoch, ids) -> {
+                RequestSet signedIds = findSignedBeforeRepetition(signOffsByEpoch.apply(epoch), ids::contains);
+                unsignedFilters.add(id -> ids.contains(id) && !signedIds.contains(id));
+            });
+            repetitions.forEachRepetition((effectId, timeMillis) -> {
+                if (unsignedFilters.stream().noneMatch(filter -> filter.test(effectId))) {
+                    reopenIfSignedBefore(effectId, timeMillis);
+                }
+            });
         }
     }
 
-    /** On a later worklist the effect is in a category that can grow, whose sign-offs list their effects. */
-    private void addLaterSignOffs(List<SignOff> signOffs) {
+    /** {@code signOffs} are of another worklist. There the effects are in categories whose sign-offs list them. */
+    private RequestSet findSignedBeforeRepetition(List<SignOff> signOffs, LongPredicate effectFilter) {
         var firstMillisById = new Long2LongOpenHashMap();
         for (SignOff signOff : signOffs) {
             Stream.concat(
                             Stream.of(signOff.effectIds()),
                             signOff.categories().stream().map(SignOff.CategorySize::effectIds))
                     .flatMapToLong(Arrays::stream)
-                    .filter(repetitions::hasUndoneRepetition)
+                    .filter(effectFilter)
                     .forEach(effectId -> firstMillisById.mergeLong(effectId, signOff.timeMillis(), Math::min));
         }
-        repetitions.forEachRepetition((effectId, timeMillis) -> {
-            if (firstMillisById.getOrDefault(effectId, Long.MAX_VALUE) < timeMillis) {
-                laterSignedIds.add(effectId);
-            }
-        });
+        var signedIds = new RequestSet();
+        if (!firstMillisById.isEmpty()) {
+            repetitions.forEachRepetition((effectId, timeMillis) -> {
+                if (firstMillisById.getOrDefault(effectId, Long.MAX_VALUE) < timeMillis) {
+                    signedIds.add(effectId);
+                }
+            });
+        }
+        return signedIds;
     }
 
     /** The sign-off of a withheld effect has executed or refused it, which a repetition does not change. */

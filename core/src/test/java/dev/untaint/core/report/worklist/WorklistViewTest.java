@@ -28,7 +28,7 @@ class WorklistViewTest {
             var signed = new SignOff.CategorySize(CATEGORY, 18, new long[0], false);
             var signOff =
                     new SignOff(1, "alice", Ids.START_MILLIS + signedMillis, "paid", new long[0], List.of(signed));
-            var view = worklist.createView(List.of(signOff), List.of());
+            var view = worklist.createView(List.of(signOff), List.of(), _ -> List.of());
             assertThat(view.createSummary().open()).isEqualTo(expectedOpenCount);
         });
     }
@@ -42,7 +42,9 @@ class WorklistViewTest {
             worklist.addResubmissionEffect(CATEGORY, createId(2 * index + 1), false);
         }
 
-        assertThat(worklist.createView(List.of(), List.of()).createSummary().open())
+        assertThat(worklist.createView(List.of(), List.of(), _ -> List.of())
+                        .createSummary()
+                        .open())
                 .isEqualTo(200_000);
         assertThat(worklist.findCategory(createId(200_000))).isEqualTo(executed);
         assertThat(worklist.findCategory(createId(200_001))).isEqualTo(CATEGORY);
@@ -54,7 +56,7 @@ class WorklistViewTest {
         Worklist worklist = createWorklist(new MemoryBudget(1 << 20));
         worklist.addResubmissionEffect(CATEGORY, createId(1), true);
         worklist.addResubmissionEffect(CATEGORY, createId(2), false);
-        WorklistView view = worklist.createView(List.of(), List.of());
+        WorklistView view = worklist.createView(List.of(), List.of(), _ -> List.of());
         Worklist.CategoryCounts counts = view.createSummary().categories().getFirst();
 
         assertThat(counts).extracting("total", "open").containsExactly(2, 1);

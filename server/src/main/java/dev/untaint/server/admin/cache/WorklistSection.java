@@ -120,6 +120,8 @@ public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) 
             if (isOfSubject(row, subject)) {
                 addWithheldEffect(worklist, rows, row, row.hasNonNull(RequestRows.UNDOING_REPAIR_COLUMN));
             } else if (idsUndoneBySubject.contains(getEffectId(row))) {
+                repetitions.addWithheldEffect(
+                        getEffectId(row), row.path(EPOCH_MEMBER).asInt());
                 addWithheldEffect(worklist, rows, row.put("status", Worklist.UNDONE_STATUS), isRepeated);
             }
         });

@@ -1,7 +1,9 @@
 package dev.untaint.server.admin.report;
 
 import dev.untaint.core.coordinator.AuditEntry;
+import dev.untaint.core.coordinator.Coordinator;
 import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.coordinator.RepairStatus;
 import dev.untaint.core.coordinator.SignOff;
 import dev.untaint.core.record.Ids;
@@ -101,7 +103,17 @@ public final class WorklistEndpoints {
                         .streamUndoingRepairIds()
                         .mapToObj(this::listSignOffs)
                         .flatMap(List::stream)
-                        .toList());
+                        .toList(),
+                this::listSignOffsOfEpoch);
+    }
+
+    private List<SignOff> listSignOffsOfEpoch(int epoch) {
+        return local.readCoordinator(Coordinator::listStatuses).stream()
+                .map(RepairStatus::repair)
+                .filter(repair -> repair.state() instanceof Repair.Done done
+                        && done.commit().epoch() == epoch)
+                .flatMap(repair -> listSignOffs(repair.id()).stream())
+                .toList();
     }
 
     private List<SignOff> listSignOffs(long repairId) {
