@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +48,6 @@ final class GroupLeader {
     private final FailoverControl failover;
     private final PolicyParticipant policy;
     private final Map<Integer, StreamState> initialStreams = new HashMap<>();
-    private final IntPredicate hasRetainedAppends;
     /** The shards whose home process has reported a receipt that the log contains, while the guard awaits receipts. */
     private final Set<Integer> reportedShardIds = new HashSet<>();
 
@@ -61,18 +59,7 @@ final class GroupLeader {
     private int coordinatorNodeId = -1;
     private long directiveMillis;
 
-    /**
-     * {@code hasRetainedAppends} tests whether a shard's owner has extended its stream since the log could last lose
-     * data.
-     */
-    GroupLeader(
-            LogNodeContext node,
-            GroupState state,
-            ReplicatedLog log,
-            long termNumber,
-            LossGuard guard,
-            IntPredicate hasRetainedAppends) {
-        this.hasRetainedAppends = hasRetainedAppends;
+    GroupLeader(LogNodeContext node, GroupState state, ReplicatedLog log, long termNumber, LossGuard guard) {
         this.guard = guard;
         term = new GroupTerm(node, state, log, termNumber, this::reconcile);
         participant = new RepairParticipant(term, sessions.values());
@@ -234,15 +221,15 @@ final class GroupLeader {
     }
 
     /**
-     * Returns whether the sender has opened or appended to its stream since the log could last lose data, which it
-     * cannot within a term. That sender's claim of a loss is false, and must not stop the other services. In a log
-     * without steps, the sender may have got its disk back since.
+     * Returns whether the sender has opened or appended to its stream in this term. A log loses nothing within a term,
+     * so that sender's claim of a loss is false, and must not stop the other services. In a log without steps, the
+     * sender may have got its disk back since.
      */
     private boolean hasExtendedStream(int shardId) {
         return term.state.getStream(shardId).writerEpoch() > 0
                 && term.state.getStreamOwners().getOwnerNodeId(shardId)
                         == term.node.shardAddresses().getNodeId(shardId)
-                && (hasChangedInTerm(shardId) || hasRetainedAppends.test(shardId));
+                && hasChangedInTerm(shardId);
     }
 
     private boolean hasChangedInTerm(int shardId) {

@@ -16,7 +16,6 @@ import dev.untaint.core.message.CutoverCodecs;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.repair.Closure;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -42,9 +41,6 @@ public final class LogGroup implements ReplicatedStateMachine {
     private final GroupState state;
     private final ClosureSpiller closureSpiller;
     private final TracerWarmUp warmUp;
-    /** For each shard, the {@link ReplicatedLog#getContinuityId} at its last open, append or heartbeat. */
-    private final Int2LongOpenHashMap continuityIdsByShard = new Int2LongOpenHashMap();
-
     private @Nullable LossGuard guard;
     private @Nullable GroupLeader leader;
     private volatile long lastAppendMillis;
@@ -63,8 +59,7 @@ public final class LogGroup implements ReplicatedStateMachine {
 
         @Override
         public void startLeader(ReplicatedLog termLog, long term) {
-            leader = new GroupLeader(
-                    node, state, termLog, term, Objects.requireNonNull(guard), LogGroup.this::hasRetainedAppends);
+            leader = new GroupLeader(node, state, termLog, term, Objects.requireNonNull(guard));
         }
 
         @Override
@@ -93,13 +88,8 @@ public final class LogGroup implements ReplicatedStateMachine {
             GroupCommand command = GroupCommand.CODEC.decode(encoded);
             state.apply(command);
             closureSpiller.onApplied(command);
-            if (command instanceof GroupCommand.AppendRecords append) {
-                continuityIdsByShard.put(append.shardId(), log.getContinuityId());
-                if (append.timeMillis() > lastAppendMillis) {
-                    lastAppendMillis = append.timeMillis();
-                }
-            } else if (command instanceof GroupCommand.Open open) {
-                continuityIdsByShard.put(open.shardId(), log.getContinuityId());
+            if (command instanceof GroupCommand.AppendRecords append && append.timeMillis() > lastAppendMillis) {
+                lastAppendMillis = append.timeMillis();
             }
             if (guard != null && command instanceof GroupCommand.ChangeLineage(LineageCommand change)) {
                 guard.onApplied(change);
@@ -107,11 +97,6 @@ public final class LogGroup implements ReplicatedStateMachine {
                 leader.onApplied();
             }
         }
-    }
-
-    private boolean hasRetainedAppends(int shardId) {
-        long continuityId = continuityIdsByShard.getOrDefault(shardId, ReplicatedLog.NO_CONTINUITY);
-        return continuityId != ReplicatedLog.NO_CONTINUITY && continuityId == log.getContinuityId();
     }
 
     @Override

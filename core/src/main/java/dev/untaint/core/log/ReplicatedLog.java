@@ -4,8 +4,6 @@ import dev.untaint.core.lineage.LossAcceptance;
 
 /** One replica's view of a log that is replicated three times. */
 public interface ReplicatedLog {
-    long NO_CONTINUITY = 0;
-
     /**
      * Proposes {@code command} without blocking. The commands of one {@code term} are committed in the order of the
      * calls, each at most once and without gaps: if one is lost, all later ones are lost too, and the state machine
@@ -36,13 +34,5 @@ public interface ReplicatedLog {
      */
     default boolean hasBeenCurrent() {
         return false;
-    }
-
-    /**
-     * Returns an id that changes whenever the log may have lost committed entries, or {@link #NO_CONTINUITY} while this
-     * replica may be applying entries from before such a loss.
-     */
-    default long getContinuityId() {
-        return NO_CONTINUITY;
     }
 }

@@ -53,7 +53,8 @@ final class ResumptionInvariant implements Invariant {
         });
         Set<Long> deferredEffectIds = new HashSet<>();
         run.forEachOp(Op.Emit.class, (step, emit) -> {
-            if (step.callPath().equals(StreamRecord.EmitsDeferred.EMIT_PATH) && !deferredEffectIds.add(emit.effectId())) {
+            if (step.callPath().equals(StreamRecord.EmitsDeferred.EMIT_PATH)
+                    && !deferredEffectIds.add(emit.effectId())) {
                 report.accept("the deferred effect " + emit.effectId() + " has two steps");
             }
         });
@@ -110,7 +111,8 @@ final class ResumptionInvariant implements Invariant {
 
         private Stream<StepDetails> streamSteps(String path) {
             return steps.values().stream()
-                    .filter(step -> step.request().id() == requestId && step.callPath().equals(path))
+                    .filter(step ->
+                            step.request().id() == requestId && step.callPath().equals(path))
                     .map(StreamRecord.Step::details);
         }
 
@@ -130,7 +132,8 @@ final class ResumptionInvariant implements Invariant {
                         for (int index = 0; index < callees.size(); index++) {
                             Program callee = callees.get(index);
                             String calleePath = (path.isEmpty() ? "" : path + ".") + calleeCount++;
-                            succeeded &= !wasRefusedAsRetired(findReply(path, stepIndex, index), calleePath, callee) && checkCall(calleePath, callee);
+                            succeeded &= !wasRefusedAsRetired(findReply(path, stepIndex, index), calleePath, callee)
+                                    && checkCall(calleePath, callee);
                         }
                         if (!succeeded && !ignoresFailures) {
                             return false;
