@@ -14,6 +14,9 @@ import dev.untaint.core.cluster.LayoutChange;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.cluster.ShardNode;
 import dev.untaint.simulator.environment.SimulatedStore;
@@ -137,6 +140,34 @@ class DeferredEffectsTest {
         undoRequestBeforeDecision();
 
         incidents.assertEffects(List.of("pay"), List.of());
+    }
+
+    @Test
+    @ExpectedFailure(message = "the cancelled effects")
+    void repairCancelsAnEmitThatHasNoDecision() {
+        undoRequestBeforeDecision();
+
+        assertThat(incidents
+                        .streamRecords(StreamRecord.EffectResolved.class)
+                        .filter(resolved -> resolved.status() == EffectStatus.CANCELLED))
+                .as("the cancelled effects")
+                .hasSize(1);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the emits in the history")
+    void historyHasTheEmitOfAnAcknowledgedNewRun() {
+        Program program = Program.createCommand(A, READ_FIRST, SLEEP, callKey(key, emitPayout("pay", 0)));
+        incidents.abortRun(program, FIRST);
+        holdAnswersOfOtherShard();
+        incidents.completeRun(program);
+
+        assertThat(incidents
+                        .streamRecords(StreamRecord.Step.class)
+                        .flatMap(step -> step.ops().stream())
+                        .filter(Op.Emit.class::isInstance))
+                .as("the emits in the history")
+                .hasSize(1);
     }
 
     /** With one scan for each child's question, the shard would read each of the run's effects hundreds of times. */
