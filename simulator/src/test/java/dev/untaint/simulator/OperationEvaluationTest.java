@@ -1,18 +1,26 @@
 package dev.untaint.simulator;
 
+import static dev.untaint.simulator.Scenario.A;
 import static dev.untaint.simulator.Scenario.B;
 import static dev.untaint.simulator.Scenario.FIELD;
 import static dev.untaint.simulator.Scenario.FORGER;
 import static dev.untaint.simulator.Scenario.GET;
 import static dev.untaint.simulator.Scenario.USER;
 import static dev.untaint.simulator.Scenario.add;
+import static dev.untaint.simulator.Scenario.call;
 import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.Selector;
 import dev.untaint.simulator.environment.SimulatedStore;
+import dev.untaint.simulator.workload.Administrator;
 import dev.untaint.simulator.workload.Instruction;
+import dev.untaint.simulator.workload.Program;
+import dev.untaint.simulator.workload.ServiceKey;
 import dev.untaint.simulator.workload.ServiceOperation;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -66,6 +74,45 @@ class OperationEvaluationTest {
         assertThat(getBlockedOn()).singleElement().asString().contains("KEEP_MAXIMUM");
         scenario.getSimulation().getDeployedOperations().add(ServiceOperation.KEEP_MAXIMUM);
         restartShard();
+
+        assertHonestRequestsSurvive();
+    }
+
+    @Test
+    void commitsNoPlanWhoseOperationADeploymentHasRemovedSince() {
+        Administrator administrator = scenario.getSimulation().getAdministrator();
+        scenario.runFor(10);
+        administrator.createRepair(now -> new Selector(FORGER, now - 60_000, now, null, null), false, _ -> {});
+        scenario.runFor(3_000);
+        scenario.getSimulation().getDeployedOperations().remove(ServiceOperation.KEEP_MAXIMUM);
+        restartShard();
+
+        administrator.submitAfter(0, new MetadataCommand.Apply(1, Long.MAX_VALUE));
+        scenario.runFor(10_000);
+
+        assertThat(scenario.getCluster().getDurableState().getEpoch()).isZero();
+        assertThat(getBlockedOn()).singleElement().asString().contains("KEEP_MAXIMUM");
+        scenario.getSimulation().getDeployedOperations().add(ServiceOperation.KEEP_MAXIMUM);
+        restartShard();
+        assertHonestRequestsSurvive();
+    }
+
+    @Test
+    void needsNoOperationOfARequestThatJoinsLater() {
+        var otherKey = new ServiceKey(B.service(), "other");
+        scenario.runCommand(FORGER, otherKey, set(1));
+        scenario.runCommand(FORGER, A, set(1));
+        var operation = new Instruction.Apply(FIELD, ServiceOperation.MIX, 7);
+        scenario.runCommand(USER, A, GET, call(Program.createCommand(otherKey, operation)));
+        scenario.runCommand(USER, otherKey, GET);
+        scenario.getSimulation().getDeployedOperations().remove(ServiceOperation.MIX);
+        restartShard();
+        var members = scenario.holdMessages(envelope -> envelope.message() instanceof ControlMessage.Members);
+
+        scenario.startRepair();
+        scenario.runFor(10_000);
+        assertThat(getBlockedOn()).anyMatch(description -> description.contains("MIX"));
+        members.release();
 
         assertHonestRequestsSurvive();
     }

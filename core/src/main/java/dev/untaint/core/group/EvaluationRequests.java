@@ -21,7 +21,6 @@ final class EvaluationRequests {
         final Stamp id;
         long byteCount;
         long resendMillis = Long.MIN_VALUE;
-        String missingOperation = "";
 
         Batch(Stamp id) {
             this.id = id;
@@ -30,6 +29,12 @@ final class EvaluationRequests {
 
     private final GroupTerm term;
     private final Map<Integer, Batch> batchesByShard = new TreeMap<>();
+    /**
+     * The problem of each shard whose last response lacked an operation, while the tracer still has requests for it.
+     */
+    private final Map<Integer, String> missingOperationsByShard = new TreeMap<>();
+
+    private long retryMillis = Long.MIN_VALUE;
 
     EvaluationRequests(GroupTerm term) {
         this.term = term;
@@ -44,6 +49,7 @@ final class EvaluationRequests {
                 batch.byteCount += pending.byteCount;
             }
         }
+        missingOperationsByShard.keySet().retainAll(batchesByShard.keySet());
         sendDueRequests();
     }
 
@@ -70,16 +76,18 @@ final class EvaluationRequests {
                 || response.results().isEmpty()) {
             return;
         }
-        batch.missingOperation = response.results().getFirst().missingOperation();
-        if (!batch.missingOperation.isEmpty()) {
-            return;
-        }
+        missingOperationsByShard.remove(shardId);
         for (int index = 0;
                 index < Math.min(batch.evaluations.size(), response.results().size());
                 index++) {
             Evaluation.Result result = response.results().get(index);
             if (result.missingOperation().isEmpty()) {
                 batch.evaluations.get(index).setResult(result);
+            } else {
+                // The operation's request may yet become a member, so the tracer must be able to continue.
+                batch.evaluations.get(index).cancel();
+                missingOperationsByShard.putIfAbsent(shardId, result.missingOperation());
+                retryMillis = term.node.getMonotonicMillis() + RESEND_MILLIS;
             }
         }
         batchesByShard.remove(shardId);
@@ -87,17 +95,19 @@ final class EvaluationRequests {
     }
 
     boolean isPending() {
-        return !batchesByShard.isEmpty();
+        return !batchesByShard.isEmpty() || term.node.getMonotonicMillis() < retryMillis;
+    }
+
+    boolean hasMissingOperation() {
+        return !missingOperationsByShard.isEmpty();
     }
 
     /** Returns the shard's name and its problem, or null if no evaluation waits for it. */
     @Nullable String describeWait(ShardSession session) {
-        Batch batch = batchesByShard.get(session.getId());
-        if (batch == null) {
-            return null;
+        String missingOperation = missingOperationsByShard.get(session.getId());
+        if (missingOperation != null) {
+            return session.describe() + " (the trace " + missingOperation + ")";
         }
-        return batch.missingOperation.isEmpty()
-                ? session.describe()
-                : session.describe() + " (the trace " + batch.missingOperation + ")";
+        return batchesByShard.containsKey(session.getId()) ? session.describe() : null;
     }
 }

@@ -244,7 +244,6 @@ final class TracerDriver {
     private void onResult(TraceInput input, TraceOutput result, Map<Integer, ShardFeed> feeds) {
         running = false;
         callEndMillis = term.node.getMonotonicMillis();
-        callCount++;
         tracedOffset = input.endOffset();
         output = result;
         timedUntilMillis = callEndMillis;
@@ -257,6 +256,9 @@ final class TracerDriver {
             releaseMemory();
         } else if (tracer != null) {
             evaluations.startRequests(tracer.listEvaluations());
+        }
+        if (!evaluations.hasMissingOperation()) {
+            callCount++; // It is reported as progress, which the retries for a missing operation are not.
         }
         result.chunks()
                 .forEach(chunk ->

@@ -122,7 +122,7 @@ public final class Tracer {
             receivedBatches.add(context.members.retainBatch(batch));
         }
         workers.enterPhase(TracePhase.BUILD_FEEDS);
-        feeds.restartFeeds(input.restartedFeeds());
+        feeds.restartFeeds(input.restartedFeeds(), input.repairEndOffset() > 0);
         if (context.endOffset == 0) {
             context.endOffset = input.endOffset();
         }

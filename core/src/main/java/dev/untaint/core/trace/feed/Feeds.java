@@ -91,7 +91,8 @@ public final class Feeds {
         return byteCount;
     }
 
-    public void restartFeeds(List<Integer> shardIds) {
+    /** Before the commit, a shard's new owner must show that it has all operations, so it evaluates them again. */
+    public void restartFeeds(List<Integer> shardIds, boolean isCommitted) {
         BitSet restarted = new BitSet();
         shardIds.forEach(restarted::set);
         restarted.and(startedFeeds);
@@ -107,10 +108,12 @@ public final class Feeds {
         long fieldCount = all.stream()
                 .mapToLong(partition -> partition.table.getFieldCount())
                 .sum();
-        workers.runTasks(
-                all.size(),
-                fieldCount / ITEMS_PER_UNIT,
-                index -> all.get(index).compensations.restartFeeds(restarted));
+        workers.runTasks(all.size(), fieldCount / ITEMS_PER_UNIT, index -> {
+            if (!isCommitted) {
+                all.get(index).discardEvaluations(restarted);
+            }
+            all.get(index).compensations.restartFeeds(restarted);
+        });
     }
 
     /** Adds the shards that have a compensation or an effect, and those that have unsent items. */

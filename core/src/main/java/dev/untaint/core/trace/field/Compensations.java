@@ -117,14 +117,12 @@ public final class Compensations {
         } else {
             timeline.sentEndOffset = 0;
             List<FeedItem.OperationCall> operations = new ArrayList<>();
-            Value base = state.getClean();
             if (state.isSymbolic()) {
-                FoldState.Evaluated evaluated = state.getEvaluatedPrefix();
-                base = evaluated.value();
+                // The encoding also serves a later owner of the shard, so it has the evaluated operations too.
                 timeline.collectOperations(
-                        evaluated.writes().end(), timeline.getResumeOffset(), Long.MAX_VALUE, operations);
+                        state.getPendingWrites().start(), timeline.getResumeOffset(), Long.MAX_VALUE, operations);
             }
-            changed |= storeEncoding(row, timeline.getVersion(), base, operations, realBytes);
+            changed |= storeEncoding(row, timeline.getVersion(), state.getClean(), operations, realBytes);
         }
         if (changed) {
             enqueue(row);
@@ -363,7 +361,7 @@ public final class Compensations {
         return queue;
     }
 
-    private int getShardId(int row) {
+    int getShardId(int row) {
         return (int) (table.get(row, Column.FEED_STATE) & SHARD_MASK);
     }
 

@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -200,6 +201,17 @@ public final class Partition implements MemberWrites.Visitor {
             timeline.evictEvents();
             timelineBytes += timeline.getAllocatedBytes();
         }
+    }
+
+    /** Discards all that the shards in {@code shardIds} have evaluated for the fields that are in their feeds. */
+    public void discardEvaluations(BitSet shardIds) {
+        timelines.int2ObjectEntrySet().fastForEach(entry -> {
+            if (shardIds.get(compensations.getShardId(entry.getIntKey()))) {
+                timelineBytes -= entry.getValue().getAllocatedBytes();
+                entry.getValue().discardEvaluations();
+                timelineBytes += entry.getValue().getAllocatedBytes();
+            }
+        });
     }
 
     /** Drops the timelines, counters and ranges that a later fold can compute again from the history. */

@@ -140,9 +140,9 @@ public final class Partitions {
         return lastSweepWork;
     }
 
-    /** Returns the evaluations that have no result yet. */
+    /** Returns the evaluations that have no result yet, and are not cancelled. */
     public List<PendingEvaluation> listEvaluations() {
-        evaluations.removeIf(evaluation -> evaluation.findResult() != null);
+        evaluations.removeIf(PendingEvaluation::isFinished);
         return List.copyOf(evaluations);
     }
 

@@ -16,6 +16,7 @@ public final class PendingEvaluation {
     public final long byteCount;
 
     private Evaluation.@Nullable Result result;
+    private boolean isCancelled;
 
     PendingEvaluation(int shardId, Evaluation evaluation) {
         this.shardId = shardId;
@@ -28,6 +29,15 @@ public final class PendingEvaluation {
 
     public void setResult(Evaluation.Result result) {
         this.result = result;
+    }
+
+    /** Lets the tracer continue without a result. The fold requests one again if it still needs it. */
+    public void cancel() {
+        isCancelled = true;
+    }
+
+    boolean isFinished() {
+        return isCancelled || result != null;
     }
 
     Evaluation.@Nullable Result findResult() {

@@ -124,6 +124,13 @@ final class Timeline {
         dropEvaluatedStates(-1);
     }
 
+    /** Makes the next fold and the next compensation start from the base. */
+    void discardEvaluations() {
+        evaluatedValues = null;
+        prefix = null;
+        dropEvaluatedStates(-1);
+    }
+
     /** Frees the evaluated values of all states but the entry and the exit of the block at {@code keptIndex}. */
     private void dropEvaluatedStates(int keptIndex) {
         for (int index = 0; index < blocks.size(); index++) {
