@@ -11,4 +11,7 @@ the oldest unfinished request.
 
 **Cost.** One component each in `HeldCounts` and `HoldReport`.
 
+**Still open.** Beyond the search's limits, unrelated effects wait with that warning. A search backward from each effect's request could release them, and was not attempted.
+`DependencyCheckTest.unrelatedEffectIsExecutedWhileARunningRequestHasTooManyDependents` is an expected failure.
+
 **Tests.** `DependentSearchTest`, `DependencyCheckTest.statusNamesTheUnfinishedRequestWhileItsDependentsAreUnknown`.

@@ -15,7 +15,7 @@
 **A request that read the write of a running request.** That one could later read a forged value. A check now asks all shards for their running commands, waits briefly for them, and has the groups
 follow the writes of the remaining ones forward. A request that this reaches waits. The backward walk from the effect's request was rejected, since on a hot field it reaches through the whole retention.
 
-It costs six message types, and one query to every shard per check. A check takes up to 250 ms longer, and 2 s once if a shard is down. If the search exceeds its limits, all of a shard's effects wait
+It costs four message types, and one query to every shard per check. A check takes up to 250 ms longer, and 2 s once if a shard is down. If the search exceeds its limits, all of a shard's effects wait
 until the requests have ended that ran at their first check. A compromised service can prolong that during a containment, by reporting requests that never end.
 
 The table has the time from a command's response to its effect, as median and maximum, in one run each on 3 shared cores. Two services had a containment and 8 clients on a hot field.
@@ -29,7 +29,7 @@ In the last two rows, 4 more clients wrote that field, slept 2 s and read it. Al
 
 **Still open.**
 
-- The running request is on a shard that is down, and resumes later. Waiting for every shard would hold all effects while a compromised service is stopped.
+- The running request is on a shard that is down, no recent check has seen it there, and it resumes later. Waiting for every shard would hold all effects while a compromised service is stopped.
 - The taint arrives through a request that started later. If each request writes a field, and then reads what its successor wrote, a forged read at any later time taints all of them. No effect is then
   ever safe, so a containment cannot both release honest effects and cover this case.
 

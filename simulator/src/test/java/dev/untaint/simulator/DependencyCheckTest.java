@@ -14,10 +14,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.coordinator.ContainmentStatus;
 import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.core.message.BoundedIds;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.shard.stream.ShardOptions;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.ClientRequest;
@@ -25,6 +27,7 @@ import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.Responder;
 import dev.untaint.simulator.workload.ServiceKey;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -164,6 +167,19 @@ class DependencyCheckTest {
         results.discard();
         assertExecutedCount(1);
         assertThat(getStatus().holdingAll()).isFalse();
+    }
+
+    @Test
+    @ExpectedFailure(message = "(?s).*executed effects.*")
+    void unrelatedEffectIsExecutedWhileARunningRequestHasTooManyDependents() {
+        Instruction[] instructions = new Instruction[BoundedIds.MAX_COUNT + 2];
+        Arrays.fill(instructions, sendChild(C, 3_600_000));
+        instructions[instructions.length - 1] = SLEEP;
+        scenario.startCommand(USER, A, instructions);
+        scenario.runFor(2_000);
+        scenario.runCommand(USER, B, EMIT);
+
+        assertExecutedCount(1);
     }
 
     private void runDependentCommand() {

@@ -71,7 +71,6 @@ final class HistoryExpiry {
             return;
         }
         isRetaining = true;
-        RetainedWorklists worklists = term.state.getWorklists();
         History history = term.state.getHistory();
         long fromOffset = retainedOffset;
         Runnable onRetained = () -> {
@@ -79,7 +78,7 @@ final class HistoryExpiry {
             retainedOffset = toOffset;
         };
         term.submitRead(
-                () -> worklists.collectRecords(history, epoch, fromOffset, toOffset),
+                () -> RetainedWorklists.collectRecords(history, epoch, fromOffset, toOffset),
                 added -> {
                     if (added.equals(RetainedWorklists.EMPTY)) {
                         onRetained.run();

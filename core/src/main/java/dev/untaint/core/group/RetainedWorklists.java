@@ -6,8 +6,6 @@ import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.repair.Closure;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -24,10 +22,21 @@ public record RetainedWorklists(List<Entry> entries, int incompleteEpoch) {
     static final long MAX_BYTES = 16 << 20;
     private static final long ENTRY_OVERHEAD_BYTES = 128;
 
-    /** {@code undoingRepairId} is 0 until a closure has expired that has the request of a withheld effect. */
-    public record Entry(long offset, int epoch, int shardId, byte[] record, long undoingRepairId) {
+    /**
+     * One record.
+     *
+     * @param lastEpoch that of the last worklist that may list it
+     * @param timeMillis of a repetition: the time of its step; else 0
+     * @param undoingRepairId 0 until a closure has expired that has the request of a withheld effect
+     */
+    public record Entry(
+            long offset, int epoch, int lastEpoch, int shardId, byte[] record, long timeMillis, long undoingRepairId) {
         public StreamRecord decodeRecord() {
             return StreamRecord.CODEC.decode(record);
+        }
+
+        private Entry withUndoingRepair(long repairId) {
+            return new Entry(offset, epoch, lastEpoch, shardId, record, timeMillis, repairId);
         }
 
         private long getBytes() {
@@ -36,19 +45,24 @@ public record RetainedWorklists(List<Entry> entries, int incompleteEpoch) {
     }
 
     /** Returns what must be added to this before the offsets of a range expire. It reads the history. */
-    RetainedWorklists collectRecords(History history, int lastEpoch, long fromOffset, long toOffset) {
+    static RetainedWorklists collectRecords(History history, int lastEpoch, long fromOffset, long toOffset) {
         Collector collector = new Collector(0);
-        LongSet withheldIds = new LongOpenHashSet();
-        boolean[] hasRetainedIds = {false};
+        StepTimes times = new StepTimes(history);
         for (int epoch = 1; epoch <= lastEpoch; epoch++) {
             history.find(Index.REPAIR, Terms.ofRepair(epoch), fromOffset, toOffset, stored -> {
-                if (stored.record() instanceof StreamRecord.Withheld && !hasRetainedIds[0]) {
-                    hasRetainedIds[0] = true;
-                    entries.forEach(entry -> isNeeded(entry.decodeRecord(), withheldIds));
-                }
-                if (stored.record() instanceof StreamRecord.RepairRecord record && isNeeded(record, withheldIds)) {
+                if (stored.record() instanceof StreamRecord.RepairRecord record && isNeeded(record)) {
+                    long timeMillis = record instanceof StreamRecord.Withheld withheld
+                                    && withheld.kind() == WithheldKind.UNCHANGED_EFFECT
+                            ? times.findTimeMillis(withheld, stored.offset())
+                            : 0;
                     collector.add(new Entry(
-                            stored.offset(), record.epoch(), stored.shardId(), StreamRecord.CODEC.encode(record), 0));
+                            stored.offset(),
+                            record.epoch(),
+                            record instanceof StreamRecord.Withheld ? lastEpoch : record.epoch(),
+                            stored.shardId(),
+                            StreamRecord.CODEC.encode(record),
+                            timeMillis,
+                            0));
                 }
                 return true;
             });
@@ -56,18 +70,12 @@ public record RetainedWorklists(List<Entry> entries, int incompleteEpoch) {
         return collector.finish();
     }
 
-    /** Adds to {@code withheldIds}. A repetition matters only if a person must deal with the effect that it repeats. */
-    private static boolean isNeeded(StreamRecord record, LongSet withheldIds) {
+    private static boolean isNeeded(StreamRecord record) {
         return switch (record) {
             case StreamRecord.IrreversibleEffects _ -> true;
             case StreamRecord.EffectResolved resolved -> !resolved.status().isReversed();
-            case StreamRecord.Withheld withheld
-            when withheld.kind().needsSignOff() -> {
-                withheldIds.add(withheld.effectId());
-                yield true;
-            }
             case StreamRecord.Withheld withheld ->
-                withheld.kind() == WithheldKind.UNCHANGED_EFFECT && withheldIds.contains(withheld.effectId());
+                withheld.kind().needsSignOff() || withheld.kind() == WithheldKind.UNCHANGED_EFFECT;
             default -> false;
         };
     }
@@ -88,7 +96,7 @@ public record RetainedWorklists(List<Entry> entries, int incompleteEpoch) {
                         .map(entry -> entry.epoch < closure.epoch()
                                         && entry.decodeRecord() instanceof StreamRecord.Withheld withheld
                                         && closure.contains(withheld.requestId())
-                                ? new Entry(entry.offset, entry.epoch, entry.shardId, entry.record, closure.repairId())
+                                ? entry.withUndoingRepair(closure.repairId())
                                 : entry)
                         .toList(),
                 incompleteEpoch);
@@ -116,7 +124,7 @@ public record RetainedWorklists(List<Entry> entries, int incompleteEpoch) {
             while (byteCount > MAX_BYTES) {
                 Entry oldest = entries.remove();
                 byteCount -= oldest.getBytes();
-                incompleteEpoch = Math.max(incompleteEpoch, oldest.epoch);
+                incompleteEpoch = Math.max(incompleteEpoch, oldest.lastEpoch);
             }
         }
 

@@ -2,7 +2,14 @@ package dev.untaint.core.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.codec.ByteWriter;
+import dev.untaint.core.history.MemoryHistory;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.TraceId;
 import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
@@ -12,6 +19,7 @@ import org.junit.jupiter.api.Test;
 
 class RetainedWorklistsTest {
     private static final long REQUEST_ID = 7;
+    private static final long STEP_MILLIS = 1_800_000_000_000L;
 
     @Test
     void dropsTheOldestEntriesBeyondTheLimitAndFlagsTheirEpoch() {
@@ -25,6 +33,26 @@ class RetainedWorklistsTest {
                 .extracting(RetainedWorklists.Entry::epoch)
                 .containsExactly(2, 3);
         assertThat(worklists.incompleteEpoch()).isOne();
+    }
+
+    @Test
+    void keepsARepetitionWithTheTimeOfItsStep() {
+        RetainedWorklists worklists = collectRepetition(1);
+
+        assertThat(worklists.entries())
+                .extracting(RetainedWorklists.Entry::timeMillis)
+                .containsExactly(STEP_MILLIS);
+    }
+
+    @Test
+    void flagsTheLaterWorklistsThatMayListADroppedRepetition() {
+        var large =
+                new RetainedWorklists.Entry(Long.MAX_VALUE, 1, 1, 0, new byte[(int) RetainedWorklists.MAX_BYTES], 0, 0);
+
+        assertThat(collectRepetition(2)
+                        .addRecords(new RetainedWorklists(List.of(large), 0))
+                        .incompleteEpoch())
+                .isEqualTo(2);
     }
 
     @Test
@@ -55,8 +83,21 @@ class RetainedWorklistsTest {
                 .isEqualTo(5);
     }
 
+    /** Collects the repetition of an executed effect in epoch 1, by a child that was sent a minute before. */
+    private static RetainedWorklists collectRepetition(int lastEpoch) {
+        var history = new MemoryHistory(() -> new Topology(1, List.of(new ShardInfo(0, "shop", 0, 0))));
+        var request = new RequestInfo(Ids.create(STEP_MILLIS - 60_000, 0, false, 0), 1, "user", TraceId.NONE);
+        ByteWriter records = new ByteWriter();
+        records.writeBytes(StreamRecord.CODEC.encode(
+                new StreamRecord.Step(request, "", "k", "pay", STEP_MILLIS, 1, List.of(), null, 0, null)));
+        records.writeBytes(StreamRecord.CODEC.encode(new StreamRecord.Withheld(
+                1, 1, request.id(), "k", WithheldKind.UNCHANGED_EFFECT, "payout", 8, new byte[0])));
+        history.append(0, 1, records.toByteArray(), STEP_MILLIS);
+        return RetainedWorklists.collectRecords(history, lastEpoch, 0, history.getEndOffset());
+    }
+
     private static RetainedWorklists createWorklists(int epoch, byte[] record) {
-        return new RetainedWorklists(List.of(new RetainedWorklists.Entry(epoch, epoch, 0, record, 0)), 0);
+        return new RetainedWorklists(List.of(new RetainedWorklists.Entry(epoch, epoch, epoch, 0, record, 0, 0)), 0);
     }
 
     private static Closure createClosure(long memberId) {

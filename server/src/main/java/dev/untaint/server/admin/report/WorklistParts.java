@@ -4,12 +4,10 @@ import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.group.LogGroup;
 import dev.untaint.core.group.RetainedWorklists;
+import dev.untaint.core.group.StepTimes;
 import dev.untaint.core.history.History;
-import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.history.Index;
 import dev.untaint.core.history.Terms;
-import dev.untaint.core.record.Ids;
-import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.repair.EffectBatch;
@@ -25,48 +23,14 @@ import dev.untaint.server.admin.routing.AdminServices;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A group's parts of a worklist. They need no closure of the repair, and also have the records that have expired. */
 final class WorklistParts {
     private interface RecordVisitor {
-        /** {@code undoingRepairId} is that of {@link RetainedWorklists.Entry}, or 0. */
-        void visitRecord(ShardInfo shard, StreamRecord record, long offset, long undoingRepairId);
-    }
-
-    /** Finds the step of a {@link StreamRecord.Withheld} record, which is the last one of its request before it. */
-    private static final class StepTimes {
-        private final History history;
-        private final HistoryReader reader;
-        private long requestId = Ids.NONE;
-        private long lastOffset;
-        private long stepOffset;
-        private long timeMillis;
-
-        StepTimes(History history) {
-            this.history = history;
-            reader = history.createReader();
-        }
-
-        /** If the step has expired, it returns the time of the request. */
-        long findTimeMillis(StreamRecord.Withheld withheld, long offset) {
-            if (withheld.requestId() != requestId || offset < lastOffset) {
-                requestId = withheld.requestId();
-                timeMillis = Ids.getTimeMillis(requestId);
-                lastOffset = Math.min(offset, history.findFirstOffset(timeMillis));
-            }
-            stepOffset = HistoryReader.NONE;
-            reader.visitOffsets(Index.REQUEST, Terms.ofRequest(requestId), false, lastOffset, offset, found -> {
-                stepOffset = found;
-                return true;
-            });
-            lastOffset = offset;
-            StoredRecord stored = stepOffset == HistoryReader.NONE ? null : reader.readRecord(stepOffset);
-            if (stored != null && stored.record() instanceof StreamRecord.Step step) {
-                timeMillis = step.timeMillis();
-            }
-            return timeMillis;
-        }
+        /** {@code retained} is null for a record of the history. */
+        void visitRecord(ShardInfo shard, StreamRecord record, long offset, RetainedWorklists.@Nullable Entry retained);
     }
 
     private final AdminServices services;
@@ -99,18 +63,21 @@ final class WorklistParts {
             int lastEpoch = listsRepetitions ? services.local().readGroup(LogGroup::getEpoch) : getEpoch(context);
             GroupHistory repairs = services.openHistory();
             StepTimes times = new StepTimes(services.local().readGroup(LogGroup::getHistory));
-            return json -> forEachRecord(1, lastEpoch, (shard, record, offset, undoingRepairId) -> {
+            return json -> forEachRecord(1, lastEpoch, (shard, record, offset, retained) -> {
                 if (!(record instanceof StreamRecord.Withheld withheld)) {
                     return;
                 }
                 if (kindFilter.test(withheld.kind())) {
-                    long timeMillis = listsRepetitions ? times.findTimeMillis(withheld, offset) : 0;
+                    long timeMillis = retained != null
+                            ? retained.timeMillis()
+                            : listsRepetitions ? times.findTimeMillis(withheld, offset) : 0;
                     ObjectNode row = ResubmissionLists.convertWithheld(shard, withheld)
                             .put("status", Json.formatConstant(withheld.kind()))
                             .put(WorklistSection.EPOCH_MEMBER, withheld.epoch())
                             .put(WorklistSection.TIME_MEMBER, timeMillis);
-                    long repairId =
-                            undoingRepairId != 0 ? undoingRepairId : repairs.findUndoingRepairId(withheld.requestId());
+                    long repairId = retained != null && retained.undoingRepairId() != 0
+                            ? retained.undoingRepairId()
+                            : repairs.findUndoingRepairId(withheld.requestId());
                     Json.writeLine(json, RequestRows.addUndoingRepair(row, repairId));
                 }
             });
@@ -123,18 +90,14 @@ final class WorklistParts {
         Topology topology = services.local().readGroup(LogGroup::getTopology);
         for (int epoch = firstEpoch; epoch <= lastEpoch; epoch++) {
             history.find(Index.REPAIR, Terms.ofRepair(epoch), 0, history.getEndOffset(), stored -> {
-                visitor.visitRecord(topology.getShard(stored.shardId()), stored.record(), stored.offset(), 0);
+                visitor.visitRecord(topology.getShard(stored.shardId()), stored.record(), stored.offset(), null);
                 return true;
             });
         }
         for (RetainedWorklists.Entry entry :
                 services.local().readGroup(LogGroup::getRetainedWorklists).entries()) {
             if (firstEpoch <= entry.epoch() && entry.epoch() <= lastEpoch) {
-                visitor.visitRecord(
-                        topology.getShard(entry.shardId()),
-                        entry.decodeRecord(),
-                        entry.offset(),
-                        entry.undoingRepairId());
+                visitor.visitRecord(topology.getShard(entry.shardId()), entry.decodeRecord(), entry.offset(), entry);
             }
         }
     }
