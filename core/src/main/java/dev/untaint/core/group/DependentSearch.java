@@ -155,7 +155,9 @@ final class DependentSearch {
     }
 
     private boolean exceedsLimit() {
-        return readRecordCount > MAX_READ_RECORDS || readAddCount > MAX_READ_ADDS;
+        return readRecordCount > MAX_READ_RECORDS
+                || readAddCount > MAX_READ_ADDS
+                || foundIds.size() > BoundedIds.MAX_COUNT;
     }
 
     private void visitSteps(
