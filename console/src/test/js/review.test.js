@@ -15,7 +15,7 @@ import {
 } from "./script-fixture.js";
 
 /** Each sample must be right. There are several, since a periodic trace can hide a stale preview in one of them. */
-const DIALOG_SAMPLE_COUNT = 3;
+const DIALOG_SAMPLE_COUNT = 20;
 
 /** Plans the repair of one write by a new principal. @param {string} principal also the key of the write */
 async function createPlan(principal) {
