@@ -1,12 +1,16 @@
-# A delayed effect whose request has expired cannot be cancelled (open)
+# A delayed effect whose request had expired could not be cancelled
 
 **Found by** a model, as a relative of `old-pending-child-cannot-be-undone.md`.
 
-**Symptom.** A forged effect with a delay above the retention is held by a containment. A repair by principal is `done` and leaves it, and the lift executes it.
+**Symptom.** A forged effect with a delay above the retention was held by a containment. A repair by principal was `done` and left it, and the lift executed it.
 
-**Cause.** A repair cancels the effects of its members, and a request past the retention cannot be one.
+**Cause.** A repair cancelled only the effects of its members, and a request past the retention cannot be one.
 
-**Not fixed; no attempt was built.** The fix for children does not carry over. A child is a request of its own, and one without a step is dropped whole. An effect is a part of a request whose writes stay, so cancelling it
-would undo that request in part, such as a payout without its debit, and no plan would show that. An operator needs a way to list and cancel single effects, which does not exist.
+**Fix.** The commit of a repair by principal without `from` carries the principal and the start. Each shard then attempts none of that principal's older effects, and removes them before it finishes (`ExpiredEffects`).
+The request keeps its writes, such as the debit of a payout, so the effect also goes on the worklist, as `expired_request_effect`.
 
-**Test.** `ExpiredSenderTest.repairCancelsADelayedEffect` is an expected failure.
+**Cost.** Two components in `StreamMessage.Commit`, one `WithheldKind`, and one scan of each shard's pending effects in such a repair.
+
+**Limits.** A pending effect has no trace id and no root call. So a selector with `trace_ids` misses it, and `service` and `handler` do not narrow this. The plan omits it.
+
+**Tests.** `ExpiredSenderTest`, `LateWithheldEffectTest.worklistHasTheCancelledEffectOfAnExpiredRequest`.

@@ -10,11 +10,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.faults.ExpectedFailure;
+import dev.untaint.simulator.cluster.DurableRecord;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Responder;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,6 +49,9 @@ class ExpiredSenderTest {
                 .as("the held children after the repair")
                 .isZero();
         assertThat(liftAndCountDeliveries()).isZero();
+        assertThat(streamRecords(StreamRecord.RequestInterrupted.class))
+                .as("the children that are listed for an administrator")
+                .hasSize(1);
     }
 
     @Test
@@ -104,15 +114,113 @@ class ExpiredSenderTest {
         assertThat(liftAndCountDeliveries()).isOne();
     }
 
-    @Test
-    @ExpectedFailure(message = "the executed effects")
-    void repairCancelsADelayedEffect() {
+    /** At the repair, the effect is not yet due, or held. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 15_000})
+    void repairCancelsADelayedEffect(long containmentMillis) {
         scenario.runCommand(FORGER, A, emitPayout("receipt", DELAY_MILLIS));
         containForgerAfterTheRetention();
+        scenario.runFor(containmentMillis);
 
         repairForger(true);
 
         assertThat(liftAndCountDeliveries()).as("the executed effects").isZero();
+    }
+
+    @Test
+    void shardThatWasDownDuringTheRepairCancelsItsDueEffect() {
+        scenario.runCommand(FORGER, A, emitPayout("receipt", DELAY_MILLIS));
+        scenario.runFor(RETENTION_MILLIS + 10_000);
+        scenario.getShard(A).getProcess().crash();
+        createRepair(true, null);
+        scenario.runFor(DELAY_MILLIS);
+
+        scenario.getShard(A).restart(SimulatedStore.Recovery.INTACT);
+        scenario.waitForDone();
+        scenario.runFor(5_000);
+
+        assertThat(countDeliveries()).isZero();
+    }
+
+    @Test
+    void repairResolvesTheEffectsOfAnExpiredRequestAndOfItsRetainedChildOnce() {
+        scenario.runCommand(
+                FORGER,
+                A,
+                emitPayout("expired", 2 * DELAY_MILLIS),
+                sendChild(B, RETENTION_MILLIS, emitPayout("member", DELAY_MILLIS)));
+        containForgerAfterTheRetention();
+
+        repairForger(true);
+
+        assertThat(streamRecords(StreamRecord.EffectResolved.class))
+                .extracting(StreamRecord.EffectResolved::status)
+                .containsExactly(EffectStatus.CANCELLED, EffectStatus.CANCELLED);
+        assertThat(streamRecords(StreamRecord.Withheld.class)).singleElement().satisfies(withheld -> {
+            assertThat(withheld.kind()).isEqualTo(WithheldKind.EXPIRED_REQUEST_EFFECT);
+            assertThat(withheld.payload()).asString(StandardCharsets.UTF_8).isEqualTo("expired");
+        });
+        assertThat(liftAndCountDeliveries()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repairKeepsAnEffectOfAnotherPrincipalOrBeforeAnExplicitStart(boolean hasDefaultStart) {
+        scenario.runCommand(hasDefaultStart ? USER : FORGER, A, emitPayout("receipt", DELAY_MILLIS));
+        containForgerAfterTheRetention();
+
+        repairForger(hasDefaultStart);
+
+        assertThat(liftAndCountDeliveries()).isOne();
+    }
+
+    @Test
+    void repairThatIsResolvedToIdsCancelsADelayedEffect() {
+        scenario.runCommand(FORGER, A, emitPayout("receipt", DELAY_MILLIS));
+
+        assertThat(countDeliveriesAfterResolvedRepair()).isZero();
+    }
+
+    @Test
+    @ExpectedFailure(message = "the effects of the child")
+    void repairThatIsResolvedToIdsDropsAHeldChild() {
+        scenario.runCommand(FORGER, A, sendChild(B, DELAY_MILLIS, EMIT));
+
+        assertThat(countDeliveriesAfterResolvedRepair())
+                .as("the effects of the child")
+                .isZero();
+    }
+
+    @Test
+    @ExpectedFailure(message = "the members")
+    void planHasADroppedChild() {
+        scenario.runCommand(FORGER, A, sendChild(B, DELAY_MILLIS, EMIT));
+        containForgerAfterTheRetention();
+
+        repairForger(true);
+
+        assertThat(scenario.getCluster()
+                        .getDurableState()
+                        .getRepairs()
+                        .getFirst()
+                        .findCommit())
+                .extracting(commit -> commit.counts().taintedRequests())
+                .as("the members")
+                .isEqualTo(1L);
+    }
+
+    private int countDeliveriesAfterResolvedRepair() {
+        containForgerAfterTheRetention();
+        createRepair(true, new long[0]);
+        scenario.waitForDone();
+        return liftAndCountDeliveries();
+    }
+
+    private <R extends StreamRecord> Stream<R> streamRecords(Class<R> type) {
+        return scenario.getCluster().getDurableState().getRecords().stream()
+                .map(DurableRecord::record)
+                .filter(type::isInstance)
+                .map(type::cast);
     }
 
     private void containForgerAfterTheRetention() {
@@ -126,6 +234,12 @@ class ExpiredSenderTest {
     }
 
     private void repairForger(boolean hasDefaultStart) {
+        createRepair(hasDefaultStart, null);
+        scenario.waitForDone();
+        scenario.runFor(1_000);
+    }
+
+    private void createRepair(boolean hasDefaultStart, long @Nullable [] requestIds) {
         scenario.getSimulation()
                 .getAdministrator()
                 .createRepair(
@@ -135,7 +249,7 @@ class ExpiredSenderTest {
                                     FORGER,
                                     fromMillis,
                                     nowMillis,
-                                    null,
+                                    requestIds,
                                     null,
                                     null,
                                     null,
@@ -143,8 +257,6 @@ class ExpiredSenderTest {
                         },
                         true,
                         _ -> {});
-        scenario.waitForDone();
-        scenario.runFor(1_000);
     }
 
     private int liftAndCountDeliveries() {

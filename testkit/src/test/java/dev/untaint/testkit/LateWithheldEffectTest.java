@@ -28,6 +28,7 @@ class LateWithheldEffectTest {
     private static final CommandRef<Long, Void> ORDER = CommandRef.of("shop", "order", Long.class);
     private static final CommandRef<Long, Void> SETTLE = CommandRef.of("shop", "settle", Long.class);
     private static final CommandRef<Long, Void> PAY = CommandRef.of("shop", "pay", Long.class);
+    private static final CommandRef<Long, Void> PAY_LATER = CommandRef.of("shop", "pay_later", Long.class);
     private static final EffectType<Long> PAYOUT = new EffectType<>("payout", Long.class);
     private static final Field<Long> RATE = Field.int64("rate");
     private static final Duration POLL_DELAY = Duration.ofMillis(500);
@@ -62,6 +63,10 @@ class LateWithheldEffectTest {
                         }
                     })
                     .voidCommand(PAY, (context, cents) -> context.emit(PAYOUT, cents), HandlerOption.PUBLIC)
+                    .voidCommand(
+                            PAY_LATER,
+                            (context, cents) -> context.emit(PAYOUT, cents, Duration.ofDays(1)),
+                            HandlerOption.PUBLIC)
                     .effect(PAYOUT, (_, _) -> isPaid.set(true))
                     .build());
         }
@@ -125,6 +130,29 @@ class LateWithheldEffectTest {
                     .containsExactly("irreversible 9");
             JsonNode signed = admin.post(path + "/worklist/sign-offs", Map.of("all", true, "note", "reversed"));
             assertThat(signed.path("open").asInt()).isZero();
+        }
+    }
+
+    @Test
+    void worklistHasTheCancelledEffectOfAnExpiredRequest() throws Exception {
+        ClusterSpec.Builder spec =
+                ClusterSpec.builder("shop").service("shop", 1).settings(Map.of("retention_seconds", 10));
+        try (TestCluster cluster = TestCluster.start(directory, new Shop(), spec)) {
+            AdminClient admin = cluster.getAdminClient();
+            cluster.call("attacker", PAY_LATER, "shop", 9L);
+            ProcessCluster.waitUntil(
+                    "the expiry of the request",
+                    () -> admin.getList("/v1/history").isEmpty());
+            cluster.call("attacker", SET_RATE, "shop", 9L);
+
+            String path = AdminClient.getRepairPath(cluster.repair(new Selector("attacker", null, null, null, null))
+                    .getId());
+
+            assertThat(admin.getList(path + "/worklist?open=true"))
+                    .map(row -> row.path("status").asString() + " "
+                            + row.path("payload").asLong())
+                    .containsExactly("expired_request_effect 9");
+            assertThat(admin.get("/v1/status").path("pending_effects").asLong()).isZero();
         }
     }
 

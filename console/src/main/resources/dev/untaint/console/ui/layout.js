@@ -20,6 +20,7 @@ const STATUSES_BY_SEVERITY = [
       "compensated_effect",
       "new_effect",
       "undone_effect",
+      "expired_request_effect",
       "conflicting_write",
       "reordered_write",
     ],

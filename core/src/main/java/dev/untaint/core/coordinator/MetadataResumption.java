@@ -43,8 +43,7 @@ final class MetadataResumption {
             Repair.Committed commit = repair.findCommit();
             if (commit != null && commit.epoch() == request.epoch()) {
                 found = new CommittedRepair(
-                        new StreamMessage.Commit(
-                                commit.epoch(), repair.id(), repair.selector().getEndMillis()),
+                        StreamMessage.Commit.create(commit.epoch(), repair.id(), repair.selector()),
                         commit.attempt(),
                         commit.counts().taintedRequests(),
                         null);

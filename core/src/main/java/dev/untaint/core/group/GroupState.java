@@ -190,8 +190,7 @@ final class GroupState {
         if (decision.committed()) {
             Closure closure = prepared.closure();
             committed.add(prepared);
-            commits.add(new StreamMessage.Commit(
-                    closure.epoch(), closure.repairId(), closure.selector().getEndMillis()));
+            commits.add(StreamMessage.Commit.create(closure.epoch(), closure.repairId(), closure.selector()));
             selectSavedRun(Stamp.ZERO);
         }
         prepared = null;

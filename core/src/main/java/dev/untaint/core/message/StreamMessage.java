@@ -14,6 +14,7 @@ import dev.untaint.core.repair.Evaluation;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.LiveLoad;
 import dev.untaint.core.repair.Policy;
+import dev.untaint.core.repair.Selector;
 import dev.untaint.core.repair.WorkShare;
 import dev.untaint.core.resubmission.Candidate;
 import dev.untaint.core.resubmission.FieldWrites;
@@ -220,8 +221,36 @@ public sealed interface StreamMessage extends ShardMessage {
         }
     }
 
-    /** After it activates {@code epoch}, a shard creates only ids that are later than {@code selectorEndMillis}. */
-    record Commit(int epoch, long repairId, long selectorEndMillis) {}
+    /**
+     * After it activates {@code epoch}, a shard creates only ids that are later than {@code selectorEndMillis}.
+     *
+     * @param principal present if the selector would match all its requests before {@code expiredBeforeMillis}
+     * @param expiredBeforeMillis the selector omits earlier requests only because of the retention; else 0
+     */
+    record Commit(
+            int epoch,
+            long repairId,
+            long selectorEndMillis,
+            @Since(7) @Nullable String principal,
+            @Since(7) long expiredBeforeMillis) {
+        public Commit(int epoch, long repairId, long selectorEndMillis) {
+            this(epoch, repairId, selectorEndMillis, null, 0);
+        }
+
+        /**
+         * A pending effect has no trace id and no root call, so other components of {@code selector} are not tested.
+         */
+        public static Commit create(int epoch, long repairId, Selector selector) {
+            boolean startsAtRetention =
+                    selector.fromMillis() != 0 && selector.fromMillis() == selector.defaultFromMillis();
+            return new Commit(
+                    epoch,
+                    repairId,
+                    selector.getEndMillis(),
+                    startsAtRetention && selector.traceIds() == null ? selector.principal() : null,
+                    startsAtRetention ? Math.min(selector.fromMillis(), selector.toMillis() + 1) : 0);
+        }
+    }
 
     /**
      * A feed starts empty, and replaces any feed with another id.

@@ -1,6 +1,6 @@
 package dev.untaint.core.record;
 
-/** Why a resubmission or a new run did not execute an effect or a write. The ordinals are part of the format. */
+/** Why an effect or a write was not executed. The ordinals are part of the format. */
 public enum WithheldKind {
     UNCHANGED_EFFECT,
     CHANGED_EFFECT,
@@ -10,7 +10,9 @@ public enum WithheldKind {
     CONFLICTING_WRITE,
     NEW_EFFECT,
     /** The write was made, but after one of its own request that had followed it in the first run. */
-    REORDERED_WRITE;
+    REORDERED_WRITE,
+    /** A repair has cancelled the effect, but cannot undo its request, which is past the retention. */
+    EXPIRED_REQUEST_EFFECT;
 
     public boolean isEffect() {
         return this != SUPERSEDED_WRITE && this != CONFLICTING_WRITE && this != REORDERED_WRITE;
@@ -18,6 +20,9 @@ public enum WithheldKind {
 
     /** Returns whether a person must decide about the effect. */
     public boolean needsSignOff() {
-        return this == CHANGED_EFFECT || this == COMPENSATED_EFFECT || this == NEW_EFFECT;
+        return this == CHANGED_EFFECT
+                || this == COMPENSATED_EFFECT
+                || this == NEW_EFFECT
+                || this == EXPIRED_REQUEST_EFFECT;
     }
 }

@@ -9,6 +9,7 @@ import dev.untaint.core.repair.Policy;
 import dev.untaint.core.repair.WorkShare;
 import dev.untaint.core.shard.outbox.OutboxHost;
 import dev.untaint.core.shard.repair.RepairHost;
+import dev.untaint.core.store.StoredEffect;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -27,13 +28,18 @@ final class SessionUpcalls implements OutboxHost, RepairHost {
     }
 
     @Override
+    public long getExpiredBeforeMillis() {
+        return session.repair.getExpiredBeforeMillis();
+    }
+
+    @Override
     public boolean isHoldingCommands() {
         return session.repair.isHoldingCommands();
     }
 
     @Override
-    public boolean isMemberEffect(long effectId) {
-        return session.repair.isMemberEffect(effectId);
+    public boolean isMemberEffect(StoredEffect effect) {
+        return session.repair.isMemberEffect(effect);
     }
 
     @Override

@@ -25,6 +25,7 @@ const MEANINGS_BY_STATUS = new Map([
   ["compensated_effect", "Withheld, not executed again: the repair compensated it."],
   ["new_effect", "Withheld, not executed: the original request did not emit it."],
   ["undone_effect", "On an earlier worklist, and now undone: do not execute it, and reverse it if it is in effect."],
+  ["expired_request_effect", "Cancelled, not executed. Its request is past the retention, and keeps its writes."],
 ]);
 
 /** @type {Field[]} */

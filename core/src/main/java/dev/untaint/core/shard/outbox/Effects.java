@@ -338,7 +338,7 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         String type = entry.stored.emit().type();
         if (host.isKeyDraining(entry.stored.key())) {
             draining.add(entry);
-        } else if (host.isMemberEffect(entry.id)) {
+        } else if (host.isMemberEffect(entry.stored)) {
             retryLater(entry); // The repair removes it.
         } else if (holds.needsCheck(entry.clearedPolicyVersion)) {
             waiting.getBacklog(entry).onDeferred();

@@ -342,6 +342,10 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
         long position = session.stream.append(new StreamRecord.SendCompleted(entry.id, outcome));
         if (outcome.isInterruption()) {
             interruptedChildren.add(ChildSummary.create(entry.child, entry.send), interruptionReason);
+        } else if (outcome == Outcome.REQUEST_UNDONE && Ids.getTimeMillis(entry.id) < host.getExpiredBeforeMillis()) {
+            interruptedChildren.add(
+                    ChildSummary.create(entry.child, entry.send),
+                    "a repair has dropped it, but its sender is past the retention and keeps its writes");
         }
         if (entry.child.rerun() != null) {
             host.onRerunEnded(entry.child, entry.send, outcome);

@@ -4,6 +4,7 @@ import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.repair.Policy;
+import dev.untaint.core.store.StoredEffect;
 import it.unimi.dsi.fastutil.longs.LongSet;
 
 /** What the outboxes need to know of the shard's calls and repairs. */
@@ -19,11 +20,14 @@ public interface OutboxHost {
      */
     void lookUpRequest(RequestInfo request, int epoch, long earliestStartMillis, LookupListener listener);
 
+    /** Returns the time before which a repair cannot have traced a send, or 0. */
+    long getExpiredBeforeMillis();
+
     /** Returns whether a repair holds commands, and therefore effects. */
     boolean isHoldingCommands();
 
     /** Returns whether the activated repair has yet to resolve the effect. */
-    boolean isMemberEffect(long effectId);
+    boolean isMemberEffect(StoredEffect effect);
 
     Policy getPolicy();
 

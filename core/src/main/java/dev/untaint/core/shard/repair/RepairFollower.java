@@ -16,6 +16,7 @@ import dev.untaint.core.shard.outbox.Outbox;
 import dev.untaint.core.shard.stream.RecoveredState;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
+import dev.untaint.core.store.StoredEffect;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -64,6 +65,7 @@ public final class RepairFollower {
     private int finishedEpoch;
     private long changedFields;
     private long progress;
+    private long expiredBeforeMillis;
 
     private boolean caughtUp;
     private boolean workStarted;
@@ -101,6 +103,11 @@ public final class RepairFollower {
         return finishedEpoch;
     }
 
+    /** Returns the latest {@link Commit#expiredBeforeMillis} that this session has seen, or 0. */
+    public long getExpiredBeforeMillis() {
+        return expiredBeforeMillis;
+    }
+
     public boolean isCaughtUp() {
         return caughtUp;
     }
@@ -123,8 +130,9 @@ public final class RepairFollower {
         return feedRestarted || feed.isObserved(key, reads);
     }
 
-    public boolean isMemberEffect(long effectId) {
-        return work != null && work.resolver.isUnresolved(effectId);
+    public boolean isMemberEffect(StoredEffect effect) {
+        return work != null
+                && (work.resolver.isUnresolved(effect.emit().effectId()) || work.expiredEffects.matchesEffect(effect));
     }
 
     /** Brings an unlocked key to the current epoch. Returns false if the caller must wait. */
@@ -161,6 +169,9 @@ public final class RepairFollower {
             return;
         }
         context.lossMillis = Math.max(context.lossMillis, next.lossMillis());
+        for (Commit commit : next.commits()) {
+            expiredBeforeMillis = Math.max(expiredBeforeMillis, commit.expiredBeforeMillis());
+        }
         host.onKeyDrain(next.layout().drain());
         Feed nextFeed = next.feed();
         Stamp nextFeedId = nextFeed == null || nextFeed.epoch() <= loadedEpoch ? null : nextFeed.id();
@@ -264,7 +275,7 @@ public final class RepairFollower {
             session.stream.append(new StreamRecord.Activation(next, commit.repairId()));
         }
         loadedEpoch = next;
-        work = new RepairWork(this, next, committed);
+        work = new RepairWork(this, commit, committed);
         workStarted = false;
     }
 

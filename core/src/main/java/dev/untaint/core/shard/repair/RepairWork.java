@@ -1,5 +1,6 @@
 package dev.untaint.core.shard.repair;
 
+import dev.untaint.core.message.StreamMessage.Commit;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
@@ -12,6 +13,7 @@ final class RepairWork {
 
     final Compensations compensations;
     final EffectResolver resolver;
+    final ExpiredEffects expiredEffects;
 
     private final RepairFollower repair;
     private final SessionScope session;
@@ -24,18 +26,19 @@ final class RepairWork {
     private boolean sendsChecked;
     private boolean finished;
 
-    RepairWork(RepairFollower repair, int epoch, StagedFeed feed) {
+    RepairWork(RepairFollower repair, Commit commit, StagedFeed feed) {
         this.repair = repair;
         session = repair.session;
         context = repair.context;
         this.startMillis = context.getMonotonicMillis();
-        this.epoch = epoch;
+        epoch = commit.epoch();
         this.feed = feed;
         feed.stopPrefetch();
         pacer = new RepairPacer(repair, this::runWork);
         compensations = new Compensations(repair, epoch, feed);
         sweep = new Sweep(repair, feed.getCompensations(), compensations, pacer);
         resolver = new EffectResolver(repair, epoch, feed.getEffects(), pacer);
+        expiredEffects = new ExpiredEffects(repair, commit, resolver);
     }
 
     void start() {
@@ -44,6 +47,7 @@ final class RepairWork {
         session.schedule(0, () -> {
             repair.host.discardQueryAttemptsBefore(epoch);
             sweep.start();
+            expiredEffects.start();
             repair.outbox.dropUndoneEntries(epoch, () -> {
                 sendsChecked = true;
                 finishIfDone();
@@ -68,7 +72,7 @@ final class RepairWork {
     }
 
     private void finishIfDone() {
-        if (!finished && sendsChecked && !feed.hasCompensations() && resolver.isDone()) {
+        if (!finished && sendsChecked && !feed.hasCompensations() && resolver.isDone() && expiredEffects.isDone()) {
             finished = true;
             feed.close();
             LOG.info(

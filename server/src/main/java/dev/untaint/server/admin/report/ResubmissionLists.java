@@ -49,7 +49,12 @@ public final class ResubmissionLists {
 
     public void register(RoutesConfig routes) {
         registerPart(routes, REQUESTS, StreamRecord.Resubmitted.class, ResubmissionLists::convertResult);
-        registerPart(routes, WITHHELD, StreamRecord.Withheld.class, ResubmissionLists::convertWithheld);
+        registerPart(
+                routes,
+                WITHHELD,
+                StreamRecord.Withheld.class,
+                (shard, record) ->
+                        record.kind() == WithheldKind.EXPIRED_REQUEST_EFFECT ? null : convertWithheld(shard, record));
         registerList(routes, REQUESTS, "handler", "status", "reason", RequestRows.UNDOING_REPAIR_COLUMN);
         registerList(routes, WITHHELD, "kind", "field", "effect_id", "type", "payload");
     }

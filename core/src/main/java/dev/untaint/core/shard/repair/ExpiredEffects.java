@@ -1,0 +1,109 @@
+package dev.untaint.core.shard.repair;
+
+import dev.untaint.core.message.StreamMessage.Commit;
+import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.WithheldKind;
+import dev.untaint.core.repair.FeedItem.MemberEffect;
+import dev.untaint.core.shard.outbox.Effects;
+import dev.untaint.core.shard.stream.SessionScope;
+import dev.untaint.core.shard.stream.ShardContext;
+import dev.untaint.core.shard.stream.TableScan;
+import dev.untaint.core.store.StoredEffect;
+import dev.untaint.core.store.Table;
+
+/**
+ * Removes the pending effects of the requests that a repair by principal omits only because they are past the
+ * retention. Those requests keep their writes, so each effect goes on the worklist. After a crash the scan starts
+ * again.
+ */
+final class ExpiredEffects {
+    private static final long RETRY_MILLIS = 100;
+
+    private final RepairFollower repair;
+    private final SessionScope session;
+    private final ShardContext context;
+    private final Commit commit;
+    private final EffectResolver resolver;
+    private boolean done;
+
+    ExpiredEffects(RepairFollower repair, Commit commit, EffectResolver resolver) {
+        this.repair = repair;
+        session = repair.session;
+        context = repair.context;
+        this.commit = commit;
+        this.resolver = resolver;
+        done = commit.principal() == null;
+    }
+
+    boolean isDone() {
+        return done;
+    }
+
+    boolean matchesEffect(StoredEffect effect) {
+        return effect.principal().equals(commit.principal())
+                && Ids.getTimeMillis(effect.requestId()) < commit.expiredBeforeMillis()
+                && Ids.getTimeMillis(effect.emit().effectId()) <= commit.selectorEndMillis();
+    }
+
+    void start() {
+        if (!done) {
+            readPage(Ids.NONE);
+        }
+    }
+
+    private void readPage(long afterId) {
+        session.stream.awaitDurable(
+                session.stream.getLastPosition(),
+                () -> new TableScan<>(
+                                session, context.store, Table.EFFECT, (_, value) -> StoredEffect.CODEC.decode(value))
+                        .readPage(afterId, this::processPage));
+    }
+
+    private void processPage(TableScan.Page<StoredEffect> page) {
+        if (!session.isDispatching(context.getMonotonicMillis())) {
+            session.schedule(RETRY_MILLIS, () -> processPage(page));
+            return;
+        }
+        for (StoredEffect effect : page.entries) {
+            // An old request can still be a member: a delayed child, or one just before the selector's start.
+            if (matchesEffect(effect)
+                    && context.ownsKey(effect.key())
+                    && !resolver.isUnresolved(effect.emit().effectId())) {
+                removeEffect(effect);
+            }
+        }
+        repair.addProgress();
+        if (page.isFull()) {
+            readPage(page.lastId);
+        } else {
+            done = true;
+        }
+    }
+
+    private void removeEffect(StoredEffect effect) {
+        Op.Emit emit = effect.emit();
+        Effects.State state = repair.effects.getState(emit.effectId());
+        if (state == Effects.State.EXECUTED) {
+            return;
+        }
+        EffectStatus status = state == Effects.State.NOT_ATTEMPTED ? EffectStatus.CANCELLED : EffectStatus.UNKNOWN;
+        if (status == EffectStatus.CANCELLED) {
+            // One append cannot hold the largest payload twice. A crash can repeat this record, and a worklist ignores
+            // that.
+            session.stream.append(new StreamRecord.Withheld(
+                    commit.epoch(),
+                    effect.requestId(),
+                    effect.requestId(),
+                    effect.key(),
+                    WithheldKind.EXPIRED_REQUEST_EFFECT,
+                    emit.type(),
+                    emit.effectId(),
+                    emit.payload()));
+        }
+        var member = new MemberEffect(emit.effectId(), effect.requestId(), emit.type(), emit.payload());
+        repair.effects.remove(emit.effectId(), session.stream.append(member.resolve(commit.epoch(), status)));
+    }
+}
