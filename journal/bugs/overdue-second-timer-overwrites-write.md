@@ -8,6 +8,6 @@ Found by the model-written report `resubmit2`. The first fix for [recurring jobs
 
 **Fix.** A timer is ordinary only if it has the key and handler of a dropped request, and would have been due after the resubmission. The simulator's `RequestLineage.mayBeOrdinary` checks both.
 
-**Cost.** A job's overdue periods can conflict again. An ordinary period still runs late, so it can overwrite a write made after the resubmission, like a timer after an outage.
+**Cost.** A job's overdue periods can conflict again. An ordinary period still runs late, so it [can overwrite a write made after the resubmission](ordinary-period-overwrites-later-write.md), like a timer after an outage.
 
 **Tests.** `RecurringJobResubmissionTest.keepsAWriteThatFollowedTheDueTimeOfAnOverduePeriod` and `keepsAWriteThatFollowedTheDueTimeOfASecondTimerWithAnotherTarget`.

@@ -9,6 +9,6 @@ Found by the model-written report `resubmit2`. The first fix for [recurring jobs
 **Fix.** Each child inherits the number of attempted effects' sites with which its ancestors have paired an emit. It is ordinary only if that covers all of them, and if it has the key and handler of a
 dropped request. A call that has neither written nor emitted only polls, and its child keeps the guard. The simulator's `ResubmissionInvariant` checks all three.
 
-**Cost.** `Rerun` and `ChildSite` gain `pairedSiteCount` in schema version 6. Older records read as 0, which keeps the guard. A job whose callee emits its effects keeps the guard too.
+**Cost.** `Rerun` and `ChildSite` gain `pairedSiteCount` in schema version 6. Older records read as 0, which keeps the guard. A job whose callee emits its effects [kept the guard too](job-with-callees-keeps-guard.md).
 
 **Tests.** `RecurringJobResubmissionTest.withholdsALaterPeriodsEmitIfTheNewRunOmittedAnExecutedEffect` and `withholdsTheNewEffectOfARequestThatOnlyPolls`.

@@ -1,14 +1,16 @@
 # A restored timer for a fixed time failed at a write that preceded that time
 
-Found by the model-written report `resubmit2`.
+Found by the model-written report `resubmit2`. It is fixed for a time that is still ahead.
 
 **Symptom.** An auction sent its closing with the delay `deadline - now()`. After a resubmission, a bid before the deadline failed the closing with a write conflict.
 
 **Cause.** The due time was the first run's send time plus the new run's delay, which is shorter.
 
-**Fix.** A timer with its counterpart's input, and a shorter delay that ends within 1 s of the counterpart's due time, counts from that due time. If the fixed time has passed, the new delay does not show
-that, and the timer still counts from the first send.
+**Fix.** A timer with its counterpart's input, and a shorter delay that ends within 1 s of the counterpart's due time, counts from that due time.
+
+**Open.** If the fixed time has passed, the handler passes the delay 0, and the timer counts from the first send. It fails at a write before that time, and is listed. A handler also passes 0 if only the forged value
+had caused the first delay. Counting from the first due time would let that timer overwrite a later write, unlisted.
 
 **Cost.** `PriorDescendant` gains `delayMillis` in schema version 6. Older records read as 0, and keep the old estimate.
 
-**Test.** `RestoredDueTimeTest`.
+**Test.** `RestoredDueTimeTest`. `countsFromAFixedTimeThatHasPassed` is expected to fail.

@@ -11,8 +11,16 @@ failed the next period with a write conflict, which ended the job. Once the repa
 
 **Failed attempt.** A wider rule also covered overdue periods, and ignored the earlier effects. It caused [a second payout](polling-resubmission-pays-twice.md) and [a lost write](overdue-second-timer-overwrites-write.md).
 
-**Open.** The dropped period and the overdue ones put their effects on the worklist, and a conflicting write fails one, which ends the job. The history cannot tell such a period from the last stage of a
-deadline, which must not overwrite that write. They take as long as the job had been down. All later periods do the same if an attempted effect has no emit in its place on the key of a sending step,
-as when a callee emits it: a caller does not learn of its callee's pairings. So do those of a job that writes and emits only in callees, which counts as polling.
+**Open.** The dropped period and the overdue ones put their effects on the worklist, and a conflicting write fails one, which ends the job. They take as long as the job had been down.
+The history cannot tell such a period from a stage of a deadline, which must not overwrite that write. These options were reasoned about, not built:
 
-**Tests.** `RecurringJobResubmissionTest`. `continuesAJobAfterAWriteThatConflictsWithAnOverduePeriod` and `executesTheLaterChargesOfAJobWhoseCalleeEmitsThem` are expected to fail.
+| option | why not |
+|---|---|
+| Let a period overwrite writes that follow the resubmission | A deadline's overdue stage would overwrite them too, and no list would show that. |
+| Do so only in a step that sends the next period | So does each stage but the last of a longer deadline. |
+| Discard the period's writes, but keep its send | The next period would run without the writes that it reads. |
+| Shorten the delays until the job has its first schedule | Child requests would start before their delay, and a polling request would use up its attempts at once. |
+
+[A job whose callees write or emit](job-with-callees-keeps-guard.md) was a second open case.
+
+**Tests.** `RecurringJobResubmissionTest`. `continuesAJobAfterAWriteThatConflictsWithAnOverduePeriod` is expected to fail.

@@ -15,4 +15,4 @@ Until the retry is ordered, the undoing repair's resubmission skips the request 
 
 **Cost.** `SkipReason` gains `RETRY_PENDING`. `Policy.ResubmissionOrder` gains `retryRepairIds` in schema version 5. The undoing repair must be resubmitted after the retry, or again if it was resubmitted between the retry's repair and its resubmission.
 
-**Test.** `ContainAndResubmitTest.retriesAFailedRequestThatAnotherRepairUndidFirst`.
+**Test.** `ContainAndResubmitTest.retriesAFailedRequestThatAnotherRepairUndidFirst`. `RetryPendingTest` shows that `retry_pending` ends with these steps after other orders too.

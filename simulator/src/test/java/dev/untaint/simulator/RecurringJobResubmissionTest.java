@@ -8,12 +8,14 @@ import static dev.untaint.simulator.Scenario.set;
 import static dev.untaint.simulator.workload.Program.createCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.cluster.DurableRecord;
+import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.ServiceKey;
@@ -115,7 +117,6 @@ class RecurringJobResubmissionTest extends ResubmissionTestBase {
     }
 
     @Test
-    @ExpectedFailure(message = "the number of executed charges")
     void executesTheLaterChargesOfAJobWhoseCalleeEmitsThem() {
         runTainted(B, sendNext(createJob(B, B, Scenario.call(createCommand(A, CHARGE)))));
         scenario.runFor(PERIOD_MILLIS + 1_000);
@@ -126,6 +127,109 @@ class RecurringJobResubmissionTest extends ResubmissionTestBase {
         scenario.runFor((PERIOD_COUNT + 1) * PERIOD_MILLIS);
         scenario.assertPromisesHold();
         assertThat(countDeliveries()).as("the number of executed charges").isEqualTo(PERIOD_COUNT - 1);
+    }
+
+    /** The first attempt of the first period loses its callee's reply, so the second gets the recorded one. */
+    @Test
+    void countsThePairedEmitOfACalleeWhoseReplyIsRepeated() {
+        runTainted(B, sendNext(createJob(B, B, Scenario.call(createCommand(A, CHARGE)))));
+        scenario.runFor(PERIOD_MILLIS + 1_000);
+        repairAndWait(0);
+        resubmitRepair(1);
+        Scenario.Hold reply = scenario.holdMessages(envelope -> envelope.message() instanceof CallMessage.Reply);
+        reply.waitForMessage();
+
+        scenario.getShard(B).getProcess().crash();
+        reply.discard();
+        scenario.runFor(1_000);
+        scenario.getShard(B).restart(SimulatedStore.Recovery.INTACT);
+
+        scenario.runFor((PERIOD_COUNT + 1) * PERIOD_MILLIS);
+        scenario.assertPromisesHold();
+        assertThat(countDeliveries()).isEqualTo(PERIOD_COUNT - 1);
+    }
+
+    @Test
+    void runsTheLaterPeriodsOfAJobThatWritesOnlyInACalleeAsOrdinaryRequests() {
+        Instruction work = Scenario.call(createCommand(B, Scenario.call(createCommand(A, set(0)))));
+        runTainted(CONFIG, sendNext(createCommand(B, work, sendNext(createCommand(B, work, CHARGE)))));
+        repairAndWait(0);
+
+        resubmitRepair(1);
+
+        scenario.runFor(3 * PERIOD_MILLIS);
+        assertThat(countDeliveries()).isOne();
+        assertThat(listWithheld()).isEmpty();
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void withholdsTheNewEffectOfARequestThatPollsThroughACommandHandler() {
+        Instruction poll = Scenario.call(createCommand(A, Scenario.GET));
+        runTainted(B, sendNext(createCommand(B, poll, sendNext(createCommand(B, CHARGE)))));
+        repairAndWait(0);
+
+        resubmitRepair(1);
+
+        scenario.runFor(3 * PERIOD_MILLIS);
+        assertThat(countDeliveries()).isZero();
+        assertThat(listWithheld()).containsExactly(WithheldKind.NEW_EFFECT);
+        scenario.assertPromisesHold();
+    }
+
+    /** The callee charges twice in the first run, because of the forged value, and once in the new run. */
+    @Test
+    void withholdsALaterPeriodsEmitIfACalleeOmittedAnExecutedEffect() {
+        Program payment = createCommand(CONFIG, CHARGE, new Instruction.AtLeast(Scenario.FIELD, 1, true), CHARGE);
+        Instruction poll = sendNext(createCommand(B, COUNT_ATTEMPT, sendNext(createCommand(B, CHARGE))));
+        scenario.runCommand(USER, B, Scenario.call(payment), poll);
+        scenario.runFor(1_000);
+        repairAndWait(0);
+
+        resubmitRepair(1);
+
+        scenario.runFor(3 * PERIOD_MILLIS);
+        assertThat(countDeliveries()).isEqualTo(2);
+        assertThat(listWithheld()).containsExactly(WithheldKind.UNCHANGED_EFFECT, WithheldKind.NEW_EFFECT);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    @ExpectedFailure(message = "the number of executed charges")
+    void executesTheLaterChargesOfAJobThatSendsBeforeItsCalleeEmits() {
+        Instruction charge = Scenario.call(createCommand(A, CHARGE));
+        Program job = createCommand(B, charge);
+        for (int period = PERIOD_COUNT - 1; period > 0; period--) {
+            job = createCommand(B, sendNext(job), charge);
+        }
+        runTainted(B, sendNext(job));
+        scenario.runFor(PERIOD_MILLIS + 1_000);
+        repairAndWait(0);
+
+        resubmitRepair(1);
+
+        scenario.runFor((PERIOD_COUNT + 1) * PERIOD_MILLIS);
+        scenario.assertPromisesHold();
+        assertThat(countDeliveries()).as("the number of executed charges").isEqualTo(PERIOD_COUNT - 1);
+    }
+
+    /** The second stage of this deadline would have been due 4 s after the resubmission, and runs after 10 s. */
+    @Test
+    @ExpectedFailure(message = "the write that followed the first due time")
+    void keepsAWriteThatFollowedTheDueTimeOfALastPeriodAfterTheResubmission() {
+        Program expiry = createCommand(B, set(0));
+        runTainted(CONFIG, sendNext(createCommand(B, COUNT_ATTEMPT, sendNext(expiry))));
+        repairAndWait(PERIOD_MILLIS + 1_000);
+        resubmitRepair(1);
+        scenario.runFor(PERIOD_MILLIS + 1_000);
+
+        scenario.runCommand(USER, B, set(7));
+
+        scenario.runFor(2 * PERIOD_MILLIS);
+        scenario.assertPromisesHold();
+        assertThat(scenario.readField(B))
+                .as("the write that followed the first due time")
+                .isEqualTo(new Value.Int(7));
     }
 
     @Test

@@ -105,6 +105,30 @@ class ResubmissionTest {
         assertThat(getResult(0).completed()).isOne();
     }
 
+    /** The parent's late write is discarded with its step. */
+    @Test
+    void listsNoReorderedWriteForAStepThatFails() {
+        scenario.runCommand(
+                USER,
+                B,
+                new Instruction.Send(Program.createCommand(B, set(1)), 500),
+                call(Program.createCommand(A, GET)),
+                set(2),
+                new Instruction.Add("count", 1));
+        scenario.runCommand("owner", B, new Instruction.Add("count", Long.MAX_VALUE - 1));
+        scenario.runFor(1_000);
+        Scenario.Hold slowCallee = startResubmissionWithSlowCallee();
+        scenario.runCommand("owner", B, new Instruction.Add("count", 1));
+
+        scenario.runFor(4_000);
+        slowCallee.release();
+
+        scenario.assertPromisesHold();
+        assertThat(getResult(0).failed()).isOne();
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(1));
+        assertThat(listWithheld()).isEmpty();
+    }
+
     @Test
     @ExpectedFailure(message = "the write that depends on the child's read")
     void repeatsTheOutcomeOfARaceBetweenAWriteAndAReadOfItsChild() {
@@ -182,6 +206,13 @@ class ResubmissionTest {
 
     private void resubmitWithSlowCallee(long calleeDelayMillis) {
         scenario.runFor(1_000);
+        Scenario.Hold slowCallee = startResubmissionWithSlowCallee();
+        scenario.runFor(calleeDelayMillis);
+        slowCallee.release();
+        scenario.assertPromisesHold();
+    }
+
+    private Scenario.Hold startResubmissionWithSlowCallee() {
         Scenario.Hold slowCallee =
                 scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.KeyWritesResult
                         && envelope.receiver() == scenario.getShard(A).getInfo().id());
@@ -189,9 +220,7 @@ class ResubmissionTest {
         scenario.waitForDone();
         scenario.getSimulation().getResponder().resubmitWhenDone(1, 100);
         slowCallee.waitForMessage();
-        scenario.runFor(calleeDelayMillis);
-        slowCallee.release();
-        scenario.assertPromisesHold();
+        return slowCallee;
     }
 
     @Test

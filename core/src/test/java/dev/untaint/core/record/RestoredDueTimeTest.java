@@ -2,8 +2,10 @@ package dev.untaint.core.record;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.faults.ExpectedFailure;
 import java.util.List;
 import java.util.Objects;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -29,6 +31,20 @@ class RestoredDueTimeTest {
         assertThat(List.of(child.dueMillis(), child.recordedDueMillis()))
                 .as(description)
                 .containsOnly(FIRST_MILLIS + expectedDelayMillis);
+    }
+
+    /** The handler cannot pass a negative delay, so it passes 0, as it would if only a forged value had caused one. */
+    @Test
+    @ExpectedFailure(message = "the due time of a timer whose fixed time has passed")
+    void countsFromAFixedTimeThatHasPassed() {
+        var send = new Op.Send(createId(20_000, 2), "lots", "lot", "close", new byte[] {1}, 0);
+
+        Rerun.ChildSite child =
+                Objects.requireNonNull(createRerun().describeChild(send, SITE, TARGET_DIGEST, 0, false));
+
+        assertThat(child.recordedDueMillis())
+                .as("the due time of a timer whose fixed time has passed")
+                .isEqualTo(FIRST_MILLIS + 16_000);
     }
 
     private static Rerun createRerun() {

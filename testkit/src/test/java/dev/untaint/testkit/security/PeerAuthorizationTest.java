@@ -28,6 +28,7 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.RerunOutputs;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.record.Value;
@@ -328,7 +329,8 @@ class PeerAuthorizationTest {
 
     private static CallMessage.Reply createReply(long callId, String result) {
         byte[] body = ("{\"results\": [\"" + result + "\"]}").getBytes(UTF_8);
-        return new CallMessage.Reply(callId, Outcome.OK, body, 0, false, true, 0, 0, false, false, false, 0);
+        return new CallMessage.Reply(
+                callId, Outcome.OK, body, 0, false, true, 0, 0, false, false, false, RerunOutputs.NONE, 0);
     }
 
     private static Append createAppend(StreamMessage.StreamOpened opened, byte[] records, int recordCount) {

@@ -7,6 +7,7 @@ import dev.untaint.core.record.OrderedWrite;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.Rerun;
+import dev.untaint.core.record.RerunOutputs;
 import dev.untaint.core.record.StepDetails.PairedEmit;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.WithheldKind;
@@ -42,9 +43,6 @@ final class RerunGuard {
     private final EmitSites emitSites;
     private final List<StreamRecord.Withheld> withheld = new ArrayList<>();
     private KeyWrites keyWrites;
-
-    /** Whether a step has written or emitted. After a failover it is false, which guards one more period of a job. */
-    private boolean hasChanges;
 
     /**
      * The ordered writes of the step with {@link #orderedStepIndex}, and the end of its wait for their predecessors.
@@ -153,9 +151,10 @@ final class RerunGuard {
 
     /** Returns the request for the record of the step with {@code ops}, which its children inherit. Once per step. */
     RequestInfo createRecordedRequest(List<Op> ops, List<PairedEmit> pairedEmits) {
-        hasChanges |=
-                !pairedEmits.isEmpty() || ops.stream().anyMatch(op -> op instanceof Op.Write || op instanceof Op.Emit);
-        int pairedSiteCount = ops.stream().anyMatch(Op.Send.class::isInstance) ? countPairedSites(pairedEmits) : 0;
+        call.addRerunOutputs(new RerunOutputs(
+                !pairedEmits.isEmpty() || ops.stream().anyMatch(op -> op instanceof Op.Write || op instanceof Op.Emit),
+                pairedEmits.stream().map(PairedEmit::getPartnerId).toList()));
+        int pairedSiteCount = ops.stream().anyMatch(Op.Send.class::isInstance) ? countPairedSites() : 0;
         List<Rerun.ChildSite> childSites = new ArrayList<>();
         for (Op op : ops) {
             Rerun.ChildSite child = op instanceof Op.Send send
@@ -164,7 +163,7 @@ final class RerunGuard {
                             createNextSendSite(send),
                             EmitSites.computeTargetDigest(send),
                             pairedSiteCount,
-                            hasChanges)
+                            call.rerunOutputs.hasChanges())
                     : null;
             if (child != null) {
                 childSites.add(child);
@@ -179,19 +178,25 @@ final class RerunGuard {
                 rerun.withChildSites(childSites));
     }
 
-    /** Includes the request's earlier steps on the key. Its emits on other keys are not known here. */
-    private int countPairedSites(List<PairedEmit> pairedEmits) {
-        Set<Long> partnerIds =
-                new HashSet<>(RunEffects.readKey(context.store, KeyedRun.create(call.request.id()), call.key)
-                        .getConsumedById()
-                        .keySet());
-        pairedEmits.forEach(paired -> partnerIds.add(paired.getPartnerId()));
+    /** Includes the request's earlier steps on the key, and the call's callees. Its other emits are not known here. */
+    private int countPairedSites() {
+        Set<Long> partnerIds = new HashSet<>(readPartnerIds(context, call));
+        partnerIds.addAll(call.rerunOutputs.partnerIds());
         return rerun.countPairedSites(partnerIds);
     }
 
-    /** Returns the records for the step that has ended. */
-    List<StreamRecord.Withheld> takeRecords() {
-        List<StreamRecord.Withheld> records = List.copyOf(withheld);
+    /** Returns the effects with which the stored steps of the request of {@code call} on its key paired an emit. */
+    static Set<Long> readPartnerIds(ShardContext context, Call call) {
+        return RunEffects.readKey(context.store, KeyedRun.create(call.request.id()), call.key)
+                .getConsumedById()
+                .keySet();
+    }
+
+    /** Returns the records for the step that has ended. If it has {@code failed}, none of its writes was made. */
+    List<StreamRecord.Withheld> takeRecords(boolean failed) {
+        List<StreamRecord.Withheld> records = withheld.stream()
+                .filter(record -> !failed || record.kind() != WithheldKind.REORDERED_WRITE)
+                .toList();
         withheld.clear();
         return records;
     }

@@ -6,6 +6,7 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RecordedOutput;
+import dev.untaint.core.record.RerunOutputs;
 import dev.untaint.core.shard.stream.Counter;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
@@ -170,6 +171,14 @@ public final class Resumption {
         call.mayHaveOrphans = stored.callCount() > 0;
         call.outputSourceCount = stored.mayHaveOutputs() ? 1 : 0;
         call.readPosition = entry.position();
+        if (call.request.rerun() != null && stored.mayHaveOutputs()) {
+            try {
+                call.addRerunOutputs(RerunOutputs.createPaired(RerunGuard.readPartnerIds(context, call)));
+            } catch (RuntimeException error) {
+                parts.runner.abortOnStoreError(call, error);
+                return;
+            }
+        }
         String error = call.findHandlerError(context);
         if (stored.output() instanceof RecordedOutput(Outcome outcome, byte[] body)) {
             context.count(Counter.CALLS_DEDUPLICATED);
