@@ -21,7 +21,7 @@ import javax.net.ssl.SSLContext;
 
 /** Speaks the protocol between nodes to one node of a test's cluster, with any certificate. Not thread-safe. */
 final class TestPeer implements AutoCloseable {
-    private static final int PROTOCOL_VERSION = 5;
+    private static final int PROTOCOL_VERSION = 6;
     private static final int READ_TIMEOUT_MILLIS = 30_000;
     private static final int HANDSHAKE = 0;
     private static final int MESSAGE = 1;
