@@ -6,10 +6,10 @@
 
 **Cause.** A repair cancelled only the effects of its members, and a request past the retention cannot be one.
 
-**Fix.** The commit of a repair by principal without `from` carries the principal and the start. Each shard then attempts none of that principal's older effects, and removes them before it finishes (`ExpiredEffects`).
+**Fix.** For a repair by principal without `from`, the directive carries the principal and the start. Each shard then attempts none of that principal's older effects, and removes them before it finishes (`ExpiredEffects`).
 The request keeps its writes, such as the debit of a payout, so the effect also goes on the worklist, as `expired_request_effect`.
 
-**Cost.** Two components in `StreamMessage.Commit`, one `WithheldKind`, and one scan of each shard's pending effects in such a repair.
+**Cost.** One component in `ShardDirective`, one `WithheldKind`, and one scan of each shard's pending effects in such a repair.
 
 **Limits.** A pending effect has no trace id and no root call. So a selector with `trace_ids` misses it, and `service` and `handler` do not narrow this. The plan omits it.
 

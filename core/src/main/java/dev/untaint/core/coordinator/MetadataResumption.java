@@ -43,7 +43,8 @@ final class MetadataResumption {
             Repair.Committed commit = repair.findCommit();
             if (commit != null && commit.epoch() == request.epoch()) {
                 found = new CommittedRepair(
-                        StreamMessage.Commit.create(commit.epoch(), repair.id(), repair.selector()),
+                        new StreamMessage.Commit(
+                                commit.epoch(), repair.id(), repair.selector().getEndMillis()),
                         commit.attempt(),
                         commit.counts().taintedRequests(),
                         null);

@@ -13,6 +13,7 @@ import dev.untaint.core.loss.LineageState;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.RecordView;
 import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.ExpiredScope;
 import dev.untaint.core.repair.FieldBase;
 import dev.untaint.core.repair.FoldBases;
 import dev.untaint.core.repair.MemberBatch;
@@ -190,7 +191,8 @@ final class GroupState {
         if (decision.committed()) {
             Closure closure = prepared.closure();
             committed.add(prepared);
-            commits.add(StreamMessage.Commit.create(closure.epoch(), closure.repairId(), closure.selector()));
+            commits.add(new StreamMessage.Commit(
+                    closure.epoch(), closure.repairId(), closure.selector().getEndMillis()));
             selectSavedRun(Stamp.ZERO);
         }
         prepared = null;
@@ -342,6 +344,13 @@ final class GroupState {
 
     List<StreamMessage.Commit> getCommitsAfter(int epoch) {
         return List.copyOf(commits.subList(Math.min(epoch, commits.size()), commits.size()));
+    }
+
+    List<ExpiredScope> listExpiredScopes(int fromEpoch) {
+        return getSavedClosures().stream()
+                .filter(closure -> closure.epoch() >= fromEpoch)
+                .flatMap(closure -> Stream.ofNullable(ExpiredScope.create(closure)))
+                .toList();
     }
 
     /** Returns the retained closures, in epoch order. */

@@ -159,7 +159,8 @@ final class ShardSession {
                     layout,
                     term.state.getPolicy(),
                     workShare,
-                    term.state.getStreamLineages().getLossMillis(shard.id()));
+                    term.state.getStreamLineages().getLossMillis(shard.id()),
+                    term.state.listExpiredScopes(state.summary().finishedEpoch()));
             directiveMillis = now;
             term.node.send(shard.id(), directive);
         }

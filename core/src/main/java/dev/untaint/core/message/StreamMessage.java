@@ -11,10 +11,10 @@ import dev.untaint.core.lineage.StreamReceipt;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Evaluation;
+import dev.untaint.core.repair.ExpiredScope;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.LiveLoad;
 import dev.untaint.core.repair.Policy;
-import dev.untaint.core.repair.Selector;
 import dev.untaint.core.repair.WorkShare;
 import dev.untaint.core.resubmission.Candidate;
 import dev.untaint.core.resubmission.FieldWrites;
@@ -192,6 +192,7 @@ public sealed interface StreamMessage extends ShardMessage {
      * @param fence the attempt for which the shard must hold commands and effects
      * @param feed absent if the shard has nothing staged. A committed epoch without a feed has no work for the shard.
      * @param lossMillis the time of the group's last accepted loss, or 0
+     * @param expiredScopes those of {@code commits}, and of the repair before them
      */
     @Tag(8)
     record ShardDirective(
@@ -204,7 +205,8 @@ public sealed interface StreamMessage extends ShardMessage {
             ShardLayout layout,
             Policy policy,
             WorkShare workShare,
-            long lossMillis)
+            long lossMillis,
+            List<ExpiredScope> expiredScopes)
             implements FromGroup {
         /** Creates the directive of a group that has lost nothing. */
         public ShardDirective(
@@ -217,40 +219,12 @@ public sealed interface StreamMessage extends ShardMessage {
                 ShardLayout layout,
                 Policy policy,
                 WorkShare workShare) {
-            this(stamp, writerEpoch, epoch, commits, fence, feed, layout, policy, workShare, 0);
+            this(stamp, writerEpoch, epoch, commits, fence, feed, layout, policy, workShare, 0, List.of());
         }
     }
 
-    /**
-     * After it activates {@code epoch}, a shard creates only ids that are later than {@code selectorEndMillis}.
-     *
-     * @param principal present if the selector would match all its requests before {@code expiredBeforeMillis}
-     * @param expiredBeforeMillis the selector omits earlier requests only because of the retention; else 0
-     */
-    record Commit(
-            int epoch,
-            long repairId,
-            long selectorEndMillis,
-            @Since(7) @Nullable String principal,
-            @Since(7) long expiredBeforeMillis) {
-        public Commit(int epoch, long repairId, long selectorEndMillis) {
-            this(epoch, repairId, selectorEndMillis, null, 0);
-        }
-
-        /**
-         * A pending effect has no trace id and no root call, so other components of {@code selector} are not tested.
-         */
-        public static Commit create(int epoch, long repairId, Selector selector) {
-            boolean startsAtRetention =
-                    selector.fromMillis() != 0 && selector.fromMillis() == selector.defaultFromMillis();
-            return new Commit(
-                    epoch,
-                    repairId,
-                    selector.getEndMillis(),
-                    startsAtRetention && selector.traceIds() == null ? selector.principal() : null,
-                    startsAtRetention ? Math.min(selector.fromMillis(), selector.toMillis() + 1) : 0);
-        }
-    }
+    /** After it activates {@code epoch}, a shard creates only ids that are later than {@code selectorEndMillis}. */
+    record Commit(int epoch, long repairId, long selectorEndMillis) {}
 
     /**
      * A feed starts empty, and replaces any feed with another id.

@@ -6,6 +6,7 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.WithheldKind;
+import dev.untaint.core.repair.ExpiredScope;
 import dev.untaint.core.repair.FeedItem.MemberEffect;
 import dev.untaint.core.shard.outbox.Effects;
 import dev.untaint.core.shard.stream.SessionScope;
@@ -13,6 +14,7 @@ import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.shard.stream.TableScan;
 import dev.untaint.core.store.StoredEffect;
 import dev.untaint.core.store.Table;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Removes the pending effects of the requests that a repair by principal omits only because they are past the
@@ -26,16 +28,18 @@ final class ExpiredEffects {
     private final SessionScope session;
     private final ShardContext context;
     private final Commit commit;
+    private final @Nullable ExpiredScope scope;
     private final EffectResolver resolver;
     private boolean done;
 
-    ExpiredEffects(RepairFollower repair, Commit commit, EffectResolver resolver) {
+    ExpiredEffects(RepairFollower repair, Commit commit, @Nullable ExpiredScope scope, EffectResolver resolver) {
         this.repair = repair;
         session = repair.session;
         context = repair.context;
         this.commit = commit;
         this.resolver = resolver;
-        done = commit.principal() == null;
+        this.scope = scope;
+        done = scope == null;
     }
 
     boolean isDone() {
@@ -43,8 +47,9 @@ final class ExpiredEffects {
     }
 
     boolean matchesEffect(StoredEffect effect) {
-        return effect.principal().equals(commit.principal())
-                && Ids.getTimeMillis(effect.requestId()) < commit.expiredBeforeMillis()
+        return scope != null
+                && effect.principal().equals(scope.principal())
+                && Ids.getTimeMillis(effect.requestId()) < scope.beforeMillis()
                 && Ids.getTimeMillis(effect.emit().effectId()) <= commit.selectorEndMillis();
     }
 

@@ -8,6 +8,7 @@ import dev.untaint.core.message.StreamMessage.ShardDirective;
 import dev.untaint.core.message.StreamSummary;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.ExpiredScope;
 import dev.untaint.core.repair.WorkShare;
 import dev.untaint.core.shard.key.KeyCache;
 import dev.untaint.core.shard.key.KeyState;
@@ -103,7 +104,7 @@ public final class RepairFollower {
         return finishedEpoch;
     }
 
-    /** Returns the latest {@link Commit#expiredBeforeMillis} that this session has seen, or 0. */
+    /** Returns the latest {@link ExpiredScope#beforeMillis} that this session has seen, or 0. */
     public long getExpiredBeforeMillis() {
         return expiredBeforeMillis;
     }
@@ -169,8 +170,8 @@ public final class RepairFollower {
             return;
         }
         context.lossMillis = Math.max(context.lossMillis, next.lossMillis());
-        for (Commit commit : next.commits()) {
-            expiredBeforeMillis = Math.max(expiredBeforeMillis, commit.expiredBeforeMillis());
+        for (ExpiredScope scope : next.expiredScopes()) {
+            expiredBeforeMillis = Math.max(expiredBeforeMillis, scope.beforeMillis());
         }
         host.onKeyDrain(next.layout().drain());
         Feed nextFeed = next.feed();
@@ -275,7 +276,11 @@ public final class RepairFollower {
             session.stream.append(new StreamRecord.Activation(next, commit.repairId()));
         }
         loadedEpoch = next;
-        work = new RepairWork(this, commit, committed);
+        ExpiredScope scope = current.expiredScopes().stream()
+                .filter(candidate -> candidate.epoch() == next && candidate.principal() != null)
+                .findFirst()
+                .orElse(null);
+        work = new RepairWork(this, commit, scope, committed);
         workStarted = false;
     }
 

@@ -2,8 +2,10 @@ package dev.untaint.core.shard.repair;
 
 import dev.untaint.core.message.StreamMessage.Commit;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.ExpiredScope;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +28,7 @@ final class RepairWork {
     private boolean sendsChecked;
     private boolean finished;
 
-    RepairWork(RepairFollower repair, Commit commit, StagedFeed feed) {
+    RepairWork(RepairFollower repair, Commit commit, @Nullable ExpiredScope scope, StagedFeed feed) {
         this.repair = repair;
         session = repair.session;
         context = repair.context;
@@ -38,7 +40,7 @@ final class RepairWork {
         compensations = new Compensations(repair, epoch, feed);
         sweep = new Sweep(repair, feed.getCompensations(), compensations, pacer);
         resolver = new EffectResolver(repair, epoch, feed.getEffects(), pacer);
-        expiredEffects = new ExpiredEffects(repair, commit, resolver);
+        expiredEffects = new ExpiredEffects(repair, commit, scope, resolver);
     }
 
     void start() {
