@@ -12,6 +12,7 @@
 
 - **Fix.** `ElementMatcher` matches elements by the members that both versions have, and never by index. An unchanged array whose elements it cannot match keeps its stored form.
   If an object has changed or left its path, and an equal one appears elsewhere in the value, the write is refused or deferred, like a change of an element.
+  So is a write that removes an object, and adds or changes one with the same member names: a further test moved and changed a payout at once, and it got another's IBAN.
 - **An attempt that failed.** The first version let the members follow to that equal object. A model-written test of the fix then deleted one seller and added another with the same bank, who got the IBAN.
-- **Cost.** More writes of a version that lacks a member get 422, such as one that moves an element to another list, or renames a map's key.
+- **Cost.** More writes of a version that lacks a member get 422, such as one that moves an element to another list, renames a map's key, or removes one entry of a map and changes another.
 - **Test.** `UnknownMembersTest`.

@@ -17,8 +17,10 @@ import dev.untaint.cli.terminal.TerminalText;
 import dev.untaint.client.ApiException;
 import dev.untaint.launcher.LaunchException;
 import java.io.UncheckedIOException;
+import java.util.Set;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 
@@ -44,6 +46,9 @@ import picocli.CommandLine.ScopeType;
             RunNodeCommand.class
         })
 public final class Main {
+    /** An attacker can choose their values. */
+    private static final Set<String> VERBATIM_OPTIONS = Set.of("--principal", "--field");
+
     private Main() {}
 
     public static void main(String[] arguments) {
@@ -57,7 +62,25 @@ public final class Main {
                 .setExpandAtFiles(false)
                 .setAllowOptionsAsOptionParameters(true)
                 .setAllowSubcommandsAsOptionParameters(true)
+                .setExecutionStrategy(parsed -> {
+                    parsed.asCommandLineList().forEach(Main::checkOptionValues);
+                    return new CommandLine.RunLast().execute(parsed);
+                })
                 .setExecutionExceptionHandler(Main::reportFailure);
+    }
+
+    /** After an empty shell variable, an option would take the next option as its value. */
+    private static void checkOptionValues(CommandLine command) {
+        for (OptionSpec option : command.getParseResult().matchedOptions()) {
+            for (String value : option.originalStringValues()) {
+                if (!VERBATIM_OPTIONS.contains(option.longestName())
+                        && command.getCommandSpec().optionsMap().containsKey(value.split("=", 2)[0])) {
+                    throw new CommandLine.ParameterException(
+                            command,
+                            "Expected a value for " + option.longestName() + ", but found the option " + value);
+                }
+            }
+        }
     }
 
     /** Prints one line for a failure that the user can act on. Any other is a bug, and gets its stack trace. */

@@ -286,6 +286,9 @@ public final class AdminClient implements AutoCloseable {
 
     /** Returns the path of a repair. Its lists are below it: requests, changes, effects and exposed. */
     public static String getRepairPath(String id) {
+        if (id.isEmpty()) {
+            throw new IllegalArgumentException("the repair id is empty");
+        }
         return "/v1/repairs/" + UrlPaths.encodeSegment(id);
     }
 

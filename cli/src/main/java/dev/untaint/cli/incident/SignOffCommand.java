@@ -1,5 +1,6 @@
 package dev.untaint.cli.incident;
 
+import dev.untaint.cli.selector.SelectorOptions;
 import dev.untaint.client.AdminClient;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -29,7 +30,12 @@ final class SignOffCommand implements Callable<Integer> {
     @Mixin
     EffectFilter filter;
 
-    @Option(names = "--effect-id", paramLabel = "ID", split = ",", description = "Single effects. Repeatable.")
+    @Option(
+            names = "--effect-id",
+            paramLabel = "ID",
+            split = SelectorOptions.ID_SEPARATOR,
+            splitSynopsisLabel = ",",
+            description = "Single effects. Repeatable.")
     @Nullable List<String> effectIds;
 
     @Option(names = "--all", description = "The whole worklist.")

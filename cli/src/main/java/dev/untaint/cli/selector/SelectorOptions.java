@@ -13,13 +13,26 @@ import picocli.CommandLine.Option;
 
 /** The options that select commands. The server reads the times and the files. */
 public final class SelectorOptions {
+    /** A value of only commas remains an invalid id. As an empty list, it would restrict nothing. */
+    public static final String ID_SEPARATOR = "(?<=[^,]),+";
+
     @Mixin
     RequestTerms terms;
 
-    @Option(names = "--request-id", paramLabel = "ID", split = ",", description = "Only these requests. Repeatable.")
+    @Option(
+            names = "--request-id",
+            paramLabel = "ID",
+            split = ID_SEPARATOR,
+            splitSynopsisLabel = ",",
+            description = "Only these requests. Repeatable.")
     List<String> requestIds = new ArrayList<>();
 
-    @Option(names = "--trace-id", paramLabel = "ID", split = ",", description = "Only these traces. Repeatable.")
+    @Option(
+            names = "--trace-id",
+            paramLabel = "ID",
+            split = ID_SEPARATOR,
+            splitSynopsisLabel = ",",
+            description = "Only these traces. Repeatable.")
     List<String> traceIds = new ArrayList<>();
 
     @Option(
@@ -31,21 +44,33 @@ public final class SelectorOptions {
     @Option(
             names = "--include-request-id",
             paramLabel = "ID",
-            split = ",",
+            split = ID_SEPARATOR,
+            splitSynopsisLabel = ",",
             description = "Adds a request, whatever the other options say. Repeatable.")
     List<String> includedRequestIds = new ArrayList<>();
 
-    @Option(names = "--include-trace-id", paramLabel = "ID", split = ",", description = "Adds a trace. Repeatable.")
+    @Option(
+            names = "--include-trace-id",
+            paramLabel = "ID",
+            split = ID_SEPARATOR,
+            splitSynopsisLabel = ",",
+            description = "Adds a trace. Repeatable.")
     List<String> includedTraceIds = new ArrayList<>();
 
     @Option(
             names = "--exclude-request-id",
             paramLabel = "ID",
-            split = ",",
+            split = ID_SEPARATOR,
+            splitSynopsisLabel = ",",
             description = "Keeps a request and its child requests. Repeatable.")
     List<String> excludedRequestIds = new ArrayList<>();
 
-    @Option(names = "--exclude-trace-id", paramLabel = "ID", split = ",", description = "Repeatable.")
+    @Option(
+            names = "--exclude-trace-id",
+            paramLabel = "ID",
+            split = ID_SEPARATOR,
+            splitSynopsisLabel = ",",
+            description = "Repeatable.")
     List<String> excludedTraceIds = new ArrayList<>();
 
     @Option(names = "--exclude-handler", paramLabel = "SERVICE/HANDLER", description = "Repeatable.")

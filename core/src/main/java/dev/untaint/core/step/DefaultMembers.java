@@ -6,7 +6,10 @@ import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Value;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -17,8 +20,11 @@ import java.util.stream.Stream;
  */
 public final class DefaultMembers {
     /** A quote inside a string is escaped, so this matches only members. */
-    private static final String MEMBER = "\"[^\"\\\\]++\":(?:null|false|0|0\\.0|\"\"|\\[]|\\{})";
+    private static final String NAME = "(\"[^\"\\\\]++\":)";
 
+    private static final String MEMBER = NAME + "(?:null|false|0|0\\.0|\"\"|\\[]|\\{})";
+
+    private static final Pattern ANY_NAME = Pattern.compile(NAME);
     private static final Pattern LATER_MEMBER = Pattern.compile("," + MEMBER + "(?=[,}])");
     private static final Pattern FIRST_MEMBER = Pattern.compile("\\{" + MEMBER + "(?:,|(?=}))");
 
@@ -50,9 +56,14 @@ public final class DefaultMembers {
         return FIRST_MEMBER.matcher(LATER_MEMBER.matcher(json).replaceAll("")).replaceAll("{");
     }
 
+    /** A new member has its default in every element, so one of the {@code usedNames} was part of the earlier order. */
+    private static String removeNewMembers(String element, Set<String> usedNames) {
+        return LATER_MEMBER.matcher(element).replaceAll(member -> usedNames.contains(member.group(1)) ? "$0" : "");
+    }
+
     /**
      * A set is stored in the order of its elements' JSON, which a new member can change. Sorts each array that is in
-     * that order again, without the default members.
+     * that order again, without the members that can be new.
      */
     private static String sortSets(String json, int depth) {
         if (depth == MAX_SET_DEPTH || !json.contains("[{")) {
@@ -66,8 +77,16 @@ public final class DefaultMembers {
         boolean sorted = json.charAt(start) == '['
                 && entries.equals(entries.stream().sorted().toList());
         Stream<String> result = entries.stream().map(entry -> sortSets(entry, depth + 1));
-        return (sorted ? result.map(DefaultMembers::removeMembers).sorted() : result)
-                .collect(Collectors.joining(",", json.substring(0, start + 1), json.substring(json.length() - 1)));
+        if (sorted) {
+            Set<String> usedNames = ANY_NAME.matcher(removeMembers(json.substring(start)))
+                    .results()
+                    .map(MatchResult::group)
+                    .collect(Collectors.toSet());
+            result = result.map(element -> Map.entry(removeNewMembers(element, usedNames), element))
+                    .sorted(Map.Entry.comparingByKey())
+                    .map(Map.Entry::getValue);
+        }
+        return result.collect(Collectors.joining(",", json.substring(0, start + 1), json.substring(json.length() - 1)));
     }
 
     private static List<String> splitEntries(String text) {

@@ -19,6 +19,13 @@ class DefaultMembersTest {
         assertThat(removeMembers(json)).isEqualTo(expected).isEqualTo(removeMembers(expected));
     }
 
+    @Test
+    void sortsByAnEarlierMemberThatIsTheDefaultInOnlySomeElements() {
+        assertThat(removeMembers("[{'a':0,'n':1,'x':null},{'a':0,'n':12,'x':null},{'a':1,'n':5,'x':null}]"))
+                .isEqualTo("[{'n':12},{'n':1},{'a':1,'n':5}]")
+                .isEqualTo(removeMembers("[{'a':0,'n':12},{'a':0,'n':1},{'a':1,'n':5}]"));
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"[{", "[{'", "{'[{", "[{]", "['[{\\", "[,[{,]"})
     void keepsTheLengthOfBytesThatAreNoJson(String text) {

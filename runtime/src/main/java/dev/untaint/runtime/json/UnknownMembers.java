@@ -58,7 +58,7 @@ public final class UnknownMembers {
     }
 
     /** A stored object that has changed or left its path. {@code known} is what this version reads of it. */
-    private record DisplacedObject(JsonNode stored, JsonNode known, boolean element) {}
+    private record DisplacedObject(JsonNode stored, JsonNode known) {}
 
     private static final ObjectReader TREE_READER =
             JsonCodec.MAPPER.readerFor(JsonNode.class).without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES);
@@ -91,8 +91,10 @@ public final class UnknownMembers {
     /** The objects of the new value that differ from the stored one at their path, if there is one. */
     private final Set<JsonNode> changedObjects = new HashSet<>();
 
-    /** The names of each object that replaces none. */
-    private final Set<Set<String>> newObjectNames = new HashSet<>();
+    /** The known names of each object that has left its path or its array. */
+    private final Set<Set<String>> removedObjectNames = new HashSet<>();
+
+    private boolean hasNewObject;
 
     /** The stored form of each unchanged array whose elements cannot be matched one by one. */
     private final IdentityHashMap<ArrayNode, JsonNode> restoredArrays = new IdentityHashMap<>();
@@ -159,7 +161,7 @@ public final class UnknownMembers {
         if (stored.isObject() && known.isObject() && target instanceof ObjectNode object) {
             if (!object.equals(known)) {
                 changedObjects.add(object);
-                displacedObjects.add(new DisplacedObject(stored, known, false));
+                displacedObjects.add(new DisplacedObject(stored, known));
             }
             object.forEachEntry((name, value) -> {
                 if (!stored.has(name) || !known.has(name)) {
@@ -179,7 +181,7 @@ public final class UnknownMembers {
         } else {
             addNewObjects(target);
             if (stored.isObject() && known.isObject()) {
-                addRemovedObject(new DisplacedObject(stored, known, false));
+                addRemovedObject(new DisplacedObject(stored, known));
             }
         }
     }
@@ -221,8 +223,9 @@ public final class UnknownMembers {
                     || (unmatchedTargets.containsKey(element)
                             && variants.getOrDefault(element, Set.of()).size() > 1)) {
                 lostNames.addAll(listUnknownNames(stored.get(index), element));
+                removedObjectNames.add(getNames(element));
             } else if (element.isObject()) {
-                addRemovedObject(new DisplacedObject(stored.get(index), element, true));
+                addRemovedObject(new DisplacedObject(stored.get(index), element));
             } else {
                 collect(stored.get(index), element, MissingNode.getInstance());
             }
@@ -231,6 +234,7 @@ public final class UnknownMembers {
 
     private void addRemovedObject(DisplacedObject removed) {
         displacedObjects.add(removed);
+        removedObjectNames.add(getNames(removed.known));
         removed.stored.forEachEntry(
                 (name, value) -> collect(value, removed.known.path(name), MissingNode.getInstance()));
     }
@@ -238,22 +242,32 @@ public final class UnknownMembers {
     private void addNewObjects(JsonNode node) {
         if (node.isObject()) {
             changedObjects.add(node);
-            newObjectNames.add(Set.copyOf(node.propertyNames()));
+            hasNewObject = true;
         }
         node.forEach(this::addNewObjects);
     }
 
-    /** An equal object at another path may be the displaced one or a new one, so no member can follow it. */
+    /**
+     * An equal object at another path may be the displaced one or a new one, so no member can follow it. Likewise, any
+     * changed object with the names of a removed one may be that object.
+     */
     private void collectInDisplacedObjects() {
+        Set<Set<String>> uncertainNames = changedObjects.stream()
+                .map(UnknownMembers::getNames)
+                .filter(removedObjectNames::contains)
+                .collect(Collectors.toSet());
         for (DisplacedObject displaced : displacedObjects) {
-            if (changedObjects.contains(displaced.known)
-                    || (displaced.element && newObjectNames.contains(Set.copyOf(displaced.known.propertyNames())))) {
+            if (changedObjects.contains(displaced.known) || uncertainNames.contains(getNames(displaced.known))) {
                 lostNames.addAll(listUnknownNames(displaced.stored, displaced.known));
             }
         }
-        if (!newObjectNames.isEmpty()) {
+        if (hasNewObject) {
             lostNames.addAll(unmatchedNames);
         }
+    }
+
+    private static Set<String> getNames(JsonNode object) {
+        return Set.copyOf(object.propertyNames());
     }
 
     private static List<String> listUnknownNames(JsonNode stored, JsonNode known) {

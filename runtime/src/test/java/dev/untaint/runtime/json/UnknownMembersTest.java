@@ -120,6 +120,9 @@ class UnknownMembersTest {
             {'saved':[{'a':1,'count':1},{'a':2,'count':1}]}           | {'saved':[{'count':1},{'count':2}]}
             {'first':{'count':1,'a':1},'lines':[{'count':2,'a':2}]}   | {'first':{'count':2},'lines':[]}
             {'lines':[{'count':1,'a':1},{'count':1,'a':2}]}           | {'first':{'count':1},'lines':[]}
+            {'first':{'count':1,'a':1},'lines':[{'count':2,'a':2}]}   | {'first':{'count':3},'lines':[]}
+            {'first':{'count':1,'a':1},'lines':[{'count':2}]}         | {'first':{'count':3},'lines':[{'count':4}]}
+            {'byName':{'b':{'count':1,'a':1}}}                        | {'byName':{'c':{'count':2}}}
             """)
     void reportsAMemberWhoseObjectIsNotCertain(String stored, String written) {
         List<Set<String>> losses = new ArrayList<>();
