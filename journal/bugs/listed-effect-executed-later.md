@@ -14,8 +14,5 @@ Its pairing has the run's id, so that no other request of the run consumes the s
 
 **Cost.** Such a request waits until its shard has finished the current repair.
 
-**Left open.** The entries expire 48 hours after the first run, and a later resubmission lists the effect, as before. A fix must keep them for the retention, and was not attempted.
-The expected failure is `RepeatedEffectsTest.resubmittedChildOfANewRunRecognizesTheEffectOfTheAbortedRunDaysLater`.
-
 **Tests.** `RepeatedEffectsTest.resubmittedChildOfANewRunRecognizesTheEffectOfTheAbortedRun`, `resubmissionOfANewRunKnowsAnEffectThatOnlyTheAbortedRunEmitted`, and seed 847 in `RandomIncidentsTest`.
 All three fail with the fix disabled. Seed 256 no longer reaches the case.

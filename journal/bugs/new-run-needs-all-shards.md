@@ -14,9 +14,4 @@ One append deletes the entry, and adds either a step with the emit or a `Withhel
 **Cost.** Each effect of a new run waits for a round of messages and a flush of the stores, and its payload is in the log twice.
 A new stream record and a new table. The question also goes to the shard of the root call, which may belong to another service and then reports only whether the request runs.
 
-**Left open.** The history and the repairs see only ops, and a deferred emit becomes one only when it is executed. No fix was attempted. Each case has an expected failure in `DeferredEffectsTest`:
-- Until then the history lacks the emit, although its command is acknowledged (`historyHasTheEmitOfAnAcknowledgedNewRun`).
-- If a repair undoes its request first, the list `effects` lacks it, and the worklist has it as `undone_effect` although it was never attempted (`repairCancelsAnEmitThatHasNoDecision`).
-- A resubmission then does not execute it (`resubmissionExecutesAnEmitWhoseRequestWasUndoneBeforeTheDecision`).
-
 **Test.** `DeferredEffectsTest`, with a restart, a move, a split and a repair before the decision.

@@ -8,9 +8,6 @@
 
 **Fix.** Each effect that an undone request has repeated is an `undone_effect` on the undoing repair's worklist. It is open unless a surviving request repeats it. This covers new runs too.
 
-**Cost.** A further pass over the `unchanged_effect` records, if the repair has undone one. The list `effects` and the preview still have only the members' own emits.
-
-**Left open.** The list `effects` and the preview are built from the members' ops, and a repetition is none. No fix was attempted.
-The expected failure is `UndoneWithheldEffectTest.effectsOfARepairIncludeThoseThatItsRequestsHaveRepeated`.
+**Cost.** A further pass over the `unchanged_effect` records, if the repair has undone one.
 
 **Test.** `UndoneWithheldEffectTest.repairListsAnExecutedEffectThatAnUndoneRequestHasRepeated`.

@@ -17,12 +17,14 @@ import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.EffectBatch;
 import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.cluster.ShardNode;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
+import dev.untaint.simulator.workload.Responder;
 import dev.untaint.simulator.workload.ServiceKey;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +40,7 @@ class DeferredEffectsTest {
     private static final String FIRST = "first";
     private static final String SECOND = "second";
     private static final Instruction READ_FIRST = new Instruction.Get(FIRST);
+    private static final Instruction READ_SECOND = new Instruction.Get(SECOND);
     private static final Instruction SLEEP = new Instruction.Sleep(3_000);
 
     /** What happens while an emit has no decision. */
@@ -117,57 +120,123 @@ class DeferredEffectsTest {
         incidents.assertEffects(List.of("pay"), List.of());
     }
 
-    @Test
-    void emitOfARequestThatIsUndoneBeforeTheDecisionIsListed() {
-        undoRequestBeforeDecision();
-
-        incidents.assertEffects(List.of(), List.of("pay"));
-    }
-
-    private void undoRequestBeforeDecision() {
-        Program program = Program.createCommand(
-                A, READ_FIRST, new Instruction.Get(SECOND), SLEEP, callKey(key, emitPayout("pay", 0)));
+    @ParameterizedTest
+    @EnumSource(
+            value = Event.class,
+            names = {"NONE", "RESTART", "MOVE", "SPLIT"})
+    void repairCancelsAnEmitThatHasNoDecisionAndAResubmissionExecutesIt(Event event) {
+        Program program = Program.createCommand(A, READ_FIRST, READ_SECOND, SLEEP, callKey(key, emitPayout("pay", 0)));
         incidents.abortRun(program, FIRST);
         Scenario.Hold answers = holdAnswersOfOtherShard();
         incidents.completeRun(program);
-        incidents.runResubmission(incidents.runRepair(SECOND));
+        runEvent(event);
+        scenario.waitUntilServing(key);
+
+        int repairId = incidents.runRepair(SECOND);
+
+        assertThat(listStatuses()).containsExactly(EffectStatus.CANCELLED);
+        incidents.runResubmission(repairId);
         answers.release();
-    }
-
-    @Test
-    @ExpectedFailure(message = "\\[executed]")
-    void resubmissionExecutesAnEmitWhoseRequestWasUndoneBeforeTheDecision() {
-        undoRequestBeforeDecision();
-
         incidents.assertEffects(List.of("pay"), List.of());
     }
 
     @Test
-    @ExpectedFailure(message = "the cancelled effects")
-    void repairCancelsAnEmitThatHasNoDecision() {
-        undoRequestBeforeDecision();
+    void shardThatWasDownDuringTwoRepairsListsItsEmit() {
+        undoRequestWhileItsShardIsDown();
 
-        assertThat(incidents
-                        .streamRecords(StreamRecord.EffectResolved.class)
-                        .filter(resolved -> resolved.status() == EffectStatus.CANCELLED))
-                .as("the cancelled effects")
-                .hasSize(1);
+        incidents.assertEffects(List.of(), List.of("pay"));
     }
 
     @Test
-    @ExpectedFailure(message = "the emits in the history")
-    void historyHasTheEmitOfAnAcknowledgedNewRun() {
-        Program program = Program.createCommand(A, READ_FIRST, SLEEP, callKey(key, emitPayout("pay", 0)));
+    @ExpectedFailure(message = "the statuses")
+    void shardThatWasDownDuringTheRepairCancelsItsEmit() {
+        undoRequestWhileItsShardIsDown();
+
+        assertThat(listStatuses()).as("the statuses").containsExactly(EffectStatus.CANCELLED);
+    }
+
+    private void undoRequestWhileItsShardIsDown() {
+        Program program = Program.createCommand(A, READ_FIRST, READ_SECOND, SLEEP, callKey(key, emitPayout("pay", 0)));
+        incidents.abortRun(program, FIRST);
+        Scenario.Hold answers = holdAnswersOfOtherShard();
+        incidents.completeRun(program);
+        scenario.getShard(key).getProcess().crash();
+        incidents.runRepair(SECOND);
+        incidents.runRepair("third");
+        scenario.getShard(key).restart(SimulatedStore.Recovery.INTACT);
+        scenario.waitUntilServing(key);
+        answers.release();
+    }
+
+    @Test
+    void resubmissionListsACancelledEmitThatMayRepeatAnAttemptedEffect() {
+        Program program = createChangedPayout();
+        incidents.abortRun(program, FIRST);
+        Scenario.Hold answers = holdAnswersOfOtherShard();
+        incidents.completeRun(program);
+
+        incidents.runResubmission(incidents.runRepair(SECOND));
+        answers.release();
+
+        incidents.assertEffects(List.of("88"), List.of("80"));
+    }
+
+    @Test
+    void thirdRunListsACancelledEmitThatMayRepeatAnAttemptedEffect() {
+        Program program = createChangedPayout();
+        incidents.abortRun(program, FIRST);
+        incidents.abortRun(program, SECOND);
+
+        incidents.completeRun(program);
+
+        assertThat(listStatuses()).containsExactly(EffectStatus.IRREVERSIBLE, EffectStatus.CANCELLED);
+        incidents.assertEffects(List.of("88"), List.of("80"));
+    }
+
+    private Program createChangedPayout() {
+        return Program.createCommand(
+                A,
+                READ_SECOND,
+                callKey(key, requireFlag(FIRST), emitPayout("88", 0)),
+                callKey(key, requireFlag("honest"), emitPayout("80", 0)),
+                SLEEP);
+    }
+
+    private List<EffectStatus> listStatuses() {
+        List<EffectStatus> statuses = new ArrayList<>();
+        incidents
+                .streamRecords(StreamRecord.class)
+                .forEach(record -> EffectBatch.forEachStatus(record, resolved -> statuses.add(resolved.status())));
+        return statuses;
+    }
+
+    @Test
+    void stepOfAnAcknowledgedNewRunHasItsEmitInProgramOrder() {
+        Program program = Program.createCommand(
+                A, READ_FIRST, SLEEP, callKey(key, READ_FIRST, emitPayout("pay", 0), setFlag("paid", true)));
         incidents.abortRun(program, FIRST);
         holdAnswersOfOtherShard();
         incidents.completeRun(program);
 
         assertThat(incidents
                         .streamRecords(StreamRecord.Step.class)
-                        .flatMap(step -> step.ops().stream())
-                        .filter(Op.Emit.class::isInstance))
-                .as("the emits in the history")
-                .hasSize(1);
+                        .filter(step -> step.callPath().equals("0"))
+                        .flatMap(step -> step.listProgramOps().stream()))
+                .hasExactlyElementsOfTypes(Op.Get.class, Op.Emit.class, Op.Put.class);
+    }
+
+    @Test
+    void containmentCountsAnEmitThatHasNoDecision() {
+        Program program = Program.createCommand(A, READ_FIRST, READ_SECOND, SLEEP, callKey(key, emitPayout("pay", 0)));
+        incidents.abortRun(program, FIRST);
+        holdAnswersOfOtherShard();
+        incidents.completeRun(program);
+        Responder responder = scenario.getSimulation().getResponder();
+
+        responder.confirmContainment(SECOND, 0, () -> {});
+        scenario.runFor(5_000);
+
+        assertThat(responder.listContainmentStatuses().getFirst().heldEffects()).isOne();
     }
 
     /** With one scan for each child's question, the shard would read each of the run's effects hundreds of times. */

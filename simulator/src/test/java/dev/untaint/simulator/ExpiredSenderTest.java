@@ -128,16 +128,17 @@ class ExpiredSenderTest {
     }
 
     @Test
-    void shardThatWasDownDuringTheRepairCancelsItsDueEffect() {
+    void shardThatWasDownDuringTwoRepairsCancelsItsEffect() {
         scenario.runCommand(FORGER, A, emitPayout("receipt", DELAY_MILLIS));
         scenario.runFor(RETENTION_MILLIS + 10_000);
         scenario.getShard(A).getProcess().crash();
-        createRepair(true, null);
-        scenario.runFor(DELAY_MILLIS);
+        repairForger(true);
+        repairForger(true);
+        scenario.runFor(5_000);
 
         scenario.getShard(A).restart(SimulatedStore.Recovery.INTACT);
-        scenario.waitForDone();
-        scenario.runFor(5_000);
+        scenario.waitUntilServing(A);
+        scenario.runFor(DELAY_MILLIS);
 
         assertThat(countDeliveries()).isZero();
     }
@@ -234,8 +235,11 @@ class ExpiredSenderTest {
     }
 
     private void repairForger(boolean hasDefaultStart) {
+        int epoch = scenario.getCluster().getDurableState().getDoneEpoch() + 1;
         createRepair(hasDefaultStart, null);
-        scenario.waitForDone();
+        scenario.waitUntil(
+                "the repair is done",
+                () -> scenario.getCluster().getDurableState().getDoneEpoch() == epoch);
         scenario.runFor(1_000);
     }
 

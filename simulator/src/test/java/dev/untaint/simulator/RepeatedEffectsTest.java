@@ -14,7 +14,6 @@ import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.WithheldKind;
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.ClientRequest;
@@ -100,7 +99,6 @@ class RepeatedEffectsTest {
     }
 
     @Test
-    @ExpectedFailure(message = "on a worklist after 49 hours")
     void resubmittedChildOfANewRunRecognizesTheEffectOfTheAbortedRunDaysLater() {
         Program program = Program.createCommand(
                 A, READ_FIRST, sendChild(B, 0, READ_SECOND, new Instruction.Sleep(1_000), emitPayout("pay", 0)), SLEEP);

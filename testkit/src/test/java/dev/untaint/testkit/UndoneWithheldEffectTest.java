@@ -10,7 +10,6 @@ import dev.untaint.api.HandlerOption;
 import dev.untaint.api.Service;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.Selector;
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.launcher.ClusterSpec;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -206,18 +205,23 @@ class UndoneWithheldEffectTest {
     }
 
     @Test
-    @ExpectedFailure(message = "the list of effects")
     void effectsOfARepairIncludeThoseThatItsRequestsHaveRepeated() throws Exception {
         try (TestCluster cluster = startCluster()) {
             AdminClient admin = cluster.getAdminClient();
             runResubmission(admin, undoPaidOrder(cluster));
 
-            String secondId = runRepair(cluster, "buyer");
+            String planId =
+                    cluster.plan(new Selector("buyer", start, null, null, null)).getId();
+            List<JsonNode> plannedRows = admin.getList(AdminClient.getRepairPath(planId) + "/effects");
+            cluster.apply(planId);
 
-            assertThat(admin.getList(AdminClient.getRepairPath(secondId) + "/effects"))
-                    .extracting(row -> row.path("payload").asLong())
-                    .as("the list of effects")
-                    .contains(FEE_CENTS);
+            for (List<JsonNode> rows :
+                    List.of(plannedRows, admin.getList(AdminClient.getRepairPath(planId) + "/effects"))) {
+                assertThat(rows)
+                        .map(row -> row.path("status").asString() + " "
+                                + row.path("payload").asLong())
+                        .containsExactlyInAnyOrder("unknown 7", "unknown 80");
+            }
         }
     }
 

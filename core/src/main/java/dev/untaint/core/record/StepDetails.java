@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param callOutcome present on the last step of the call
  * @param output on the last step of a root call or a resumable one, unless it is too large
  * @param resumePoint present in a resumable call, unless that is a child request's root with one step
+ * @param deferredOps in program order; absent up to schema version 6
  * @param mayHaveOrphans a call below this one may still run, because its caller has stopped waiting for it
  */
 public record StepDetails(
@@ -25,8 +26,9 @@ public record StepDetails(
         List<PairedEmit> pairedEmits,
         @Nullable KeyedRun keyedRun,
         @Nullable ResumePoint resumePoint,
-        boolean mayHaveOrphans) {
-    /** Creates the details of a call whose callees have all ended. */
+        boolean mayHaveOrphans,
+        List<DeferredOp> deferredOps) {
+    /** Creates the details of a step without deferred emits, in a call whose callees have all ended. */
     public StepDetails(
             int stepIndex,
             byte @Nullable [] calleeInput,
@@ -47,7 +49,8 @@ public record StepDetails(
                 pairedEmits,
                 keyedRun,
                 resumePoint,
-                false);
+                false,
+                List.of());
     }
 
     /** The details of a step of format version 1. */
@@ -61,6 +64,9 @@ public record StepDetails(
     public static StepDetails create(@Nullable KeyedRun keyedRun, List<PairedEmit> pairedEmits) {
         return new StepDetails(0, null, List.of(), true, null, null, pairedEmits, keyedRun, null);
     }
+
+    /** The deferred emit at {@code pairedIndex} in {@link #pairedEmits} follows {@code opCount} of the step's ops. */
+    public record DeferredOp(int pairedIndex, int opCount) {}
 
     /**
      * An emit that is withheld, or that corresponds to an effect of an undone request.

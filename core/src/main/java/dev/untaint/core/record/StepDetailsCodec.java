@@ -13,7 +13,7 @@ import java.util.List;
  *
  * <pre>
  * details:      flags, [step index], [callee's input], [count, suspension...], [outcome, unless OK], [output],
- *               [paired emits], [keyed run], [resume point]
+ *               [paired emits], [keyed run], [resume point], [deferred ops]
  * suspension:   4 * reply count + kind, digest (4 bytes), reply...
  * reply:        2 * length + 1 if it is a failure, [outcome], body
  * keyed run:    the step's request id - the run's, the run's request id - the first one
@@ -36,6 +36,7 @@ final class StepDetailsCodec {
     private static final int HAS_PAIRED_EMITS = 1 << 10;
     private static final int MAY_HAVE_ORPHANS = 1 << 11;
     private static final int HAS_RANDOM_SEED = 1 << 12;
+    private static final int HAS_DEFERRED_OPS = 1 << 13;
 
     private static final int SENDER = 0;
     private static final int CALLER = 1;
@@ -49,6 +50,8 @@ final class StepDetailsCodec {
             Codecs.createListCodec(Codecs.get(StepDetails.PairedEmit.class));
     private static final Codec<List<OldPairedEmit>> OLD_PAIRED_EMITS_CODEC =
             Codecs.createListCodec(Codecs.get(OldPairedEmit.class));
+    private static final Codec<List<StepDetails.DeferredOp>> DEFERRED_OPS_CODEC =
+            Codecs.createListCodec(Codecs.get(StepDetails.DeferredOp.class));
     private static final Codec<List<ResumePoint.ObservedField>> FIELDS_CODEC =
             Codecs.createListCodec(Codecs.get(ResumePoint.ObservedField.class));
 
@@ -100,11 +103,14 @@ final class StepDetailsCodec {
         if (details.resumePoint() != null) {
             writeResumePoint(writer, details.resumePoint(), details.callOutcome() != null);
         }
+        if (!details.deferredOps().isEmpty()) {
+            DEFERRED_OPS_CODEC.write(writer, details.deferredOps());
+        }
     }
 
     static StepDetails read(ByteReader reader, long requestId) {
         long flags = reader.readUnsigned();
-        if (flags < 0 || flags >= HAS_RANDOM_SEED << 1) {
+        if (flags < 0 || flags >= HAS_DEFERRED_OPS << 1) {
             throw new MalformedDataException("a step has the unknown flags " + flags);
         }
         int stepIndex = (flags & HAS_INDEX) == 0 ? 0 : (int) reader.readUnsigned();
@@ -129,7 +135,8 @@ final class StepDetailsCodec {
                 (flags & HAS_RESUME_POINT) == 0
                         ? null
                         : readResumePoint(reader, outcome != null, (flags & HAS_RANDOM_SEED) != 0),
-                (flags & MAY_HAVE_ORPHANS) != 0);
+                (flags & MAY_HAVE_ORPHANS) != 0,
+                (flags & HAS_DEFERRED_OPS) == 0 ? List.of() : DEFERRED_OPS_CODEC.read(reader));
     }
 
     private static List<StepDetails.PairedEmit> readPairedEmits(ByteReader reader, long flags) {
@@ -162,6 +169,7 @@ final class StepDetailsCodec {
                 | (details.incomplete() ? INCOMPLETE : 0)
                 | (details.mayHaveOrphans() ? MAY_HAVE_ORPHANS : 0)
                 | getPairedEmitsFlag(details)
+                | (details.deferredOps().isEmpty() ? 0 : HAS_DEFERRED_OPS)
                 | (details.keyedRun() == null ? 0 : HAS_KEYED_RUN)
                 | (details.resumePoint() == null ? 0 : HAS_RESUME_POINT)
                 | (details.resumePoint() == null || details.resumePoint().randomSeed() == 0 ? 0 : HAS_RANDOM_SEED);

@@ -2,7 +2,9 @@ package dev.untaint.core.record;
 
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Tag;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One record of a shard's stream. The stream alone determines the shard's store. Positions count from 1. */
@@ -70,6 +72,46 @@ public sealed interface StreamRecord {
         /** Returns false if the shard has recorded the step in the request's name. */
         public boolean hasHandlerRun() {
             return !callPath.equals(Rerun.SENDER_PATH) && !callPath.equals(EmitsDeferred.EMIT_PATH);
+        }
+
+        /** Returns the ops in program order, with the deferred emits, which have no payload and no delay here. */
+        public List<Op> listProgramOps() {
+            List<StepDetails.DeferredOp> deferredOps = listDeferredOps();
+            if (deferredOps.isEmpty()) {
+                return ops;
+            }
+            List<Op> merged = new ArrayList<>();
+            int opCount = 0;
+            for (StepDetails.DeferredOp deferred : deferredOps) {
+                // Without tracking, the record lacks the reads.
+                while (opCount < Math.min(deferred.opCount(), ops.size())) {
+                    merged.add(ops.get(opCount++));
+                }
+                StepDetails.PairedEmit paired = details.pairedEmits().get(deferred.pairedIndex());
+                merged.add(new Op.Emit(
+                        paired.effectId(),
+                        Objects.requireNonNull(paired.pairing()).type(),
+                        new byte[0],
+                        0));
+            }
+            merged.addAll(ops.subList(opCount, ops.size()));
+            return merged;
+        }
+
+        /** Schema version 6 has not recorded where the deferred emits were, so they follow the ops. */
+        private List<StepDetails.DeferredOp> listDeferredOps() {
+            if (!details.deferredOps().isEmpty() || details.pairedEmits().isEmpty() || request.rerun() != null) {
+                return details.deferredOps();
+            }
+            List<StepDetails.DeferredOp> deferredOps = new ArrayList<>();
+            for (int index = 0; index < details.pairedEmits().size(); index++) {
+                StepDetails.PairedEmit paired = details.pairedEmits().get(index);
+                if (paired.isListed()
+                        && !Objects.requireNonNull(paired.pairing()).hasOtherAttempts()) {
+                    deferredOps.add(new StepDetails.DeferredOp(index, ops.size()));
+                }
+            }
+            return deferredOps;
         }
     }
 
@@ -214,8 +256,8 @@ public sealed interface StreamRecord {
     record StepAttempted(long requestId, String callPath, String key, int attemptCount) implements StreamRecord {}
 
     /**
-     * Follows a step of a new run, whose ops lack these emits. Each later gets a {@link Withheld} record, or a step
-     * with the call path {@link #EMIT_PATH}.
+     * Follows a step of a new run, whose ops lack these emits. Each later gets a {@link Withheld} record, a step
+     * with the call path {@link #EMIT_PATH}, or an {@link EffectResolved} record.
      *
      * @param epoch that of the step
      */

@@ -98,6 +98,16 @@ final class SessionUpcalls implements OutboxHost, RepairHost {
     }
 
     @Override
+    public boolean hasUnresolvedEmits() {
+        return session.calls.deferredEffects.hasUnresolvedEmits();
+    }
+
+    @Override
+    public void onWorklistRecord(long position) {
+        session.calls.policy.onWorklistRecord(position);
+    }
+
+    @Override
     public long getLongestHoldMillis() {
         return session.calls.holds.getLongestMillis();
     }

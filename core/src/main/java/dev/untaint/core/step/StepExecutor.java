@@ -4,6 +4,7 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.Value;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +34,7 @@ public final class StepExecutor implements StepContext {
     private final StepParameters parameters;
     private final Limits limits;
     private final List<Op> ops = new ArrayList<>(4);
+    private final IntArrayList withheldOpCounts = new IntArrayList();
 
     private @Nullable Map<String, OwnWrite> ownWrites;
     private @Nullable StepException failure;
@@ -65,6 +67,11 @@ public final class StepExecutor implements StepContext {
 
     public synchronized List<Op> getOps() {
         return ops;
+    }
+
+    /** Returns the number of ops before the withheld emit with the index {@code withheldIndex}. */
+    public synchronized int countOpsBeforeWithheld(int withheldIndex) {
+        return withheldOpCounts.getInt(withheldIndex);
     }
 
     /** Returns what a failed step observed of the state before it. */
@@ -207,6 +214,7 @@ public final class StepExecutor implements StepContext {
             long replacementId = sink.withholdEmit(op);
             if (replacementId != Ids.NONE) {
                 countOp(op, sink.getWithholdingBytes(op));
+                withheldOpCounts.add(ops.size());
                 return replacementId;
             }
             ops.add(op);

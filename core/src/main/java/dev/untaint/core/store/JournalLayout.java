@@ -16,7 +16,9 @@ import dev.untaint.core.record.StreamRecord;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +80,10 @@ public final class JournalLayout {
     /** Returns the prefix of the effects that all runs of a command have on {@code key}. */
     public static byte[] createEffectPrefix(KeyedRun run, String key) {
         return appendIds(Table.KEYED_EFFECT.createKey(run.firstRequestId()), ByteSlice.computeHash(0, key));
+    }
+
+    public static byte[] createEffectKey(KeyedRun run, String key, long effectId) {
+        return appendIds(createEffectPrefix(run, key), effectId, run.requestId());
     }
 
     /** Only for the key of an entry of {@link Table#KEYED_EFFECT}. */
@@ -215,9 +221,16 @@ public final class JournalLayout {
     }
 
     private static void addPairings(StreamRecord.Step step, KeyedRun run, long consumerRunId, Consumer<Mutation> sink) {
-        for (StepDetails.PairedEmit paired : step.details().pairedEmits()) {
+        // A deferred emit of a resubmitted request replaces its partner, which is cancelled.
+        Set<Integer> replacingIndexes = step.request().rerun() == null
+                ? Set.of()
+                : step.details().deferredOps().stream()
+                        .map(StepDetails.DeferredOp::pairedIndex)
+                        .collect(Collectors.toSet());
+        for (int index = 0; index < step.details().pairedEmits().size(); index++) {
+            StepDetails.PairedEmit paired = step.details().pairedEmits().get(index);
             if (paired.getPartnerId() != Ids.NONE) {
-                boolean consuming = paired.samePayload() || !paired.withheld();
+                boolean consuming = paired.samePayload() || !paired.withheld() || replacingIndexes.contains(index);
                 KeyedEffect pairing = KeyedEffect.createPairing(step.key(), consuming ? consumerRunId : Ids.NONE);
                 sink.accept(createEffectEntry(run, paired.getPartnerId(), pairing));
             }
@@ -225,8 +238,7 @@ public final class JournalLayout {
     }
 
     private static Mutation createEffectEntry(KeyedRun run, long effectId, KeyedEffect effect) {
-        return new Mutation(
-                appendIds(createEffectPrefix(run, effect.key()), effectId, run.requestId()), effect.encode());
+        return new Mutation(createEffectKey(run, effect.key(), effectId), effect.encode());
     }
 
     private static byte[] createStateKey(CallOwner owner, long requestId, String callPath) {

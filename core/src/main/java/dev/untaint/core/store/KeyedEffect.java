@@ -18,7 +18,7 @@ public record KeyedEffect(String key, String type, long payloadDigest, long dueM
     /** The encoding starts with these components. */
     public record Content(String key, String type, long payloadDigest) {}
 
-    static KeyedEffect decode(byte[] value) {
+    public static KeyedEffect decode(byte[] value) {
         var reader = new ByteReader(value);
         Content content = CONTENT_CODEC.read(reader);
         return new KeyedEffect(

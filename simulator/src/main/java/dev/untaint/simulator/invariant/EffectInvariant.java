@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -35,16 +36,19 @@ final class EffectInvariant implements Invariant {
                     }
                 }));
         Set<Long> effectIds = new HashSet<>();
-        run.forEachOp(Op.Emit.class, (step, emit) -> {
+        BiConsumer<Long, Op.Emit> checkEmit = (requestId, emit) -> {
             if (!effectIds.add(emit.effectId())) {
                 report.accept("two effects have the id " + emit.effectId());
             }
             List<EffectSink.Delivery> attempts = deliveries.getOrDefault(emit.effectId(), List.of());
             StreamRecord.EffectResolved resolved = resolutions.remove(emit.effectId());
-            if (!isConsistent(run, step.request().id(), emit, resolved, attempts)) {
-                report.accept(emit + " of " + step.request().id() + " has the report " + resolved + " and " + attempts);
+            if (!isConsistent(run, requestId, emit, resolved, attempts)) {
+                report.accept(emit + " of " + requestId + " has the report " + resolved + " and " + attempts);
             }
-        });
+        };
+        run.forEachOp(
+                Op.Emit.class, (step, emit) -> checkEmit.accept(step.request().id(), emit));
+        UndecidedEmit.listEmits(run).forEach(undecided -> checkEmit.accept(undecided.requestId(), undecided.emit()));
         resolutions.values().forEach(resolved -> report.accept("no step emitted " + resolved));
     }
 

@@ -1,6 +1,7 @@
 package dev.untaint.simulator.invariant;
 
 import dev.untaint.core.cluster.ClusterClock;
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.Rerun;
@@ -25,6 +26,7 @@ import java.util.function.Consumer;
  * All attempts with one idempotency key get one response, and start another run only after one that changed nothing, or
  * that a repair undid before its end. A later run repeats each attempted or listed effect of a service and type before
  * it executes one, unless only cancelled effects have that key and payload, of which one was due no later.
+ * A deferred emit goes on a worklist only if its run had not repeated such an effect before it.
  */
 final class IdempotencyInvariant implements Invariant {
     private record EmitTarget(String service, String type) {}
@@ -76,13 +78,40 @@ final class IdempotencyInvariant implements Invariant {
                 attemptedIds.add(withheld.effectId());
             }
         });
+        Set<Long> listedDeferredIds = collectListedDeferredIds(run);
         runsByKey.forEach((key, runs) -> {
             runs.values().stream()
                     .limit(runs.size() - 1L)
                     .filter(steps -> !mayRunAnew(run, steps))
                     .forEach(steps -> report.accept(key + " ran again after " + steps.getFirst()));
-            checkEffects(key, runs.values(), attemptedIds, report);
+            checkEffects(key, runs.values(), attemptedIds, listedDeferredIds, report);
         });
+    }
+
+    /** Omits those that a shard must list: it was down during their repair, or a closure may have expired. */
+    private static Set<Long> collectListedDeferredIds(RunRecord run) {
+        Set<Long> deferredIds = new HashSet<>();
+        Set<Long> listedIds = new HashSet<>();
+        run.forEachRecord(
+                StreamRecord.EmitsDeferred.class,
+                (_, record) -> record.emits()
+                        .forEach(deferred -> deferredIds.add(deferred.emit().effectId())));
+        run.forEachRecord(StreamRecord.Withheld.class, (durable, withheld) -> {
+            if (withheld.kind().needsSignOff()
+                    && deferredIds.contains(withheld.effectId())
+                    && !isUndoneBefore(run, withheld.requestId(), durable)
+                    && Ids.getTimeMillis(withheld.effectId())
+                            >= run.getDurableState().getExpiredBeforeMillis()) {
+                listedIds.add(withheld.effectId());
+            }
+        });
+        return listedIds;
+    }
+
+    private static boolean isUndoneBefore(RunRecord run, long requestId, DurableRecord durable) {
+        return run.model().isMember(requestId)
+                && run.getDurableState().getCommitTimestamp(run.model().getRemovalEpoch(requestId))
+                        < durable.timestamp();
     }
 
     private static boolean mayRunAnew(RunRecord run, List<DurableRecord> records) {
@@ -100,7 +129,11 @@ final class IdempotencyInvariant implements Invariant {
     }
 
     private static void checkEffects(
-            String key, Collection<List<DurableRecord>> runs, Set<Long> attemptedIds, Consumer<String> report) {
+            String key,
+            Collection<List<DurableRecord>> runs,
+            Set<Long> attemptedIds,
+            Set<Long> listedDeferredIds,
+            Consumer<String> report) {
         List<Effect> earlierEffects = new ArrayList<>();
         for (List<DurableRecord> records : runs) {
             List<Effect> effects = new ArrayList<>();
@@ -114,6 +147,10 @@ final class IdempotencyInvariant implements Invariant {
                     } else if (paired.withheld() && attemptedIds.contains(paired.effectId())) {
                         Content content = createContent(durable, pairing.type(), pairing.payloadDigest());
                         effects.add(new Effect(paired.effectId(), content, 0, true));
+                        if (listedDeferredIds.contains(paired.effectId())
+                                && hasRepeatedAll(content.target, earlierEffects, repeatedIds)) {
+                            report.accept(key + " lists " + paired + " without a reason in " + durable);
+                        }
                     }
                 }
                 for (Op op : step.ops()) {
@@ -124,7 +161,8 @@ final class IdempotencyInvariant implements Invariant {
                                 emit.getDueMillis(),
                                 attemptedIds.contains(emit.effectId()));
                         effects.add(effect);
-                        if (step.request().rerun() == null && !mayExecute(effect, earlierEffects, repeatedIds)) {
+                        if ((step.request().rerun() == null || !step.hasHandlerRun())
+                                && !mayExecute(effect, earlierEffects, repeatedIds)) {
                             report.accept(key + " repeats an attempted effect in " + durable);
                         }
                     }
@@ -148,9 +186,12 @@ final class IdempotencyInvariant implements Invariant {
         boolean replacesCancelledEffect = equalEffects.stream().noneMatch(Effect::attempted)
                 && equalEffects.stream()
                         .anyMatch(earlier -> earlier.dueMillis <= effect.dueMillis + ClusterClock.MAX_SKEW_MILLIS);
-        return replacesCancelledEffect
-                || earlierEffects.stream()
-                        .filter(earlier -> earlier.attempted && earlier.content.target.equals(effect.content.target))
-                        .allMatch(earlier -> repeatedIds.contains(earlier.id));
+        return replacesCancelledEffect || hasRepeatedAll(effect.content.target, earlierEffects, repeatedIds);
+    }
+
+    private static boolean hasRepeatedAll(EmitTarget target, List<Effect> earlierEffects, Set<Long> repeatedIds) {
+        return earlierEffects.stream()
+                .filter(earlier -> earlier.attempted && earlier.content.target.equals(target))
+                .allMatch(earlier -> repeatedIds.contains(earlier.id));
     }
 }

@@ -136,6 +136,16 @@ final class ResubmissionInvariant implements Invariant {
                 earlierIds.stream()
                         .filter(id -> lineage.getRequest(id).rerun() == null)
                         .toList());
+        for (UndecidedEmit undecided : UndecidedEmit.listEmits(run)) {
+            if (earlierIds.contains(undecided.requestId())) {
+                var target = new EmitTarget(
+                        undecided.service(), undecided.key(), undecided.emit().type());
+                earlierEffects.computeIfAbsent(target, _ -> new ArrayList<>()).add(undecided.emit());
+                if (lineage.getRequest(undecided.requestId()).rerun() == null) {
+                    firstEffects.computeIfAbsent(target, _ -> new ArrayList<>()).add(undecided.emit());
+                }
+            }
+        }
         List<Long> ownIds = lineage.listTree(rerun.requestId()).stream()
                 .filter(id -> {
                     Rerun own = lineage.getRequest(id).rerun();

@@ -53,7 +53,7 @@ final class SurvivingEmitInvariant implements Invariant {
         });
     }
 
-    /** Each deferred emit is either executed or listed, once, also if its request is undone. */
+    /** Each deferred emit has at most one decision. {@link EffectInvariant} checks those that have none. */
     private static void checkDeferredEmits(RunRecord run, Consumer<String> report) {
         Map<Long, Integer> decisionCounts = new HashMap<>();
         run.forEachOp(Op.Emit.class, (_, emit) -> decisionCounts.merge(emit.effectId(), 1, Integer::sum));
@@ -65,7 +65,7 @@ final class SurvivingEmitInvariant implements Invariant {
         run.forEachRecord(StreamRecord.EmitsDeferred.class, (durable, record) -> {
             for (StreamRecord.DeferredEmit deferred : record.emits()) {
                 int count = decisionCounts.getOrDefault(deferred.emit().effectId(), 0);
-                if (count != 1) {
+                if (count > 1) {
                     report.accept(deferred + " has " + count + " decisions: " + durable);
                 }
             }

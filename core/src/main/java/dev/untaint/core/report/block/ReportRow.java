@@ -26,9 +26,14 @@ public sealed interface ReportRow {
             Value before,
             @Nullable Value after) implements ReportRow {}
 
-    record Effect(String service, FeedItem.MemberEffect effect, String status) implements ReportRow {
+    /** If it is {@code withheld}, the member has repeated the effect, or put it on a worklist. */
+    record Effect(String service, FeedItem.MemberEffect effect, String status, boolean withheld) implements ReportRow {
         /** Differs from {@code unknown}, which says that the effect was attempted. */
         public static final String NOT_EVALUATED = "not_evaluated";
+
+        public Effect(String service, FeedItem.MemberEffect effect, String status) {
+            this(service, effect, status, false);
+        }
 
         public static String formatStatus(@Nullable Enum<?> status) {
             return status == null ? NOT_EVALUATED : status.name().toLowerCase(Locale.ROOT);

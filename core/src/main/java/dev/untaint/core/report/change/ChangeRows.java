@@ -3,6 +3,7 @@ package dev.untaint.core.report.change;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.message.InspectionMessage.KeyPreview;
 import dev.untaint.core.message.InspectionMessage.KeyResult;
+import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.EffectBatch;
@@ -70,6 +71,14 @@ final class ChangeRows {
                         planned.shard(),
                         planned.effect(),
                         state -> addEffect(planned.shard(), planned.effect(), state));
+    }
+
+    /** A person may have executed or reversed the effect, from an earlier worklist, so its state is unknown. */
+    void addWithheldEffect(ShardInfo shard, StreamRecord.Withheld withheld) {
+        var effect = new FeedItem.MemberEffect(
+                withheld.effectId(), withheld.requestId(), withheld.name(), withheld.payload());
+        addEffectRow(new ReportRow.Effect(
+                shard.service(), effect, ReportRow.Effect.formatStatus(EffectStatus.UNKNOWN), true));
     }
 
     /** Adds the changes or the effects in a record of a committed repair. */
@@ -149,9 +158,10 @@ final class ChangeRows {
     }
 
     private void addEffect(ShardInfo shard, FeedItem.MemberEffect effect, @Nullable Enum<?> state) {
-        String status = ReportRow.Effect.formatStatus(state);
-        writer.addRow(
-                Category.of(Kind.EFFECT, shard.service(), effect.type(), status),
-                new ReportRow.Effect(shard.service(), effect, status));
+        addEffectRow(new ReportRow.Effect(shard.service(), effect, ReportRow.Effect.formatStatus(state)));
+    }
+
+    private void addEffectRow(ReportRow.Effect row) {
+        writer.addRow(Category.of(Kind.EFFECT, row.service(), row.effect().type(), row.status()), row);
     }
 }

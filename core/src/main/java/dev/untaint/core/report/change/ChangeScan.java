@@ -6,6 +6,7 @@ import dev.untaint.core.report.block.PartOutput;
 import dev.untaint.core.report.block.ReportBlock;
 import dev.untaint.core.report.block.RowBlock.Kind;
 import dev.untaint.core.report.block.TopField;
+import dev.untaint.core.report.scan.BudgetedIdSet;
 import dev.untaint.core.report.scan.ClosureScan;
 import dev.untaint.core.report.scan.GroupClosure;
 import dev.untaint.core.report.scan.ScanTasks;
@@ -60,6 +61,15 @@ public final class ChangeScan {
             scanPlan();
         }
         ChangeRows rows = new ChangeRows(shards, kinds, output);
+        if (kinds.contains(Kind.EFFECT)) {
+            try (var effectIds = new BudgetedIdSet(scan.memory())) {
+                source.forEachWithheldEffect((shard, withheld) -> {
+                    if (effectIds.add(withheld.effectId())) {
+                        rows.addWithheldEffect(shard, withheld);
+                    }
+                });
+            }
+        }
         unresponsiveShards.stream()
                 .sorted(Comparator.comparingInt(ShardInfo::id))
                 .forEach(shard ->

@@ -92,6 +92,22 @@ public record GroupClosure(
         return -1;
     }
 
+    /** Visits the effects that members have repeated, or put on a worklist. Those are in no step's ops. */
+    public void forEachWithheldEffect(BiConsumer<ShardInfo, StreamRecord.Withheld> action) {
+        long fromOffset = history.findFirstOffset(closure.findFirstMemberMillis());
+        long toOffset = committed ? history.getEndOffset() : closure.endOffset();
+        for (int epoch = 1; epoch < closure.epoch(); epoch++) {
+            history.find(Index.REPAIR, Terms.ofRepair(epoch), fromOffset, toOffset, stored -> {
+                if (stored.record() instanceof StreamRecord.Withheld withheld
+                        && withheld.kind().isEffect()
+                        && closure.contains(withheld.requestId())) {
+                    action.accept(topology.getShard(stored.shardId()), withheld);
+                }
+                return true;
+            });
+        }
+    }
+
     /** Visits the records of {@code type} that the shards wrote for this repair. A plan has none. */
     public <T extends StreamRecord.RepairRecord> void forEachRecord(Class<T> type, BiConsumer<ShardInfo, T> action) {
         forEachRecord(type, 0, action);

@@ -2,6 +2,7 @@ package dev.untaint.core.shard.call;
 
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.Op;
@@ -27,12 +28,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides about the emits of new runs after their steps, so that no step waits for another shard. An emit is executed
  * once all shards of the service report that its run has repeated the attempted effects of its type. It goes on the
- * worklist if its request ends without that, or is undone first.
+ * worklist if its request ends without that. A repair that undoes its request first cancels it, unless it has not
+ * waited for this shard.
  *
  * <p>An emit is in {@link Table#DEFERRED_EMIT} from its step until the append that has its decision, so there is
  * exactly one. Until then, all other runs treat it as listed. Memory has no payloads. Owner thread only.
@@ -45,10 +48,13 @@ public final class DeferredEffects {
     /** An emit waits this long for a request that has not ended to repeat an attempted effect. */
     private static final long MAX_WAIT_MILLIS = 60_000;
 
+    /** An emit counts as held once it has been due for this long, like an effect that waits for a verdict. */
+    private static final long OVERDUE_MILLIS = 1_000;
+
     private static final int MAX_RECORDS_PER_PASS = 1_024;
 
     /** {@code position} is that of its record, or 0 if the store has that. */
-    private record Entry(long effectId, String key, String type, long partnerRunId, long position) {}
+    private record Entry(long effectId, String key, String type, long partnerRunId, long dueMillis, long position) {}
 
     private record Decision(Entry entry, boolean executable, boolean hasOtherAttempts) {}
 
@@ -86,7 +92,10 @@ public final class DeferredEffects {
         int epoch;
 
         boolean checkingEpoch;
+        /** Also if a repair that is past retention may have undone the request. */
         boolean undone;
+
+        boolean isMember;
 
         RequestState(RequestInfo request, KeyedRun run) {
             this.request = request;
@@ -112,6 +121,22 @@ public final class DeferredEffects {
         return pendingCount;
     }
 
+    /** Returns the number of overdue emits, which a containment has had no chance to check. */
+    long countOverdueEmits() {
+        long beforeMillis = context.getDueClockMillis() - OVERDUE_MILLIS;
+        return statesByRequest.values().stream()
+                .flatMap(state -> Stream.concat(
+                        state.waiting.stream(), state.lookup == null ? Stream.empty() : state.lookup.entries.stream()))
+                .filter(entry -> entry.dueMillis < beforeMillis)
+                .count();
+    }
+
+    /** Returns whether the activated repair may have to cancel an emit. */
+    public boolean hasUnresolvedEmits() {
+        return statesByRequest.values().stream()
+                .anyMatch(state -> state.undone || state.epoch < parts.repair.getEpoch());
+    }
+
     public void restore(Runnable onDone) {
         new TableScan<>(session, context.store, Table.DEFERRED_EMIT, (_, value) -> JournalLayout.parseDeferred(value))
                 .readAll(page -> page.forEach(record -> addEmits(record, 0)), onDone);
@@ -123,7 +148,13 @@ public final class DeferredEffects {
         state.epoch = Math.max(state.epoch, record.epoch());
         for (StreamRecord.DeferredEmit deferred : record.emits()) {
             Op.Emit emit = deferred.emit();
-            state.waiting.add(new Entry(emit.effectId(), record.key(), emit.type(), deferred.partnerRunId(), position));
+            state.waiting.add(new Entry(
+                    emit.effectId(),
+                    record.key(),
+                    emit.type(),
+                    deferred.partnerRunId(),
+                    emit.getDueMillis(),
+                    position));
             pendingCount++;
         }
     }
@@ -155,11 +186,15 @@ public final class DeferredEffects {
     }
 
     private void advanceRequest(RequestState state, long nowMillis) {
-        if (!session.isDispatching(nowMillis) || parts.repair.isHoldingCommands()) {
+        if (!session.isRecovered() || parts.repair.isLoadingEpoch()) {
             return;
         }
         if (!state.undone && state.epoch < parts.repair.getEpoch()) {
             checkEpoch(state);
+            return;
+        }
+        // A repair's work waits for the emits of undone requests, and both conditions can wait for that work.
+        if (!state.undone && (!session.isDispatching(nowMillis) || parts.repair.isHoldingCommands())) {
             return;
         }
         Lookup lookup = state.lookup;
@@ -181,12 +216,12 @@ public final class DeferredEffects {
         }
     }
 
-    /** A repair that is past retention may have undone the request. */
     private void checkEpoch(RequestState state) {
         if (!state.checkingEpoch) {
             state.checkingEpoch = true;
             parts.repair.lookups.add(state.request, state.epoch, (undone, epoch) -> {
                 state.checkingEpoch = false;
+                state.isMember = undone;
                 state.undone = undone || state.epoch < parts.repair.lookups.getExpiredEpoch();
                 state.epoch = Math.max(state.epoch, epoch);
             });
@@ -252,7 +287,7 @@ public final class DeferredEffects {
                     && (session.isBacklogFull()
                             || parts.handover.isDraining(entry.key)
                             || !session.isStored(entry.position)
-                            || !appendDecision(decision, decision.executable && !state.undone))) {
+                            || !appendDecision(state, decision))) {
                 return;
             }
             state.decisions.removeFirst();
@@ -261,7 +296,7 @@ public final class DeferredEffects {
     }
 
     /** Returns false if the store cannot be read. */
-    private boolean appendDecision(Decision decision, boolean executes) {
+    private boolean appendDecision(RequestState state, Decision decision) {
         byte[] entryKey = Table.DEFERRED_EMIT.createKey(decision.entry.effectId);
         EmitsDeferred record;
         try {
@@ -272,13 +307,17 @@ public final class DeferredEffects {
         }
         Op.Emit emit = record.emits().getFirst().emit();
         session.stream.append(new StreamRecord.EntriesDeleted(List.of(entryKey), 0));
-        if (executes) {
+        // Once the repair is done, a resubmission may have taken the emit for attempted, and would not execute it.
+        if (state.isMember && parts.repair.isAwaitedByRepair()) {
+            appendResolution(record, emit);
+        } else if (decision.executable && !state.undone) {
             appendEmitStep(record, emit, decision.hasOtherAttempts);
         } else {
+            Rerun rerun = record.request().rerun();
             context.count(Counter.EFFECTS_NOT_REPEATED);
             parts.policy.appendWithheld(new StreamRecord.Withheld(
-                    record.epoch(),
-                    record.run().firstRequestId(),
+                    rerun == null ? record.epoch() : rerun.epoch(),
+                    rerun == null ? record.run().firstRequestId() : rerun.originalId(),
                     record.request().id(),
                     record.key(),
                     WithheldKind.CHANGED_EFFECT,
@@ -288,6 +327,17 @@ public final class DeferredEffects {
         }
         session.execute(session.stream::flush);
         return true;
+    }
+
+    /** A later run must not know a cancelled emit, because it would execute an equal one without a decision. */
+    private void appendResolution(EmitsDeferred record, Op.Emit emit) {
+        EffectStatus status = parts.effects.mayHaveLostAttempt(emit) ? EffectStatus.UNKNOWN : EffectStatus.CANCELLED;
+        session.stream.appendAttached(new StreamRecord.EffectResolved(
+                parts.repair.getEpoch(), emit.effectId(), record.request().id(), emit.type(), emit.payload(), status));
+        if (status == EffectStatus.CANCELLED) {
+            session.stream.appendAttached(new StreamRecord.EntriesDeleted(
+                    List.of(JournalLayout.createEffectKey(record.run(), record.key(), emit.effectId())), 0));
+        }
     }
 
     /** The step belongs to the emit's request, so containments and repairs treat the effect like any other. */

@@ -78,16 +78,16 @@ final class EmitPairing {
                 ? rule.classifyNewRunEmit(effect)
                 : rule.classifyResubmittedEmit(
                         effect.withSite(guard.createNextSite(emit.type()), mayLackPairings() ? 0 : guard.getScope()));
-        WithheldKind kind = verdict.kind();
+        WithheldKind kind = verdict.kind() == WithheldKind.NEW_EFFECT && mayLackAbortedEffects()
+                ? WithheldKind.CHANGED_EFFECT
+                : verdict.kind();
         PriorEffect partner = verdict.partner();
         // An emit that repeats an effect without an id stands for that effect from now on.
         long partnerId = partner != null
                 ? partner.effectId()
                 : kind == WithheldKind.UNCHANGED_EFFECT ? emit.effectId() : Ids.NONE;
         long effectId = kind == WithheldKind.UNCHANGED_EFFECT ? partnerId : emit.effectId();
-        boolean isDeferred = guard == null
-                && kind == null
-                && !KeyedCommandExpiry.mayHaveExpiredEffects(Objects.requireNonNull(call.keyedRun), timeMillis);
+        boolean isDeferred = kind == null && needsDecision(partner);
         boolean isWithheld = kind != null || isDeferred;
         if (isWithheld || partner != null) {
             pairedEmits.add(new PairedEmit(
@@ -109,6 +109,23 @@ final class EmitPairing {
                     new StreamRecord.DeferredEmit(emit, runIdsByCancelledId.getOrDefault(partnerId, Ids.NONE)));
         }
         return isWithheld ? effectId : Ids.NONE;
+    }
+
+    /**
+     * Returns whether an emit that the rule executes must be deferred. A cancelled {@code partner} without a due time
+     * was itself deferred and had no decision, so it may be an attempted effect of an aborted run with another payload.
+     */
+    private boolean needsDecision(@Nullable PriorEffect partner) {
+        KeyedRun run = call.keyedRun;
+        if (run == null || !run.followsAbortedRun()) {
+            return false;
+        }
+        return call.guard == null ? !mayLackAbortedEffects() : partner != null && partner.dueMillis() == 0;
+    }
+
+    private boolean mayLackAbortedEffects() {
+        KeyedRun run = call.keyedRun;
+        return run != null && run.followsAbortedRun() && KeyedCommandExpiry.mayHaveExpiredEffects(run, timeMillis);
     }
 
     /** A new run does not know which repair has aborted its predecessor, and takes the newest. */

@@ -4,20 +4,28 @@ import dev.untaint.core.record.CallId;
 import dev.untaint.core.record.CallOwner;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.KeyedRun;
+import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.TraceId;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.shard.stream.TableScan;
 import dev.untaint.core.store.JournalLayout;
+import dev.untaint.core.store.KeyedEffect;
 import dev.untaint.core.store.StoredCall;
 import dev.untaint.core.store.Table;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes what the store keeps for idempotency keys that have expired, and for steps that no attempt has followed, a
- * page per tick. Owner thread only.
+ * page per tick. The effects of a command whose first run is undone stay as long as that repair's closure, because a
+ * resubmission of a later run needs them. Owner thread only.
  */
 final class KeyedCommandExpiry {
     private static final long INTERVAL_MILLIS = 60_000;
@@ -27,13 +35,17 @@ final class KeyedCommandExpiry {
     /** Effects are ordered by a command's first run, and the key of a later run is valid for longer. */
     private static final long EFFECT_LIFETIME_MILLIS = 2 * CallJournal.KEY_LIFETIME_MILLIS;
 
+    private static final long RECHECK_MILLIS = CallJournal.KEY_LIFETIME_MILLIS;
+
     /** One table, whose entries are in the order of their requests' ids. */
     private final class Cursor {
         final Table table;
         final long lifetimeMillis;
-        /** Earlier entries are deleted, and a scan would only pass their tombstones. */
+        /** Earlier entries are deleted or retained, and a scan would only pass them and their tombstones. */
         byte[] firstKey;
 
+        byte @Nullable [] firstRetainedKey;
+        long recheckMillis;
         long scanMillis = Long.MIN_VALUE;
 
         Cursor(Table table, long lifetimeMillis) {
@@ -45,8 +57,12 @@ final class KeyedCommandExpiry {
         void scanIfDue(long nowMillis) {
             if (nowMillis >= scanMillis) {
                 scanMillis = Long.MAX_VALUE;
+                if (firstRetainedKey != null && context.getClusterMillis() >= recheckMillis) {
+                    firstKey = firstRetainedKey;
+                    firstRetainedKey = null;
+                }
                 long cutoffMillis = context.getClusterMillis() - lifetimeMillis - MARGIN_MILLIS;
-                session.storeWriter.submit(() -> readExpiredRows(cutoffMillis), session.guard(this::deleteRows));
+                session.storeWriter.submit(() -> readExpiredRows(cutoffMillis), session.guard(this::lookUpRows));
             }
         }
 
@@ -63,22 +79,46 @@ final class KeyedCommandExpiry {
             return rows;
         }
 
-        void deleteRows(List<Row> rows) {
+        void lookUpRows(List<Row> rows) {
+            if (table != Table.KEYED_EFFECT || rows.isEmpty() || parts.repair.getEpoch() == 0) {
+                deleteRows(rows, Set.of());
+                return;
+            }
+            Set<Long> pendingIds = rows.stream().map(Row::getRequestId).collect(Collectors.toCollection(TreeSet::new));
+            Set<Long> undoneIds = new HashSet<>();
+            for (long id : pendingIds) {
+                parts.repair.lookups.add(new RequestInfo(id, Ids.NONE, "", TraceId.NONE), 0, (undone, _) -> {
+                    if (undone) {
+                        undoneIds.add(id);
+                    }
+                    pendingIds.remove(id);
+                    if (pendingIds.isEmpty()) {
+                        deleteRows(rows, undoneIds);
+                    }
+                });
+            }
+        }
+
+        void deleteRows(List<Row> rows, Set<Long> retainedIds) {
             List<byte[]> keys = new ArrayList<>();
             boolean skipped = false;
             for (Row row : rows) {
                 firstKey = skipped ? firstKey : row.keys.getFirst();
-                if (row.owner != null
-                        && parts.resumption.isActive(new CallId(Table.parseId(row.keys.getFirst()), ""), row.owner)) {
+                if (row.owner != null && parts.resumption.isActive(new CallId(row.getRequestId(), ""), row.owner)) {
                     skipped = true;
-                } else {
+                } else if (!retainedIds.contains(row.getRequestId())) {
                     keys.addAll(row.keys);
+                } else if (firstRetainedKey == null) {
+                    firstRetainedKey = row.keys.getFirst();
+                    recheckMillis = context.getClusterMillis() + RECHECK_MILLIS;
                 }
             }
+            boolean hasNextPage =
+                    keys.size() >= TableScan.PAGE_ENTRIES || (!skipped && rows.size() >= TableScan.PAGE_ENTRIES);
+            long delayMillis = hasNextPage ? 0 : INTERVAL_MILLIS;
             if (keys.isEmpty()) {
-                scanMillis = context.getMonotonicMillis() + INTERVAL_MILLIS;
+                scanMillis = context.getMonotonicMillis() + delayMillis;
             } else {
-                long delayMillis = keys.size() < TableScan.PAGE_ENTRIES ? INTERVAL_MILLIS : 0;
                 session.stream.awaitDurable(
                         session.stream.append(new StreamRecord.EntriesDeleted(keys, 0)),
                         () -> scanMillis = context.getMonotonicMillis() + delayMillis);
@@ -87,7 +127,11 @@ final class KeyedCommandExpiry {
     }
 
     /** The first of {@code keys} is that of the scanned entry. Only a command has an {@code owner}. */
-    private record Row(List<byte[]> keys, @Nullable CallOwner owner) {}
+    private record Row(List<byte[]> keys, @Nullable CallOwner owner) {
+        long getRequestId() {
+            return Table.parseId(keys.getFirst());
+        }
+    }
 
     private final CallComponents parts;
     private final SessionScope session;
@@ -120,7 +164,9 @@ final class KeyedCommandExpiry {
     }
 
     private static Row createRow(Table table, byte[] key, byte[] value) {
-        if (table == Table.OPEN_STEP) {
+        // The effect of a pairing may have a retained entry, under another request's id.
+        if (table == Table.OPEN_STEP
+                || (table == Table.KEYED_EFFECT && KeyedEffect.decode(value).isPairing())) {
             return new Row(List.of(key), null);
         } else if (table == Table.KEYED_EFFECT) {
             return new Row(List.of(key, Table.UNREVERSED_EFFECT.createKey(JournalLayout.parseEffectId(key))), null);

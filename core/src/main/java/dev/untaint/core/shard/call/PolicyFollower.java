@@ -76,9 +76,13 @@ public final class PolicyFollower {
     long appendWithheld(StreamRecord.Withheld record) {
         long position = session.stream.appendAttached(record);
         if (record.kind().isEffect()) {
-            session.stream.runWhenDurable(position, () -> worklistPosition = position);
+            onWorklistRecord(position);
         }
         return position;
+    }
+
+    public void onWorklistRecord(long position) {
+        session.stream.runWhenDurable(position, () -> worklistPosition = position);
     }
 
     public void onMessage(StreamMessage.PolicyReply message) {
@@ -126,7 +130,10 @@ public final class PolicyFollower {
                                 && effectHolds.isCountComplete()
                                 && (childCountKnown || policy.containments().isEmpty())
                         ? new StreamMessage.HeldCounts(
-                                effectHolds.getHeldCount(),
+                                effectHolds.getHeldCount()
+                                        + (policy.containments().isEmpty()
+                                                ? 0
+                                                : parts.deferredEffects.countOverdueEmits()),
                                 parts.outbox.getWaitingCount(CallMessage.WaitCause.CONTAINED),
                                 effectHolds.getBlockingRequestId())
                         : null,

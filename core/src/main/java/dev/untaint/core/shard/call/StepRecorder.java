@@ -260,6 +260,7 @@ final class StepRecorder {
                         digest,
                         incomplete ? List.of() : fields,
                         recordIndex == 0 && output == null ? attempt.randomSeed : 0);
+        boolean hasEmits = output == null || output.outcome() == Outcome.OK;
         return new StepDetails(
                 call.transcript.stepIndex,
                 recordIndex == 0 && !call.isRoot() && trackingEnabled ? call.input : null,
@@ -267,10 +268,28 @@ final class StepRecorder {
                 incomplete,
                 output == null ? null : output.outcome(),
                 body,
-                output == null || output.outcome() == Outcome.OK ? step.getPairedEmits() : List.of(),
+                hasEmits ? step.getPairedEmits() : List.of(),
                 call.keyedRun,
                 point,
-                call.mayHaveOrphans);
+                call.mayHaveOrphans,
+                hasEmits ? listDeferredOps(step) : List.of());
+    }
+
+    private static List<StepDetails.DeferredOp> listDeferredOps(ActiveStep step) {
+        List<StreamRecord.DeferredEmit> emits = step.getDeferredEmits();
+        if (emits.isEmpty()) {
+            return List.of();
+        }
+        List<StepDetails.DeferredOp> deferredOps = new ArrayList<>();
+        int withheldCount = 0;
+        for (int index = 0; deferredOps.size() < emits.size(); index++) {
+            StepDetails.PairedEmit paired = step.getPairedEmits().get(index);
+            if (paired.effectId() == emits.get(deferredOps.size()).emit().effectId()) {
+                deferredOps.add(new StepDetails.DeferredOp(index, step.executor.countOpsBeforeWithheld(withheldCount)));
+            }
+            withheldCount += paired.withheld() ? 1 : 0;
+        }
+        return deferredOps;
     }
 
     /** Adds a child's outcome to its marker, or lists a client's command that cannot be completed. */

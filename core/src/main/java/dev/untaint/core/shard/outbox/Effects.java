@@ -201,12 +201,18 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
             if (entry == null) {
                 return State.EXECUTED;
             }
-            boolean mayHaveLostAttempt = entry.stored.emit().getDueMillis() <= context.lossMillis;
-            return entry.state == State.NOT_ATTEMPTED && mayHaveLostAttempt ? State.ATTEMPTED : entry.state;
+            return entry.state == State.NOT_ATTEMPTED && mayHaveLostAttempt(entry.stored.emit())
+                    ? State.ATTEMPTED
+                    : entry.state;
         } catch (RuntimeException error) {
             session.onStoreError(error);
             return State.ATTEMPTING; // This state alone promises nothing, and makes a repair ask again.
         }
+    }
+
+    /** Returns whether an accepted loss may have included the attempt record of {@code emit}. */
+    public boolean mayHaveLostAttempt(Op.Emit emit) {
+        return emit.getDueMillis() <= context.lossMillis;
     }
 
     /** Like {@link #getState}, but also valid during the recovery, when it returns false. */

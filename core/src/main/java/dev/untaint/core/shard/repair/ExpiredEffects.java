@@ -19,11 +19,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Removes the pending effects of the requests that a repair by principal omits only because they are past the
  * retention. Those requests keep their writes, so each effect goes on the worklist. After a crash the scan starts
- * again.
+ * again. It also runs while the shard serves nothing, since one that has missed several repairs must finish each.
  */
 final class ExpiredEffects {
-    private static final long RETRY_MILLIS = 100;
-
     private final RepairFollower repair;
     private final SessionScope session;
     private final ShardContext context;
@@ -68,10 +66,6 @@ final class ExpiredEffects {
     }
 
     private void processPage(TableScan.Page<StoredEffect> page) {
-        if (!session.isDispatching(context.getMonotonicMillis())) {
-            session.schedule(RETRY_MILLIS, () -> processPage(page));
-            return;
-        }
         for (StoredEffect effect : page.entries) {
             // An old request can still be a member: a delayed child, or one just before the selector's start.
             if (matchesEffect(effect)
@@ -109,6 +103,8 @@ final class ExpiredEffects {
                     emit.payload()));
         }
         var member = new MemberEffect(emit.effectId(), effect.requestId(), emit.type(), emit.payload());
-        repair.effects.remove(emit.effectId(), session.stream.append(member.resolve(commit.epoch(), status)));
+        long position = session.stream.append(member.resolve(commit.epoch(), status));
+        repair.effects.remove(emit.effectId(), position);
+        repair.host.onWorklistRecord(position);
     }
 }

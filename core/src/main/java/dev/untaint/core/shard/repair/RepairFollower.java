@@ -70,6 +70,10 @@ public final class RepairFollower {
 
     private boolean caughtUp;
     private boolean workStarted;
+    /** That of this session's first directive. A repair up to it may have been done while the stream was closed. */
+    private int firstDirectiveEpoch;
+
+    private boolean hasFeedWork;
     /** The feed may lack compensations that another shard has already made visible. */
     private boolean feedRestarted;
 
@@ -107,6 +111,16 @@ public final class RepairFollower {
     /** Returns the latest {@link ExpiredScope#beforeMillis} that this session has seen, or 0. */
     public long getExpiredBeforeMillis() {
         return expiredBeforeMillis;
+    }
+
+    /** Returns whether the shard has restarted in mid-sweep, and lacks the new feed. */
+    public boolean isLoadingEpoch() {
+        return epoch > loadedEpoch;
+    }
+
+    /** Returns whether the activated repair cannot be done before a record that is appended now, if that is durable. */
+    public boolean isAwaitedByRepair() {
+        return work != null && (hasFeedWork || firstDirectiveEpoch < epoch);
     }
 
     public boolean isCaughtUp() {
@@ -177,6 +191,7 @@ public final class RepairFollower {
         Feed nextFeed = next.feed();
         Stamp nextFeedId = nextFeed == null || nextFeed.epoch() <= loadedEpoch ? null : nextFeed.id();
         boolean feedChanged = !Objects.equals(feedId, nextFeedId);
+        firstDirectiveEpoch = directive == null ? next.epoch() : firstDirectiveEpoch;
         feedRestarted |= directive == null || (feedChanged && feedId != null);
         if (feedChanged) {
             feedId = nextFeedId;
@@ -256,7 +271,8 @@ public final class RepairFollower {
         }
         Feed announced = current.feed();
         StagedFeed committed = new StagedFeed(this);
-        if (announced != null && announced.epoch() == next) {
+        hasFeedWork = announced != null && announced.epoch() == next;
+        if (announced != null && hasFeedWork) {
             if (announced.finalChunkCount() != feed.getChunkCount()) {
                 return;
             }

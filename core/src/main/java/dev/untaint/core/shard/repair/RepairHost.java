@@ -21,6 +21,12 @@ public interface RepairHost {
 
     void onActivation();
 
+    /** The record at {@code position} adds an effect to a worklist, whose repair may be done. */
+    void onWorklistRecord(long position);
+
+    /** Returns whether the activated repair may have to cancel a deferred emit. */
+    boolean hasUnresolvedEmits();
+
     /** Returns the longest hold of the last activated repair. */
     long getLongestHoldMillis();
 

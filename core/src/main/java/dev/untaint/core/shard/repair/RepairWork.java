@@ -74,7 +74,12 @@ final class RepairWork {
     }
 
     private void finishIfDone() {
-        if (!finished && sendsChecked && !feed.hasCompensations() && resolver.isDone() && expiredEffects.isDone()) {
+        if (!finished
+                && sendsChecked
+                && !feed.hasCompensations()
+                && resolver.isDone()
+                && expiredEffects.isDone()
+                && !repair.host.hasUnresolvedEmits()) {
             finished = true;
             feed.close();
             LOG.info(

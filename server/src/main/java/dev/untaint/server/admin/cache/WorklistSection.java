@@ -162,7 +162,8 @@ public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) 
             gaps.extractFrom(GroupReportEndpoints.mergeParts(groups, repairId, ReportPart.EFFECTS))
                     .forEachRowBlock(block -> block.forEachLine(line -> {
                         ObjectNode row = Json.parseRow(line);
-                        if (worklist.addEffect(getCategory(row), getEffectId(row))) {
+                        if (!row.has(RowJson.WITHHELD_MEMBER)
+                                && worklist.addEffect(getCategory(row), getEffectId(row))) {
                             rows.addLine(line);
                         }
                     }));

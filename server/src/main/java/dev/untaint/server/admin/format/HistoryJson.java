@@ -34,7 +34,7 @@ public final class HistoryJson {
 
     /**
      * {@code detailed} adds steps without ops, implicit ops, compensations, earlier values, and the targets of sends
-     * and effects.
+     * and effects. It has a deferred emit in the step that releases it, and not in its handler's.
      */
     public HistoryJson(JsonGenerator json, Topology topology, boolean detailed) {
         this.detailed = detailed;
@@ -53,9 +53,11 @@ public final class HistoryJson {
 
     /** Writes a line for a step with ops and for an activation, and nothing for other records. */
     public void writeRecord(StoredRecord stored) {
-        if (stored.record() instanceof StreamRecord.Step step
-                && (detailed || !step.ops().isEmpty())) {
-            writeStep(stored, step);
+        if (stored.record() instanceof StreamRecord.Step step) {
+            List<Op> ops = detailed ? step.ops() : step.listProgramOps();
+            if (detailed || !(ops.isEmpty() || step.callPath().equals(StreamRecord.EmitsDeferred.EMIT_PATH))) {
+                writeStep(stored, step, ops);
+            }
         } else if (stored.record() instanceof StreamRecord.Activation activation) {
             startLine("activation", stored);
             json.writeStringProperty("repair_id", Long.toString(activation.repairId()));
@@ -89,7 +91,7 @@ public final class HistoryJson {
         json.writeNumberProperty("position", stored.position());
     }
 
-    private void writeStep(StoredRecord stored, StreamRecord.Step step) {
+    private void writeStep(StoredRecord stored, StreamRecord.Step step, List<Op> ops) {
         RequestInfo request = step.request();
         if (step.timeMillis() != formattedMillis) {
             formattedMillis = step.timeMillis();
@@ -108,7 +110,7 @@ public final class HistoryJson {
             json.writeStringProperty("outcome", Json.formatConstant(step.outcome()));
         }
         json.writeArrayPropertyStart("ops");
-        writeElements(step.ops(), "omitted_ops", op -> {
+        writeElements(ops, "omitted_ops", op -> {
             if (detailed || !(op instanceof Op.AtLeast check && check.implicit())) {
                 writeOpObject(op);
             }

@@ -13,6 +13,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The JSON of the rows of a repair's lists, and of what they may lack. */
 public final class RowJson {
+    /** Only the row of an effect that its request has not executed itself has this member. */
+    public static final String WITHHELD_MEMBER = "withheld";
+
     public static final String INCOMPLETE_HEADER = "Untaint-Incomplete";
     public static final String INCOMPLETE_REASONS_HEADER = "Untaint-Incomplete-Reasons";
 
@@ -69,14 +72,16 @@ public final class RowJson {
                                 change.after() == null
                                         ? Json.createObject().put("unresolved", true)
                                         : Json.toNode(change.after()));
-            case ReportRow.Effect(String service, FeedItem.MemberEffect effect, String status) ->
-                Json.createObject()
+            case ReportRow.Effect(String service, FeedItem.MemberEffect effect, String status, boolean withheld) -> {
+                ObjectNode json = Json.createObject()
                         .put("effect_id", Ids.formatEffectId(effect.effectId()))
                         .put("request_id", Ids.formatRequestId(effect.requestId()))
                         .put("service", service)
                         .put("type", effect.type())
                         .set("payload", Json.parseDocument(effect.payload()))
                         .put("status", status);
+                yield withheld ? json.put(WITHHELD_MEMBER, true) : json;
+            }
             case ReportRow.Violation violation ->
                 createKeyRow(violation.service(), violation.key()).put("rule", violation.rule());
             case ReportRow.ExposedQuery(long requestId, String principal) ->

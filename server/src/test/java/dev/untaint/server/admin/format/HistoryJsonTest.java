@@ -1,0 +1,92 @@
+package dev.untaint.server.admin.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.KeyedRun;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.StepDetails;
+import dev.untaint.core.record.StepDetails.PairedEmit;
+import dev.untaint.core.record.StoredRecord;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.Timestamps;
+import dev.untaint.core.record.TraceId;
+import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tools.jackson.core.JsonGenerator;
+
+/** The export has a deferred emit once, in the step of its handler. */
+class HistoryJsonTest {
+    private static final long EFFECT_ID = 9;
+    private static final List<Op> READS = List.of(new Op.Get("rate", 0), new Op.GetAll());
+
+    @Test
+    void deferredEmitIsInProgramOrder() {
+        assertThat(exportOps(createStep("0", READS, List.of(new StepDetails.DeferredOp(0, 1)))))
+                .containsExactly("get", "emit", "get_all");
+    }
+
+    @Test
+    void deferredEmitOfSchemaVersion6FollowsTheOps() {
+        assertThat(exportOps(createStep("0", READS, List.of()))).containsExactly("get", "get_all", "emit");
+    }
+
+    @Test
+    void stepThatReleasesADeferredEmitHasNoLine() {
+        List<Op> ops = List.of(new Op.Emit(EFFECT_ID, "payout", new byte[0], 0));
+
+        assertThat(exportOps(createStep(StreamRecord.EmitsDeferred.EMIT_PATH, ops, List.of())))
+                .isEmpty();
+    }
+
+    private static StreamRecord.Step createStep(
+            String callPath, List<Op> ops, List<StepDetails.DeferredOp> deferredOps) {
+        var paired = new PairedEmit(0, EFFECT_ID, true, false, new PairedEmit.Pairing("payout", 1, Ids.NONE, 0, false));
+        var details = new StepDetails(
+                0,
+                null,
+                List.of(),
+                false,
+                Outcome.OK,
+                null,
+                List.of(paired),
+                new KeyedRun(1, 2),
+                null,
+                false,
+                deferredOps);
+        var request = new RequestInfo(2, Ids.NONE, "buyer", TraceId.NONE);
+        return new StreamRecord.Step(
+                request,
+                callPath,
+                "shop",
+                "order",
+                1,
+                1,
+                ops,
+                null,
+                0,
+                null,
+                Timestamps.createFirst(Ids.START_MILLIS + 1),
+                details);
+    }
+
+    private static List<String> exportOps(StreamRecord.Step step) {
+        StreamRecord decoded = StreamRecord.CODEC.decode(StreamRecord.CODEC.encode(step));
+        var bytes = new ByteArrayOutputStream();
+        try (JsonGenerator json = Json.MAPPER.createGenerator(bytes)) {
+            new HistoryJson(json, new Topology(1, List.of(new ShardInfo(0, "s0", 0, 0))), false)
+                    .writeRecord(new StoredRecord(0, 0, 1, decoded));
+        }
+        return bytes.toString(StandardCharsets.UTF_8)
+                .lines()
+                .flatMap(line -> Json.MAPPER.readTree(line).path("ops").valueStream())
+                .map(op -> op.path("op").asString())
+                .toList();
+    }
+}
