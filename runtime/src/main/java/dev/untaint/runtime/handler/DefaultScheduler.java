@@ -13,6 +13,11 @@ final class DefaultScheduler implements HandlerScheduler {
     }
 
     @Override
+    public Thread createEffectThread(Runnable task) {
+        return createThread(task);
+    }
+
+    @Override
     public void dispatch(Runnable wakeUp) {
         wakeUp.run();
     }

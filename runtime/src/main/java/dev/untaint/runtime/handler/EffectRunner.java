@@ -6,32 +6,29 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.runtime.json.JsonCodec;
 import dev.untaint.transport.NodeEventLoop;
 import java.util.Objects;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /**
- * Runs each attempt of an effect or a compensator on a platform thread, where it may block or compute. A virtual
- * thread is not preempted, so a computation would delay all others. The shard bounds how many run, and retries.
- * Confined to the event loop.
+ * Runs each attempt of an effect or a compensator on a virtual thread, where it may block. The shard bounds how many
+ * run, and retries. Confined to the event loop.
  */
 final class EffectRunner {
     /** An attempt is interrupted after this long. It counts as running until it has returned. */
-    private static final long ATTEMPT_TIMEOUT_MILLIS = 60_000;
-
-    private static final Executor THREADS = Executors.newCachedThreadPool(
-            Thread.ofPlatform().daemon().name("effect-", 0).factory());
+    static final long ATTEMPT_TIMEOUT_MILLIS = 60_000;
 
     private final Service service;
     private final NodeEventLoop loop;
+    private final HandlerScheduler scheduler;
+    private final long timeoutMillis;
     private final FailureLog failures = new FailureLog();
 
-    EffectRunner(Service service, NodeEventLoop loop) {
+    EffectRunner(Service service, NodeEventLoop loop, HandlerScheduler scheduler, long timeoutMillis) {
         this.service = service;
         this.loop = loop;
+        this.scheduler = scheduler;
+        this.timeoutMillis = timeoutMillis;
     }
 
     void execute(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion) {
@@ -43,17 +40,15 @@ final class EffectRunner {
     }
 
     private void startAttempt(long effectId, String type, Consumer<Boolean> onCompletion, EffectAction action) {
-        AtomicBoolean succeeded = new AtomicBoolean();
-        FutureTask<Boolean> attempt =
-                new FutureTask<>(() -> succeeded.set(runAttempt(Ids.formatEffectId(effectId), type, action)), true);
-        Future<?> timeout = loop.schedule(ATTEMPT_TIMEOUT_MILLIS, () -> attempt.cancel(true));
-        THREADS.execute(() -> {
-            attempt.run();
-            loop.execute(() -> {
-                timeout.cancel(false);
-                onCompletion.accept(succeeded.get());
-            });
-        });
+        CompletableFuture<Boolean> outcome = new CompletableFuture<>();
+        Thread thread = scheduler.createEffectThread(
+                () -> outcome.complete(runAttempt(Ids.formatEffectId(effectId), type, action)));
+        thread.start();
+        Future<?> timeout = loop.schedule(timeoutMillis, thread::interrupt);
+        var _ = outcome.thenAccept(succeeded -> loop.execute(() -> {
+            timeout.cancel(false);
+            onCompletion.accept(succeeded);
+        }));
     }
 
     private boolean runAttempt(String effectId, String type, EffectAction action) {

@@ -2,6 +2,7 @@ package dev.untaint.runtime.handler;
 
 import java.lang.reflect.Constructor;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ThreadFactory;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  * behind it for a lock (a logger's, say), neither would ever run.
  */
 final class EventLoopScheduler implements HandlerScheduler {
+    /** A virtual thread is not preempted, so each effect that computes needs a carrier of its own. */
+    private static final ThreadFactory EFFECT_THREADS = createThreadFactory(Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("effect-", 0).factory()));
+
     private final ThreadFactory threads = createThreadFactory(this::submit);
 
     /** Other threads may read a stale value, but never themselves. */
@@ -24,6 +29,11 @@ final class EventLoopScheduler implements HandlerScheduler {
     @Override
     public Thread createThread(Runnable task) {
         return threads.newThread(task);
+    }
+
+    @Override
+    public Thread createEffectThread(Runnable task) {
+        return EFFECT_THREADS.newThread(task);
     }
 
     @Override

@@ -11,8 +11,8 @@ import dev.untaint.core.step.Invocation;
 import dev.untaint.core.step.StepResult;
 import dev.untaint.runtime.json.InputJson;
 import dev.untaint.runtime.json.JsonCodec;
-import java.util.Objects;
-import java.util.stream.Collectors;
+import dev.untaint.runtime.json.JsonFailures;
+import dev.untaint.runtime.json.StoredJson;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -46,6 +46,9 @@ final class HandlerInvoker {
         try {
             Object output = runHandler(definition, invocation.input(), isClientCall, memory, context);
             byte[] json = isClientCall ? JsonCodec.encodeResponse(output) : JsonCodec.encode(output);
+            if (!invocation.callPath().isEmpty()) {
+                StoredJson.verifyReadBack(output, json, definition.ref().outputType());
+            }
             memory.resize(json.length);
             return new StepResult.Return(json);
         } catch (UnparsableInputException e) {
@@ -101,11 +104,10 @@ final class HandlerInvoker {
             }
             return input;
         } catch (JacksonException e) {
-            String pointer = e.getPath().stream()
-                    .map(member -> "/" + Objects.requireNonNullElse(member.getPropertyName(), member.getIndex()))
-                    .collect(Collectors.joining());
             throw new UnparsableInputException(
-                    "invalid JSON input" + (pointer.isEmpty() ? "" : " at " + pointer) + ": " + e.getOriginalMessage());
+                    isClientCall
+                            ? "invalid JSON input" + JsonFailures.formatLocation(e) + ": " + e.getOriginalMessage()
+                            : "invalid JSON input: " + JsonFailures.describeWithoutValue(e));
         }
     }
 

@@ -1,6 +1,6 @@
 package dev.untaint.runtime.handler;
 
-/** Decides where the virtual threads of handlers run. Both methods are called on the event loop. */
+/** Decides where the virtual threads of handlers and effects run. All methods are called on the event loop. */
 public sealed interface HandlerScheduler permits EventLoopScheduler, DefaultScheduler {
     /**
      * Returns a scheduler that runs steps on the event loop itself if the JVM was started with {@code --add-opens
@@ -14,6 +14,9 @@ public sealed interface HandlerScheduler permits EventLoopScheduler, DefaultSche
     /** Returns an unstarted virtual thread. */
     Thread createThread(Runnable task);
 
-    /** Runs {@code wakeUp}, which starts or unparks one of these threads. That may run before this returns. */
+    /** Returns an unstarted virtual thread for an effect. An interrupt ends its I/O on a socket. */
+    Thread createEffectThread(Runnable task);
+
+    /** Runs {@code wakeUp}, which starts or unparks a handler's thread. That may run before this returns. */
     void dispatch(Runnable wakeUp);
 }

@@ -73,7 +73,7 @@ public final class ServiceHost implements ServiceCode {
         this.service = service;
         this.loop = loop;
         this.scheduler = scheduler;
-        this.effects = new EffectRunner(service, loop);
+        this.effects = new EffectRunner(service, loop, scheduler, EffectRunner.ATTEMPT_TIMEOUT_MILLIS);
         service.handlers().forEach((name, definition) -> {
             JsonCodec.prepare(definition.ref().inputType());
             boolean exposed = definition.options().contains(HandlerOption.PUBLIC)

@@ -6,6 +6,7 @@ import dev.untaint.api.Value.Int64;
 import dev.untaint.api.ValueType;
 import dev.untaint.core.record.Value;
 import dev.untaint.runtime.json.JsonCodec;
+import dev.untaint.runtime.json.JsonFailures;
 import dev.untaint.runtime.json.StoredJson;
 import dev.untaint.runtime.json.UnknownMembers;
 import java.util.Arrays;
@@ -22,6 +23,8 @@ import tools.jackson.databind.exc.ValueInstantiationException;
 final class ValueCodec {
     /** Gets the reason if a value has an enum constant, a subtype or a member that needs a later version. */
     static final ScopedValue<Consumer<String>> ON_LATER_VERSION = ScopedValue.newInstance();
+
+    private static final FailureLog FAILURES = new FailureLog();
 
     private ValueCodec() {}
 
@@ -59,7 +62,7 @@ final class ValueCodec {
     }
 
     private static void refuseLoss(Set<String> names) {
-        String reason = "the write would drop the members " + names + " of a list element, which this version lacks;"
+        String reason = "the write would drop the members " + names + ", which this version lacks;"
                 + " deploy a version that has them, or declare them with @JsonIgnoreProperties";
         reportLaterVersion(reason);
         throw new HandlerFailedException(reason);
@@ -110,7 +113,9 @@ final class ValueCodec {
             if (isUnknownConstant(e)) {
                 reportLaterVersion("'" + name + "' has an enum constant or a subtype that this version lacks");
             }
-            throw createMismatch(name, type, e.getOriginalMessage());
+            FAILURES.record(
+                    "A value of '" + name + "' does not fit " + type.javaType().getName(), e);
+            throw createMismatch(name, type, JsonFailures.describeWithoutValue(e));
         }
     }
 

@@ -45,6 +45,7 @@ public final class InputJson {
                             .maxTokenCount(Runtime.getRuntime().maxMemory() / 4 / TOKEN_BYTES))
             .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
             .defaultLeniency(false)
+            .annotationIntrospector(new YearPatternIntrospector())
             .withCoercionConfig(
                     UUID.class, config -> config.setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail))
             .withCoercionConfig(

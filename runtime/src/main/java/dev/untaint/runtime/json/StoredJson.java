@@ -72,23 +72,28 @@ public final class StoredJson {
     /** Like {@link #encode}, but throws {@link HandlerFailedException} unless the JSON reads back as {@code value}. */
     public static byte[] encodeVerified(@Nullable Object value, Class<?> type) {
         byte[] json = encode(value, type);
+        verifyReadBack(value, json, type);
+        return json;
+    }
+
+    /** Throws {@link HandlerFailedException} unless {@code json} reads back as {@code value}. */
+    public static void verifyReadBack(@Nullable Object value, byte[] json, Class<?> type) {
         if (value == null || JsonCodec.isPlain(type)) {
-            return json;
+            return;
         }
         try {
             Object copy = JsonCodec.decode(json, type);
             if (Objects.deepEquals(value, copy)) {
-                return json;
+                return;
             }
-            String lostState = isEquivalent(json, encode(copy, type))
+            String lostState = isEquivalent(encode(value, type), encode(copy, type))
                     ? new ReadBackComparison().findLostState(value, copy)
                     : "a part of it";
             if (lostState != null) {
                 throw createFailure(type, "the mapping drops or changes " + lostState);
             }
-            return json;
         } catch (JacksonException e) {
-            throw createFailure(type, e.getOriginalMessage());
+            throw createFailure(type, JsonFailures.describeWithoutValue(e));
         }
     }
 

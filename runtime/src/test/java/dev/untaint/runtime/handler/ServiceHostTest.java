@@ -121,6 +121,38 @@ class ServiceHostTest {
     }
 
     @Test
+    void refusesAnOutputWhoseStateItsCallerWouldLose() {
+        var quote = CommandRef.of("shop", "quote", Void.class, Quote.class);
+        ServiceHost host = createHost(Service.named("shop")
+                .command(quote, (_, _) -> new Quote().addFee(570))
+                .build());
+        var request = new RequestInfo(2, 1, "", TraceId.NONE);
+
+        assertThat(runStep(host.createExecution(new Invocation(request, "0", "key", "quote", new byte[0], 1)), false))
+                .isInstanceOfSatisfying(
+                        StepResult.Fail.class,
+                        failure -> assertThat(failure.message()).contains("would not read back", "fee"));
+        assertThat(runStep(host.createExecution(new Invocation(request, "", "key", "quote", new byte[0], 1)), false))
+                .as("the output of a child request, which no caller reads")
+                .isInstanceOf(StepResult.Return.class);
+    }
+
+    @Test
+    void failureOmitsTheTextOfAValueThatDoesNotFitItsType() {
+        byte[] json = "{\"cents\":\"secret\"}".getBytes(StandardCharsets.UTF_8);
+        fields.put("last", new Value.Bytes(json));
+        ServiceHost host =
+                createHost(Service.named("shop").command(RUN, (_, sale) -> sale).build());
+        var callee = new Invocation(new RequestInfo(1, 0, "", TraceId.NONE), "0", "key", "run", json, 1);
+
+        assertThat(List.of(
+                        runFailing(SALE_JSON, (context, _) -> context.get(Field.json("last", Sale.class))),
+                        (StepResult.Fail) runStep(host.createExecution(callee), false)))
+                .allSatisfy(failure ->
+                        assertThat(failure.message()).contains("/cents").doesNotContain("secret"));
+    }
+
+    @Test
     void failsACallThatReadsTooMuch() {
         fields.put("large", new Value.Bytes(new byte[1 << 20]));
         List<Consumer<CommandContext>> reads =
@@ -303,4 +335,18 @@ class ServiceHostTest {
     }
 
     record Sale(long cents) {}
+
+    static final class Quote {
+        public long cents;
+        private long fee;
+
+        Quote addFee(long amount) {
+            fee += amount;
+            return this;
+        }
+
+        long computeTotal() {
+            return cents + fee;
+        }
+    }
 }

@@ -57,6 +57,9 @@ class InputJsonTest {
 
     record Payment(long cents, String note) {}
 
+    record Delivery(
+            @JsonFormat(pattern = "'day' yyyy-MM-dd") List<LocalDate> dates) {}
+
     record Order(long cents, List<Payment> payments) {}
 
     record Prices(
@@ -166,6 +169,7 @@ class InputJsonTest {
                 arguments(Instant[].class, "['']"),
                 arguments(UUID[].class, "['']"),
                 arguments(LocalDate.class, "'2027-01-01T23:00:00Z'"),
+                arguments(Delivery.class, "{'dates':['day 2027-02-30']}"),
                 arguments(LocalDateTime.class, "'2027-01-01T23:00:00Z'"),
                 arguments(Prices.class, "{'byId':{'1':'a','01':'b'}}"),
                 arguments(Prices.class, "{'byPrice':{'1E+99999999':'a'}}"),
@@ -211,6 +215,10 @@ class InputJsonTest {
                 arguments(Float.class, "0.30000000000000004", 0.3f),
                 arguments(Instant.class, "1.5", Instant.ofEpochMilli(1_500)),
                 arguments(LocalDate.class, "'2027-01-01'", LocalDate.of(2027, 1, 1)),
+                arguments(
+                        Delivery.class,
+                        "{'dates':['day 2027-03-01']}",
+                        new Delivery(List.of(LocalDate.of(2027, 3, 1)))),
                 arguments(
                         OffsetDateTime.class,
                         "'2027-01-01T00:00+02:00'",
