@@ -17,10 +17,13 @@ public record SignOff(
      *
      * @param effectIds those effects if the category can grow; else empty, so that the size does not depend on them
      * @param includesSigned whether it also covers the effects that have an earlier sign-off
+     * @param omittedIds if the category cannot grow: its effects that a later worklist has, and that this does not
+     *     cover
      */
     public record CategorySize(
             Category category,
             int effectCount,
             @Since(4) long[] effectIds,
-            @Since(4) boolean includesSigned) {}
+            @Since(4) boolean includesSigned,
+            @Since(7) long[] omittedIds) {}
 }

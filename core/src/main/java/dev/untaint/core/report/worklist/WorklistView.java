@@ -7,6 +7,8 @@ import dev.untaint.core.report.worklist.EffectIdStorage.IdSet;
 import dev.untaint.core.trace.collection.RequestSet;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -44,7 +46,7 @@ public final class WorklistView {
     private final Map<Category, Integer> reopenedCounts = new HashMap<>();
 
     /** {@code index} is the order of the sign-offs in the log. */
-    private record Entry(int index, SignOff signOff, boolean includesSigned) {}
+    private record Entry(int index, SignOff signOff, boolean includesSigned, LongSet omittedIds) {}
 
     WorklistView(
             Map<Category, IdSet> idsByCategory,
@@ -58,9 +60,10 @@ public final class WorklistView {
         this.suspendedIds = suspendedIds;
         for (int index = 0; index < signOffs.size(); index++) {
             SignOff signOff = signOffs.get(index);
-            addEntries(signOff.effectIds(), new Entry(index, signOff, true));
+            addEntries(signOff.effectIds(), new Entry(index, signOff, true, LongSet.of()));
             for (SignOff.CategorySize signed : signOff.categories()) {
-                Entry entry = new Entry(index, signOff, signed.includesSigned());
+                Entry entry =
+                        new Entry(index, signOff, signed.includesSigned(), new LongOpenHashSet(signed.omittedIds()));
                 IdSet ids = idsByCategory.get(signed.category());
                 if (signed.effectIds().length == 0 && (ids == null || !ids.isListed())) {
                     entriesByCategory
@@ -139,7 +142,8 @@ public final class WorklistView {
     private Stream<Entry> streamEntries(long effectId, Category category) {
         return Stream.concat(
                 entriesById.getOrDefault(effectId, List.of()).stream(),
-                entriesByCategory.getOrDefault(category, List.of()).stream());
+                entriesByCategory.getOrDefault(category, List.of()).stream()
+                        .filter(entry -> !entry.omittedIds.contains(effectId)));
     }
 
     /**
@@ -184,20 +188,34 @@ public final class WorklistView {
 
     /** Returns what signs off the open effects of a category as it is now, or with {@code includesSigned} all. */
     public SignOff.CategorySize selectEffects(Worklist.CategoryCounts counts, boolean includesSigned) {
-        long[] effectIds = Objects.requireNonNull(idsByCategory.get(counts.toCategory()))
-                .streamIds()
-                .filter(id -> isOpen(id, counts.toCategory()) || (includesSigned && entriesById.containsKey(id)))
-                .toArray();
-        int effectCount = counts.canGrow() ? effectIds.length : includesSigned ? counts.total() : counts.open();
-        return new SignOff.CategorySize(counts.toCategory(), effectCount, effectIds, includesSigned);
+        Category category = counts.toCategory();
+        IdSet ids = Objects.requireNonNull(idsByCategory.get(category));
+        LongPredicate isSelected = id -> isOpen(id, category) || (includesSigned && hasSignOff(id, category));
+        long[] effectIds = ids.streamIds().filter(isSelected).toArray();
+        long[] omittedIds = counts.canGrow()
+                ? new long[0]
+                : repetitions
+                        .streamUndoneIds()
+                        .filter(ids::contains)
+                        .filter(isSelected.negate())
+                        .toArray();
+        int effectCount = counts.canGrow()
+                ? effectIds.length
+                : includesSigned ? counts.total() - omittedIds.length : counts.open();
+        return new SignOff.CategorySize(category, effectCount, effectIds, includesSigned, omittedIds);
     }
 
     public boolean isOpen(long effectId, Category category) {
         return reopenedIds.contains(effectId)
                 || (!suspendedIds.contains(effectId)
                         && !isSuperseded(effectId, category)
-                        && !entriesById.containsKey(effectId)
-                        && !entriesByCategory.containsKey(category));
+                        && !hasSignOff(effectId, category));
+    }
+
+    private boolean hasSignOff(long effectId, Category category) {
+        return entriesById.containsKey(effectId)
+                || (entriesByCategory.containsKey(category)
+                        && streamEntries(effectId, category).findAny().isPresent());
     }
 
     public boolean isRepeated(long effectId) {
@@ -222,8 +240,14 @@ public final class WorklistView {
             return (int) ids.streamIds().filter(id -> isOpen(id, category)).count();
         }
         int reopenedCount = reopenedCounts.getOrDefault(category, 0);
-        if (entriesByCategory.containsKey(category)) {
-            return reopenedCount;
+        List<Entry> entries = entriesByCategory.get(category);
+        if (entries != null) {
+            return reopenedCount
+                    + (int) entries.getFirst()
+                            .omittedIds
+                            .longStream()
+                            .filter(id -> ids.contains(id) && !reopenedIds.contains(id) && isOpen(id, category))
+                            .count();
         }
         long signedCount =
                 entriesById.keySet().longStream().filter(ids::contains).count();

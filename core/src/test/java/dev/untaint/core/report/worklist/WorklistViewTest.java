@@ -25,7 +25,7 @@ class WorklistViewTest {
         }
         // At 20 ms, two more effects existed than the signer saw, and nothing says which.
         Map.of(18, 42L, 20, 60L).forEach((signedMillis, expectedOpenCount) -> {
-            var signed = new SignOff.CategorySize(CATEGORY, 18, new long[0], false);
+            var signed = new SignOff.CategorySize(CATEGORY, 18, new long[0], false, new long[0]);
             var signOff =
                     new SignOff(1, "alice", Ids.START_MILLIS + signedMillis, "paid", new long[0], List.of(signed));
             var view = worklist.createView(List.of(signOff), List.of(), _ -> List.of());
@@ -61,6 +61,33 @@ class WorklistViewTest {
 
         assertThat(counts).extracting("total", "open").containsExactly(2, 1);
         assertThat(view.selectEffects(counts, includesSigned).effectIds()).containsExactly(createId(2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void signOffOfACategoryOmitsASupersededEffect(boolean includesSigned) {
+        Worklist worklist = createWorklist(new MemoryBudget(1 << 20));
+        var executed = new SignOff.Category("ledger", "payout", "irreversible");
+        worklist.addEffect(executed, createId(1));
+        worklist.addEffect(executed, createId(2));
+        worklist.getRepetitions().addUndoneRepetition(createId(1), 1, 2);
+        WorklistView view = worklist.createView(List.of(), List.of(), _ -> List.of());
+        SignOff.CategorySize selected =
+                view.selectEffects(view.createSummary().categories().getFirst(), includesSigned);
+        List<SignOff> signOffs = List.of(new SignOff(1, "alice", 10, "reversed", new long[0], List.of(selected)));
+
+        view = worklist.createView(signOffs, List.of(), _ -> List.of());
+        assertThat(selected.effectCount()).isOne();
+        assertThat(view.listSignOffs(createId(1), executed)).isEmpty();
+        assertThat(view.listSignOffs(createId(2), executed)).isEqualTo(signOffs);
+        assertThat(view.createSummary().open()).isZero();
+
+        worklist.getRepetitions().addRepetition(createId(1), 5);
+        view = worklist.createView(signOffs, List.of(), _ -> List.of());
+        assertThat(view.isOpen(createId(1), executed))
+                .as("open once it is repeated again")
+                .isTrue();
+        assertThat(view.createSummary().open()).isOne();
     }
 
     private static Worklist createWorklist(MemoryBudget budget) {
