@@ -236,6 +236,23 @@ class ResumptionTest extends ShardFixture {
     }
 
     @Test
+    void calleeWithoutOpsKeepsItsOutputAfterADeployment() {
+        service.define("callee", _ -> createReturn("disabled"));
+        var invoke = new CallMessage.Invoke(1, delivery.request(), 0, "0", "k", "callee", false, true, NO_INPUT, 1, 0);
+        var attempt = new CallMessage.ResumableInvoke(invoke, 0, 50, null);
+        receiveFromRemote(attempt);
+        takeMessage(CallMessage.Reply.class);
+        service.define("callee", createAdd(10, createReturn("credited")));
+
+        crashAfterNextAppend();
+        receiveFromRemote(attempt);
+
+        assertThat(takeMessage(CallMessage.Reply.class).body()).asString().isEqualTo("disabled");
+        submit("k", "increment");
+        assertValue("k", 1);
+    }
+
+    @Test
     void callerCountsAsEndedOnlyOnceThatIsDurable() {
         service.define("child", _ -> CALL, _ -> DONE);
         var check = new CallMessage.CheckOwners(

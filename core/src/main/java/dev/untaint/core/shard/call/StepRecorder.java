@@ -196,16 +196,13 @@ final class StepRecorder {
      */
     private static boolean isNeededToResume(ActiveStep step, StepResult result, @Nullable CallOutput output) {
         Call call = step.call;
-        if (hasReadTime(step)
+        // Without a record of its end, a late attempt could run the call again, after the caller's next step.
+        return output != null
+                || hasReadTime(step)
                 || call.transcript.hasUnrepeatableReply()
                 || !step.getPairedEmits().isEmpty()
-                || !step.executor.getOps().isEmpty()) {
-            return true;
-        } else if (output != null) {
-            // Otherwise a late attempt could record the end again, after the caller's next step.
-            return call.isRoot() || call.transcript.recordCount > 0 || output.outcome() != Outcome.OK;
-        }
-        return call.transcript.recordCount == 0
+                || !step.executor.getOps().isEmpty()
+                || call.transcript.recordCount == 0
                 || result instanceof StepResult.Await
                 || (result instanceof StepResult.Call(List<CallTarget> targets)
                         && !targets.stream().allMatch(CallTarget::queryHandler));
