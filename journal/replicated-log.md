@@ -63,7 +63,7 @@ therefore takes as much CPU as the disk allows. `minEntryInterval` trades it for
   and pauses of a leader process the next commit came after 0.66-1.27 s, and after more than 1.2 s twice: with all three
   JVMs on 2 cores, and at a load average of about 60. At a load average of about 130, 11 more took 0.7-2.0 s.
 - A follower that waits for fsync sends a progress byte every 100 ms, so a slow disk does not depose the leader.
-- The preferred leader has a shorter first timeout, and gets leadership back by a [transfer](leadership-transfer.md).
+- The preferred leader has a shorter first timeout, the others [wait for it](bugs/slow-failover-after-restart.md), and it gets leadership back by a [transfer](leadership-transfer.md).
 
 ## Ratis 3.3.0 behaviour that the code works around
 
@@ -74,6 +74,8 @@ therefore takes as much CPU as the disk allows. `minEntryInterval` trades it for
 | The follower of a restarted appender no longer triggers commits | reading the source | the appender never throws |
 | A resent entry that is in the follower's cache is acknowledged without waiting for its fsync | reading the source | one append at a time, and a check of the flush index |
 | Entries loaded at a start count as fsynced | reading the source | the repair pass fsyncs each segment |
+| A follower asks for entries that its checkpoint covers | a wiped replica that never caught up | [its reply skips them](bugs/newer-checkpoint-blocks-catch-up.md) |
+| Closing the log can deadlock with its cache eviction | random disk faults | [a watchdog interrupts the close](bugs/failed-log-write-hangs-replica.md) |
 
 ## Limits
 

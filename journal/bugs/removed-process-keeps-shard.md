@@ -4,6 +4,5 @@
 - **Symptom:** A removed process took its old shard before its lost removal was reported. Calls through the other processes got 503 until it was killed.
 - **Cause:** The coordinator refused to remove an owner, and drained it. The handover needs the other process, which remembered the removal and refused the owner.
 - **Fix:** The command `RepeatRemoval` also removes an owner. The log nodes then refuse it, and its shards fail over.
-- **Left:** A service's last active process is still not removed.
 - **Cost:** One more metadata command.
 - **Test:** `LossWitnessTest.acceptanceKeepsTheRemovalOfAProcessThatOwnsAShardAgain`.

@@ -1,11 +1,11 @@
-# Three suspected hangs (not reproduced)
+# Three suspected hangs
 
 - **Found by** the model-written report `journal`, which took them from earlier entries.
 
 | suspicion | result |
 |---|---|
 | The repair of a chain of 20,000 links never ends. | `ChainBenchmark DIRECTORY 20000` ended, with a repair of 29.5 s. That is one run, on 4 cores that also ran tests. |
-| Closing Ratis hangs. | `RatisShutdownTest` forces the one lock order that is known. The failed run left no stack. Seeds 1 to 300 of `RejoinTest.randomFaultsLoseNothing` pass, 8 at a time on 3 shared cores. The longest of their 5,136 closes took 1.4 s, so none reached a thread dump at 4.5 s, or the interrupt at 5 s. |
+| Closing Ratis hangs. | [Reproduced later](failed-log-write-hangs-replica.md), with disk faults. Seeds 1 to 300 of `RejoinTest.randomFaultsLoseNothing` pass, 8 at a time on 3 shared cores. The longest of their 5,136 closes took 1.4 s, so none reached a thread dump at 4.5 s, or the interrupt at 5 s. |
 | A field has an unexpected version after the commit. | The shard refuses that compensation and names the field, and the repair does not end (`CutoverTest.unexpectedVersionBlocksTheRepairAndTheKey`). That test supplies a wrong feed. No use or fault within the fault model produces one: see below. |
 
 ## Why a field has the expected version

@@ -3,6 +3,7 @@ package dev.untaint.replication;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
@@ -46,7 +47,9 @@ final class RatisSession implements Closeable {
     private final RaftServer server;
     private final RaftServer.Division division;
     private final ElectionStallDetector elections = new ElectionStallDetector();
+    private final FirstElectionDelay electionDelay;
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+    private final CountDownLatch closeSignal = new CountDownLatch(1);
     /** Held from the arrival of an append request until its entries are fsynced, even if its connection is gone. */
     private final Semaphore appendPermit = new Semaphore(1);
 
@@ -57,6 +60,7 @@ final class RatisSession implements Closeable {
     RatisSession(ReplicaContext context, CheckpointedStateMachine machine) throws IOException {
         this.context = context;
         ReplicaOptions options = context.options();
+        electionDelay = new FirstElectionDelay(options.replica() == options.preferredLeader());
         driver = new StateMachineDriver(context, machine, this::recordFailure);
         RaftGroup group = RaftGroup.valueOf(
                 RaftGroupId.valueOf(options.getGroupUuid()),
@@ -73,7 +77,8 @@ final class RatisSession implements Closeable {
                     .setStateMachine(driver)
                     .setProperties(RatisSettings.createProperties(
                             options, context.logFiles().getStorageDirectory()))
-                    .setParameters(new RatisTransport(context, elections, this::recordFailure).toParameters())
+                    .setParameters(
+                            new RatisTransport(context, elections, electionDelay, this::recordFailure).toParameters())
                     .build();
             division = server.getDivision(group.getGroupId());
         } catch (IOException | RuntimeException e) {
@@ -84,6 +89,7 @@ final class RatisSession implements Closeable {
 
     void start(long term) throws IOException {
         context.logFiles().writeTermWithSpentVote(term);
+        electionDelay.recordStart(System.nanoTime());
         server.start();
     }
 
@@ -252,6 +258,7 @@ final class RatisSession implements Closeable {
 
     void handleAppendEntries(PeerConnection connection) throws IOException {
         AppendEntriesRequestProto request = connection.readMessage(AppendEntriesRequestProto.parser());
+        electionDelay.recordLeaderRequest();
         AppendEntriesReplyProto reply;
         try {
             while (!appendPermit.tryAcquire(PROGRESS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
@@ -270,7 +277,21 @@ final class RatisSession implements Closeable {
             throw new IOException("entry " + lastIndex + " is not fsynced");
         }
         connection.beginReply();
-        connection.writeMessage(reply);
+        connection.writeMessage(skipCheckpointedEntries(request, reply));
+    }
+
+    /**
+     * If the request's previous entry is absent, Ratis asks for an earlier one, even if this replica's checkpoint
+     * covers it. A leader with an older checkpoint would then never reach the entries that this replica needs.
+     */
+    private AppendEntriesReplyProto skipCheckpointedEntries(
+            AppendEntriesRequestProto request, AppendEntriesReplyProto reply) {
+        long checkpointIndex = context.checkpoints().getLastEntry().getIndex();
+        return reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
+                        && request.getPreviousLog().getIndex() < checkpointIndex
+                        && reply.getNextIndex() <= checkpointIndex
+                ? reply.toBuilder().setNextIndex(checkpointIndex + 1).build()
+                : reply;
     }
 
     @Override
@@ -281,6 +302,7 @@ final class RatisSession implements Closeable {
             RatisShutdown.closeDivision(division, context.options());
             server.close();
         } finally {
+            closeSignal.countDown();
             driver.closeMachine();
         }
     }
@@ -320,6 +342,8 @@ final class RatisSession implements Closeable {
     }
 
     private void recordFailure(Throwable cause) {
-        failure.compareAndSet(null, cause);
+        if (failure.compareAndSet(null, cause)) {
+            RatisShutdown.startWatchdog(closeSignal, context.options());
+        }
     }
 }

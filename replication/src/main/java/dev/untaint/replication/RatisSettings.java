@@ -21,9 +21,6 @@ final class RatisSettings {
     private static final int MIN_ELECTION_TIMEOUT_MILLIS = 420;
     private static final int MAX_ELECTION_TIMEOUT_MILLIS = 520;
     private static final int PREFERRED_FIRST_TIMEOUT_MILLIS = 100;
-    /** Longer than the skew between the starts of three JVMs, or a machine may get two leaders and another none. */
-    private static final int OTHER_FIRST_TIMEOUT_MILLIS = 2_500;
-
     private static final int FIRST_TIMEOUT_JITTER_MILLIS = 100;
     private static final long MAX_SEGMENT_BYTES = 8L << 20;
     private static final long PREALLOCATED_BYTES = 1L << 20;
@@ -44,7 +41,7 @@ final class RatisSettings {
     private static void configureElections(RaftProperties properties, boolean isPreferredLeader) {
         RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toDuration(MIN_ELECTION_TIMEOUT_MILLIS));
         RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toDuration(MAX_ELECTION_TIMEOUT_MILLIS));
-        int firstTimeoutMillis = isPreferredLeader ? PREFERRED_FIRST_TIMEOUT_MILLIS : OTHER_FIRST_TIMEOUT_MILLIS;
+        int firstTimeoutMillis = isPreferredLeader ? PREFERRED_FIRST_TIMEOUT_MILLIS : MIN_ELECTION_TIMEOUT_MILLIS;
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, toDuration(firstTimeoutMillis));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(
                 properties, toDuration(firstTimeoutMillis + FIRST_TIMEOUT_JITTER_MILLIS));

@@ -1,8 +1,11 @@
 package dev.untaint.replication;
 
-import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.util.AwaitToRun;
 import org.apache.ratis.util.LifeCycle;
 
 /** Closes Ratis 3.3.0, which has two ways of never returning from that. */
@@ -10,7 +13,7 @@ final class RatisShutdown {
     private static final long APPLY_POLL_NANOS = 1_000_000;
 
     /** Longer than the 3 s for which Ratis waits for its log writer. */
-    private static final Duration DEADLOCK_TIMEOUT = Duration.ofSeconds(5);
+    private static final long DEADLOCK_TIMEOUT_SECONDS = 5;
 
     private RatisShutdown() {}
 
@@ -22,15 +25,34 @@ final class RatisShutdown {
                         < division.getRaftLog().getLastCommittedIndex()) {
             LockSupport.parkNanos(APPLY_POLL_NANOS);
         }
-        // It holds the log's lock while it joins the cache eviction thread, which may wait for that lock. After an
-        // interrupt, it skips that join and releases everything else.
-        Thread closer = options.newThreadBuilder("close").start(division::close);
-        try {
-            while (!closer.join(DEADLOCK_TIMEOUT)) {
-                closer.interrupt();
+        // The watchdog may interrupt the closing thread, which must therefore not be the supervisor.
+        Threads.joinThread(options.newThreadBuilder("close").start(division::close));
+    }
+
+    /**
+     * Resolves deadlocks of a closing log until {@code closeSignal} is at zero. The closing thread holds the log's lock
+     * while it joins the cache eviction thread, which may wait for that lock. After an interrupt, it skips that join
+     * and releases everything else. After a failed write it is a thread of Ratis, and the supervisor may wait for the
+     * lock too.
+     */
+    static void startWatchdog(CountDownLatch closeSignal, ReplicaOptions options) {
+        options.newThreadBuilder("watchdog").start(() -> {
+            try {
+                while (!closeSignal.await(DEADLOCK_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+                    Thread.getAllStackTraces().forEach((thread, frames) -> {
+                        if (Arrays.stream(frames).anyMatch(RatisShutdown::isEvictionJoin)) {
+                            thread.interrupt();
+                        }
+                    });
+                }
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
             }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
+        });
+    }
+
+    private static boolean isEvictionJoin(StackTraceElement frame) {
+        return frame.getClassName().equals(AwaitToRun.class.getName())
+                && frame.getMethodName().equals("close");
     }
 }

@@ -40,6 +40,7 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     private final PeerNetwork network;
     private final RejoinGuard guard;
     private final ElectionStallDetector elections;
+    private final FirstElectionDelay electionDelay;
     private final LineageGuard lineage;
     private final Consumer<Throwable> failureListener;
 
@@ -56,8 +57,13 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
         }
     }
 
-    RatisTransport(ReplicaContext context, ElectionStallDetector elections, Consumer<Throwable> failureListener) {
+    RatisTransport(
+            ReplicaContext context,
+            ElectionStallDetector elections,
+            FirstElectionDelay electionDelay,
+            Consumer<Throwable> failureListener) {
         this.elections = elections;
+        this.electionDelay = electionDelay;
         options = context.options();
         network = context.network();
         guard = context.guard();
@@ -97,6 +103,7 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         elections.recordVoteRequest();
+        electionDelay.checkElapsed(System.nanoTime());
         guard.checkCandidate(request);
         return callPeer(
                 request.getServerRequest(),

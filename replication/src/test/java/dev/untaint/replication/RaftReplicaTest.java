@@ -9,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -23,6 +24,14 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 @Timeout(120)
 @Execution(ExecutionMode.CONCURRENT)
 class RaftReplicaTest {
+    private static final int POLL_MILLIS = 10;
+
+    /** Two election timeouts, and a third because Ratis skips the check after a late wake-up. */
+    private static final int MAX_DETECTION_MILLIS = 3 * 520;
+
+    /** A split vote or a slow fsync of the vote costs a round. */
+    private static final long MAX_ELECTION_ROUNDS = 8;
+
     @TempDir
     private Path directory;
 
@@ -107,15 +116,14 @@ class RaftReplicaTest {
         assertThat(leader.getIds()).doesNotContain(lostId);
     }
 
-    /** The medians keep a busy machine's scheduling delays out of the result. */
+    /** The median keeps a busy machine's scheduling delays out of the wall-clock bound. */
     @Test
-    void leaderFailureCostsAboutOneSecond() throws IOException {
+    void leaderFailureCostsAboutOneSecond() throws IOException, InterruptedException {
         List<Duration> outages = new ArrayList<>();
         for (int round = 0; round < 3; round++) {
             TestReplica leader = group.awaitLeader();
             long startNanos = System.nanoTime();
-            leader.setIsolated(true);
-            group.awaitLeader();
+            assertBoundedFailover(leader);
             outages.add(Duration.ofNanos(System.nanoTime() - startNanos));
             leader.stop();
             leader.setIsolated(false);
@@ -123,6 +131,42 @@ class RaftReplicaTest {
             group.assertConverges();
         }
         assertThat(outages.stream().sorted().toList().get(1)).isLessThan(Duration.ofMillis(1_200));
+    }
+
+    /** The other follower lacks the last entry, so only the restarted one can win. */
+    @Test
+    void restartedFollowerDetectsALeaderFailureAsSoonAsOthers() throws IOException, InterruptedException {
+        List<TestReplica> followers = new ArrayList<>(group.getOthers(group.awaitLeader()));
+        followers.sort(Comparator.comparing(follower -> follower.getIndex() == TestGroup.PREFERRED_LEADER));
+        followers.getFirst().stop();
+        group.start(followers.getFirst());
+        group.assertConverges();
+        followers.getLast().setIsolated(true);
+        group.commitCommands(1);
+        TestReplica leader = group.awaitLeader();
+        leader.setIsolated(true);
+        followers.getLast().setIsolated(false);
+
+        assertBoundedFailover(leader);
+    }
+
+    /** Time is counted in sleeps, which a busy machine prolongs as it delays the replicas' threads. */
+    private void assertBoundedFailover(TestReplica leader) throws InterruptedException {
+        long term = leader.getLog().getMetrics().term();
+        List<TestReplica> followers = group.getOthers(leader);
+        leader.setIsolated(true);
+        for (int sleepCount = 0;
+                followers.stream()
+                        .allMatch(follower -> follower.getLog().getMetrics().term() <= term);
+                sleepCount++) {
+            assertThat(sleepCount * POLL_MILLIS)
+                    .as("ms until an election starts")
+                    .isLessThan(MAX_DETECTION_MILLIS);
+            Thread.sleep(POLL_MILLIS);
+        }
+        assertThat(group.awaitLeader().getLog().getMetrics().term() - term)
+                .as("election rounds")
+                .isBetween(1L, MAX_ELECTION_ROUNDS);
     }
 
     @Test

@@ -7,18 +7,22 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.IOUtils;
 import org.assertj.core.util.introspection.FieldSupport;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class RatisShutdownTest {
     @TempDir
     private Path directory;
 
-    @Test
-    void replicaRestartsIfCacheEvictionWaitsForTheClosingLog() throws Exception {
+    /** After a failed write, a thread of Ratis closes the log before the supervisor does. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replicaRestartsIfCacheEvictionWaitsForTheClosingLog(boolean isClosedByRatis) throws Exception {
         try (TestGroup group = new TestGroup(directory, TestGroup.SMALL_THRESHOLD_BYTES)) {
             group.assertConverges();
             TestReplica leader = group.awaitLeader();
@@ -38,6 +42,11 @@ class RatisShutdownTest {
             int callCount = leader.getFactoryCallCount();
             lock.readLock().lock();
             try {
+                if (isClosedByRatis) {
+                    Thread writer =
+                            Thread.ofPlatform().daemon().name("writer-close").start(() -> IOUtils.cleanup(null, log));
+                    TestGroup.waitUntil("the writer's close", () -> lock.hasQueuedThread(writer));
+                }
                 leader.getLog().restartStateMachine(new IllegalStateException("injected failure"));
                 TestGroup.waitUntil(
                         "the close",

@@ -159,11 +159,20 @@ final class TestReplica {
     }
 
     void backUpDisk() throws IOException {
-        Path backup = getBackupDirectory();
-        FileUtils.deleteFully(backup);
-        try (Stream<Path> paths = Files.walk(directory)) {
+        copyDirectory(directory, getBackupDirectory());
+    }
+
+    /** Leaves this stopped replica's files as a checkpoint transfer from {@code source} does. */
+    void installCheckpointOf(TestReplica source) throws IOException {
+        FileUtils.deleteFully(directory.resolve("log"));
+        copyDirectory(source.directory.resolve("checkpoints"), directory.resolve("checkpoints"));
+    }
+
+    private static void copyDirectory(Path source, Path target) throws IOException {
+        FileUtils.deleteFully(target);
+        try (Stream<Path> paths = Files.walk(source)) {
             for (Path path : paths.toList()) {
-                Files.copy(path, backup.resolve(directory.relativize(path)));
+                Files.copy(path, target.resolve(source.relativize(path)));
             }
         }
     }

@@ -387,6 +387,47 @@ class LossWitnessTest {
         assertThat(cluster.listServingInstances(home.getInfo())).containsExactly(home.getNewestInstance());
     }
 
+    /** The lost entries have either activated the home again, or added another process. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptanceKeepsTheRemovalOfTheLastActiveProcess(boolean isSuccessorJoined) {
+        ShardNode home = scenario.getShard(B);
+        Member member = cluster.startJoinedNode(B.service()).createMember();
+        submit(new MetadataCommand.SaveMember(member));
+        scenario.runFor(5_000);
+        submit(new MetadataCommand.SetMemberState(home.getInfo().getName(), Member.State.DRAINING));
+        scenario.runFor(5_000);
+        GroupBackup old = GroupBackup.create(cluster, 0);
+        ShardNode successor = isSuccessorJoined ? cluster.startJoinedNode(B.service()) : home;
+        submit(
+                isSuccessorJoined
+                        ? new MetadataCommand.SaveMember(successor.createMember())
+                        : new MetadataCommand.SetMemberState(home.getInfo().getName(), Member.State.ACTIVE));
+        submit(new MetadataCommand.SetMemberState(member.name(), Member.State.DRAINING));
+        scenario.runFor(5_000);
+        submit(new MetadataCommand.SetMemberState(member.name(), Member.State.REMOVED));
+        scenario.runCommand(USER, B, set(500));
+        scenario.runFor(2_000);
+        cluster.getNetwork()
+                .addPartition((sender, receiver) -> sender == member.nodeId() || receiver == member.nodeId());
+
+        old.restore();
+        scenario.waitUntil("the group stops", () -> hasGroupStopped(cluster));
+        scenario.runFor(1_000);
+        old.acceptLoss();
+        scenario.runFor(1_000);
+        // A real process registers again twice a second.
+        submit(new MetadataCommand.SaveMember(successor.createMember()));
+        scenario.runFor(30_000);
+
+        Coordinator coordinator = cluster.getMetadataNodes().getFirst().getCoordinator();
+        assertThat(coordinator.findMemberConflict(member)).contains("has been removed");
+        assertThat(coordinator.getPlacementStatus().state().table().members())
+                .contains(
+                        home.createMember().withState(isSuccessorJoined ? Member.State.DRAINING : Member.State.ACTIVE));
+        assertThat(cluster.listServingInstances(home.getInfo())).containsExactly(successor.getNewestInstance());
+    }
+
     @Test
     @ExpectedFailure(message = "a home with an empty store serves")
     void emptyLogAndHomesServeNothingBeforeAJoinedProcessHasReportedTheLoss() {

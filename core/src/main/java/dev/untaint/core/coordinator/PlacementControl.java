@@ -14,6 +14,7 @@ import dev.untaint.core.placement.Move;
 import dev.untaint.core.placement.PlacementTable;
 import dev.untaint.core.placement.ShardReport;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -114,7 +115,28 @@ final class PlacementControl {
         if (term.getClusterMillis() - acceptanceMillis < LOST_REMOVAL_MILLIS
                 && state.findConflict(removed).isEmpty()) {
             propose(new MetadataCommand.SaveMember(removed));
+            activateSuccessor(removed.service());
             propose(new MetadataCommand.RepeatRemoval(removed.name()));
+        }
+    }
+
+    /**
+     * A service's last active process cannot be removed, so the lost entries had activated or added another one. Unless
+     * that registers by itself, a draining process takes its place, preferably one that runs.
+     */
+    private void activateSuccessor(String service) {
+        List<Member> candidates = table.streamMembers()
+                .filter(member -> member.service().equals(service)
+                        && member.state() != Member.State.REMOVED
+                        && !lostRemovalsByName.containsKey(member.name()))
+                .toList();
+        if (!monitor.awaitsHeartbeats()
+                && unsavedMembers.isEmpty()
+                && candidates.stream().noneMatch(member -> member.state() == Member.State.ACTIVE)) {
+            candidates.stream()
+                    .min(Comparator.comparing(member -> monitor.findReport(member.nodeId()) == null))
+                    .ifPresent(
+                            member -> propose(new MetadataCommand.SetMemberState(member.name(), Member.State.ACTIVE)));
         }
     }
 
@@ -159,8 +181,8 @@ final class PlacementControl {
         }
         tableLost = false;
         unsavedMembers.values().forEach(member -> propose(new MetadataCommand.SaveMember(member)));
-        unsavedMembers.clear();
         lostRemovalsByName.values().forEach(this::repeatRemoval);
+        unsavedMembers.clear();
         lostRemovalsByName.clear();
         planAssignments(now);
     }

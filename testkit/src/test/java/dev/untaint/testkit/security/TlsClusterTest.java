@@ -17,10 +17,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -30,6 +33,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
 class TlsClusterTest {
     private static final int KEY_COUNT = 16;
+    private static final int MIN_BULK_WRITE_COUNT = 9;
+    private static final int MAX_BULK_WRITE_COUNT = 60;
 
     /** Adds on {@code s0}, which is split later, and calls it and sends to it from {@code s1}. */
     private static final String SCRIPT = """
@@ -87,9 +92,33 @@ class TlsClusterTest {
         }
     }
 
-    /** A log keeps its current segment of 8 MiB, and what follows the checkpoint before the last. */
-    private static void purgeReplicatedLog(ServiceClient services, AdminClient admin) throws InterruptedException {
-        for (int index = 1; index <= 18; index++) {
+    /** Only a leader purges its log on request. After two have, any leader must send the third a checkpoint. */
+    private static void transferCheckpoint(LocalCluster cluster, ServiceClient services, AdminClient admin)
+            throws InterruptedException, IOException {
+        List<NodeConfig> unpurged = new ArrayList<>(Stream.of("log-0-0", "log-0-1", "log-0-2")
+                .map(cluster.getClusterFile()::getNode)
+                .toList());
+        cluster.stop(purgeOneLog(services, admin, unpurged).name());
+        purgeOneLog(services, admin, unpurged);
+        cluster.up();
+
+        NodeConfig replaced = unpurged.getFirst();
+        cluster.kill(replaced.name());
+        Files.move(replaced.dataDirectory(), replaced.dataDirectory().resolveSibling("replaced"));
+        cluster.up();
+
+        assertThat(cluster.getDirectory().getLogFile(replaced.name()))
+                .content()
+                .contains("log-0: installed the checkpoint");
+    }
+
+    /**
+     * Removes and returns the first of {@code unpurged} that purges its first entry. A log keeps its current segment of
+     * 8 MiB, and what follows the checkpoint before the last.
+     */
+    private static NodeConfig purgeOneLog(ServiceClient services, AdminClient admin, List<NodeConfig> unpurged)
+            throws InterruptedException, IOException {
+        for (int index = 1; index <= MAX_BULK_WRITE_COUNT; index++) {
             byte[] incompressible = new byte[750_000];
             new Random(index).nextBytes(incompressible);
             String script = Scripts.formatSet(Base64.getEncoder().encodeToString(incompressible));
@@ -98,25 +127,27 @@ class TlsClusterTest {
             if (index % 3 == 0) {
                 admin.post("/v1/checkpoints", Map.of());
             }
-        }
-    }
-
-    /** Only the leader has purged its log, so a change of leader can make the transfer unnecessary. */
-    private static void transferCheckpoint(LocalCluster cluster, ServiceClient services, AdminClient admin)
-            throws InterruptedException, IOException {
-        for (int attempt = 0; attempt < 3; attempt++) {
-            purgeReplicatedLog(services, admin);
-            boolean firstLeads = Scripts.getLeaderName(admin, cluster.getClusterFile(), "s0-0")
-                    .equals("log-0-0");
-            NodeConfig follower = cluster.getClusterFile().getNode(firstLeads ? "log-0-2" : "log-0-0");
-            cluster.kill(follower.name());
-            Files.move(follower.dataDirectory(), follower.dataDirectory().resolveSibling("replaced-" + attempt));
-            cluster.up();
-            if (Files.readString(cluster.getDirectory().getLogFile(follower.name()))
-                    .contains("installed the checkpoint")) {
-                return;
+            for (NodeConfig node : unpurged) {
+                if (index >= MIN_BULK_WRITE_COUNT && !hasFirstEntry(node)) {
+                    unpurged.remove(node);
+                    return node;
+                }
             }
         }
-        throw new AssertionError("no follower with an empty disk has installed a checkpoint");
+        throw new AssertionError("no log was purged after " + MAX_BULK_WRITE_COUNT + " writes");
+    }
+
+    private static boolean hasFirstEntry(NodeConfig node) throws IOException {
+        Path groupDirectory;
+        try (Stream<Path> groups = Files.list(node.dataDirectory().resolve("log-0/log"))) {
+            groupDirectory = groups.findFirst().orElseThrow();
+        }
+        // The open segment is checked first, because it is renamed when it is closed.
+        if (Files.exists(groupDirectory.resolve("current/log_inprogress_0"))) {
+            return true;
+        }
+        try (Stream<Path> segments = Files.list(groupDirectory.resolve("current"))) {
+            return segments.anyMatch(segment -> segment.getFileName().toString().startsWith("log_0-"));
+        }
     }
 }
