@@ -6,7 +6,7 @@ Found by a model-written review of the fix for [races of two writes](resubmitted
 
 **Cause.** The guard noted the write when the handler made it, and recorded its notes whatever the step's outcome.
 
-**Fix.** A failed step records only a conflicting write.
+**Fix.** A failed step records only a conflicting write, or [its wait's timeout](order-wait-ignores-program-order.md) without a field.
 
 **Cost.** None.
 

@@ -6,8 +6,8 @@ Found by the model-written report `resubmit2`. The fix for [races of two writes]
 
 **Cause.** The step waited for a write that only the forged value had caused, although that write's call had already returned.
 
-**Fix.** A write waits only for one that can race with it: that of another request of the tree, or of another call if its request made parallel calls. The remaining waits belong to the open part of that bug.
+**Fix.** A write waits only for one that can race with it: see [the rule for program order](order-wait-ignores-program-order.md).
 
-**Cost.** The message `Footprint` gains `hasParallelCalls`.
+**Cost.** The message `Footprint` lists the parallel calls.
 
 **Tests.** `ResubmissionTest.doesNotWaitForAWriteThatAnEarlierCallOfTheSameRequestOmits`. `repeatsTheOutcomeOfARaceBetweenParallelCalls` shows that parallel calls still wait.

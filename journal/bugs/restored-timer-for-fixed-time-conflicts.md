@@ -6,7 +6,7 @@ Found by the model-written report `resubmit2`. It is fixed for a time that is st
 
 **Cause.** The due time was the first run's send time plus the new run's delay, which is shorter.
 
-**Fix.** A timer with its counterpart's input, and a shorter delay that ends within 1 s of the counterpart's due time, counts from that due time.
+**Fix.** A timer with a shorter delay that ends within 1 s of its counterpart's due time counts from that due time, [whatever its input](fixed-time-timer-with-other-input-conflicts.md).
 
 **Open.** If the fixed time has passed, the handler passes the delay 0, and the timer counts from the first send. It fails at a write before that time, and is listed. A handler also passes 0 if only the forged value
 had caused the first delay. Counting from the first due time would let that timer overwrite a later write, unlisted.

@@ -9,9 +9,11 @@ import static dev.untaint.simulator.Scenario.add;
 import static dev.untaint.simulator.Scenario.call;
 import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.ResubmissionProgress;
@@ -33,10 +35,15 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The forger writes {@code A}. The requests that read it there, and write {@code B}, are resubmitted. */
 class ResubmissionTest {
     private static final Instruction EMIT = new Instruction.Emit(EffectType.PAYOUT, 0);
+
+    private static final Program SET_IF_FORGED = Program.createCommand(
+            A, new Instruction.AtLeast(Scenario.FIELD, 1, true), call(Program.createCommand(B, set(1))));
 
     private final Scenario scenario = new Scenario();
 
@@ -101,7 +108,8 @@ class ResubmissionTest {
         resubmitRaceWithSlowCallee(4_000, set(1));
 
         assertThat(scenario.readField(B)).isEqualTo(new Value.Int(2));
-        assertThat(listWithheld()).containsExactly(WithheldKind.REORDERED_WRITE);
+        // One is for the child's wait, and one for its parent's late write.
+        assertThat(listWithheld()).containsExactly(WithheldKind.REORDERED_WRITE, WithheldKind.REORDERED_WRITE);
         assertThat(getResult(0).completed()).isOne();
     }
 
@@ -126,7 +134,16 @@ class ResubmissionTest {
         scenario.assertPromisesHold();
         assertThat(getResult(0).failed()).isOne();
         assertThat(scenario.readField(B)).isEqualTo(new Value.Int(1));
-        assertThat(listWithheld()).isEmpty();
+        long childId = scenario.listDurableRecords(B, StreamRecord.Step.class).stream()
+                .filter(step -> step.ops().stream().anyMatch(Op.Put.class::isInstance))
+                .toList()
+                .getLast()
+                .request()
+                .id();
+        assertThat(scenario.listDurableRecords(B, StreamRecord.Withheld.class))
+                .as("only the child's wait is listed")
+                .extracting(StreamRecord.Withheld::kind, StreamRecord.Withheld::requestId)
+                .containsExactly(tuple(WithheldKind.REORDERED_WRITE, childId));
     }
 
     @Test
@@ -157,6 +174,97 @@ class ResubmissionTest {
 
         scenario.assertPromisesHold();
         assertThat(scenario.readField(A)).isEqualTo(new Value.Int(1));
+    }
+
+    /** The omitted write is in a call that returned before the second write's call, or its child, was started. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void doesNotWaitForAnOmittedWriteThatProgramOrderPutsFirst(boolean writesInChild) {
+        Program reader = Program.createCommand(
+                B, new Instruction.AtLeast(Scenario.FIELD, 2, true), call(Program.createCommand(A, add(1))));
+        Program query = Program.createQuery(B, new Instruction.Get("price"));
+        Program writer = Program.createCommand(B, set(2));
+        scenario.runCommand(
+                USER,
+                A,
+                new Instruction.Call(List.of(query, query), false),
+                new Instruction.Send(reader, 1_000),
+                call(SET_IF_FORGED),
+                writesInChild ? new Instruction.Send(writer, 0) : call(writer));
+        scenario.runFor(2_000);
+
+        startRepairAndResubmission();
+
+        scenario.assertPromisesHold();
+        assertThat(scenario.readField(A)).isEqualTo(new Value.Int(1));
+        assertThat(listWithheld()).isEmpty();
+    }
+
+    @Test
+    void doesNotDelayAGrandchildForAWriteThatPrecededTheSendOfItsParent() {
+        Program grandchild = Program.createCommand(B, set(2));
+        scenario.runCommand(
+                USER,
+                A,
+                call(SET_IF_FORGED),
+                new Instruction.Send(Program.createCommand(A, new Instruction.Send(grandchild, 0)), 0));
+        scenario.runFor(1_000);
+
+        startRepairAndResubmission();
+
+        scenario.runFor(1_000);
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(2));
+        scenario.assertPromisesHold();
+        assertThat(listWithheld()).isEmpty();
+    }
+
+    /** Only the forged value delays the child. A timer for a fixed time that has passed loses its delay too. */
+    @Test
+    void waitsForARacingWriteThatWasLongBeforeInTheFirstRun() {
+        Program sleepIfForged = Program.createCommand(
+                A, new Instruction.AtLeast(Scenario.FIELD, 1, true), new Instruction.Sleep(11_000));
+        Program child = Program.createCommand(B, call(sleepIfForged), set(2));
+        scenario.runCommand(
+                USER,
+                A,
+                GET,
+                new Instruction.Send(child, 0),
+                new Instruction.Sleep(500),
+                call(Program.createCommand(B, set(1))));
+        scenario.runFor(12_000);
+
+        startRepairAndResubmission();
+
+        scenario.assertPromisesHold();
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(2));
+        assertThat(listWithheld()).isEmpty();
+    }
+
+    /** Each wait has delayed a step, which may have changed the outcome of another race. */
+    @Test
+    void listsTheOnlyWaitForRacingWritesThatTheNewRunsOmit() {
+        int requestCount = 10;
+        for (int count = 0; count < requestCount; count++) {
+            scenario.runCommand(
+                    USER,
+                    A,
+                    GET,
+                    new Instruction.Send(SET_IF_FORGED, 0),
+                    new Instruction.Send(Program.createCommand(B, set(2)), 100));
+            scenario.runFor(300);
+        }
+        scenario.startRepair();
+        scenario.waitForDone();
+        scenario.getSimulation().getResponder().resubmitWhenDone(1, 100);
+
+        scenario.runFor(7_000);
+
+        assertThat(getResult(0).completed()).isEqualTo(requestCount);
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(2));
+        assertThat(scenario.listDurableRecords(B, StreamRecord.Withheld.class))
+                .extracting(StreamRecord.Withheld::kind, StreamRecord.Withheld::name)
+                .containsExactly(tuple(WithheldKind.REORDERED_WRITE, Scenario.FIELD));
+        scenario.assertPromisesHold();
     }
 
     @Test

@@ -212,16 +212,15 @@ public record Rerun(
                 send.childId(),
                 isKnown ? site : NEW_SITE,
                 listDescendants(site).stream().anyMatch(prior -> prior.inputDigest != inputDigest),
-                findOriginalDelayMillis(send, site, inputDigest),
+                findOriginalDelayMillis(send, site),
                 childPairedSiteCount);
     }
 
     /** A timer for a fixed time has a shorter delay in the new run, and is still due when the first run's was. */
-    private long findOriginalDelayMillis(Op.Send send, long site, long inputDigest) {
+    private long findOriginalDelayMillis(Op.Send send, long site) {
         long newDueMillis = Ids.getTimeMillis(send.childId()) + send.delayMillis();
         return findFirstDescendant(site)
-                .filter(prior -> prior.inputDigest == inputDigest
-                        && send.delayMillis() > 0
+                .filter(prior -> send.delayMillis() > 0
                         && prior.delayMillis > send.delayMillis()
                         && Math.abs(Ids.getTimeMillis(prior.id) + prior.delayMillis - newDueMillis)
                                 < DUE_TOLERANCE_MILLIS)

@@ -9,7 +9,10 @@ public enum WithheldKind {
     SUPERSEDED_WRITE,
     CONFLICTING_WRITE,
     NEW_EFFECT,
-    /** The write was made, but after one of its own request that had followed it in the first run. */
+    /**
+     * The write was made, but in another order within its own request than in the first run. An empty field name
+     * denotes a step whose wait for a previous write timed out, and that then did not write the field.
+     */
     REORDERED_WRITE,
     /** A repair has cancelled the effect, but cannot undo its request, which is past the retention. */
     EXPIRED_REQUEST_EFFECT;

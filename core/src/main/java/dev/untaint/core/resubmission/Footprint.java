@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param pairableChildren its children, except those of a rerun that had no counterpart. Their sites and
  *     starts are not filled in.
  * @param stepWrites its first {@link TreeWrites#MAX_ORDERED_WRITES} writes, unless it is a rerun
+ * @param parallelCalls the first {@link #MAX_ENTRIES} steps that made several calls
  * @param tooLarge it exceeds {@link #MAX_ENTRIES}, so the lists are empty
  */
 public record Footprint(
@@ -31,7 +32,8 @@ public record Footprint(
         List<FieldWrites> nonCommutingWrites,
         List<Rerun.PriorDescendant> pairableChildren,
         List<StepWrite> stepWrites,
-        boolean hasParallelCalls,
+        List<SendStep> sendSteps,
+        List<ParallelCalls> parallelCalls,
         boolean tooLarge) {
     /** For the written fields, effects and descendants of a request together. Each of its new calls carries them. */
     static final int MAX_ENTRIES = 1_024;
@@ -43,7 +45,25 @@ public record Footprint(
 
     /** A write to the field {@code term}, with the kind that {@link FieldWrites} has for it. */
     public record StepWrite(
-            long callDigest, int stepIndex, long term, long position, String kind, boolean commutative) {}
+            long callDigest,
+            int stepIndex,
+            StepPoint step,
+            long term,
+            long position,
+            String kind,
+            boolean commutative) {}
+
+    /** Locates a step in its request. */
+    public record StepPoint(String callPath, long timestamp) {}
+
+    public record SendStep(long childId, StepPoint step) {}
+
+    /** The callees that one step of the call at {@code callerPath} started together. */
+    public record ParallelCalls(String callerPath, int firstIndex, int count) {
+        boolean hasCallee(int index) {
+            return index >= firstIndex && index - firstIndex < count;
+        }
+    }
 
     static List<Rerun.PriorPosition> listPositions(Map<Long, Rerun.PriorPosition> positionsByTerm, int maxCount) {
         return positionsByTerm.values().stream().limit(maxCount).toList();

@@ -7,8 +7,10 @@ import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.Suspension;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,10 +32,12 @@ final class FootprintBuilder {
     private final List<Rerun.PriorDescendant> pairableChildren = new ArrayList<>();
     private final Map<Long, Rerun.PriorPosition> positionsByKey = new LinkedHashMap<>();
     private final Set<Footprint.StepWrite> stepWrites = new LinkedHashSet<>();
+    private final List<Footprint.SendStep> sendSteps = new ArrayList<>();
+    private final List<Footprint.ParallelCalls> parallelCalls = new ArrayList<>();
+    private final Map<String, Integer> calleeCountsByPath = new HashMap<>();
     private final EffectFootprintBuilder effects;
     private @Nullable RequestInfo sender;
     private Footprint.@Nullable Start start;
-    private boolean hasParallelCalls;
 
     FootprintBuilder(
             SurvivorHistory history,
@@ -75,8 +79,7 @@ final class FootprintBuilder {
                     Math.max(0, step.childDueMillis() - Ids.getTimeMillis(requestId)),
                     traits.resubmittableHandlers().contains(step.handler()));
         }
-        hasParallelCalls |= step.details().suspensions().stream()
-                .anyMatch(suspension -> suspension.replies().size() > 1);
+        addCalls(step);
         long keyTerm = Terms.ofKey(service, step.key());
         positionsByKey.putIfAbsent(keyTerm, new Rerun.PriorPosition(keyTerm, position, step.timeMillis()));
         for (Op op : step.ops()) {
@@ -84,9 +87,26 @@ final class FootprintBuilder {
                 addWrite(service, step, position, write, traits);
             } else if (op instanceof Op.Send send) {
                 addChild(step.request().createChild(send.childId()), send);
+                sendSteps.add(new Footprint.SendStep(send.childId(), createStepPoint(step)));
             }
         }
         effects.addStep(service, step);
+    }
+
+    private static Footprint.StepPoint createStepPoint(StreamRecord.Step step) {
+        return new Footprint.StepPoint(step.callPath(), step.timestamp());
+    }
+
+    private void addCalls(StreamRecord.Step step) {
+        for (Suspension suspension : step.details().suspensions()) {
+            if (suspension.kind() == Suspension.Kind.CALLS) {
+                int count = suspension.replies().size();
+                int endIndex = calleeCountsByPath.merge(step.callPath(), count, Integer::sum);
+                if (count > 1 && parallelCalls.size() < Footprint.MAX_ENTRIES) {
+                    parallelCalls.add(new Footprint.ParallelCalls(step.callPath(), endIndex - count, count));
+                }
+            }
+        }
     }
 
     private void addChild(RequestInfo child, Op.Send send) {
@@ -118,6 +138,7 @@ final class FootprintBuilder {
             stepWrites.add(new Footprint.StepWrite(
                     TreeWrites.computeCallDigest(Terms.ofKey(service, step.key()), step.handler(), step.callPath()),
                     step.details().stepIndex(),
+                    createStepPoint(step),
                     term,
                     position,
                     FieldWrites.getKind(write),
@@ -151,7 +172,8 @@ final class FootprintBuilder {
                     List.of(),
                     List.of(),
                     List.of(),
-                    false,
+                    List.of(),
+                    List.of(),
                     true);
         }
         return new Footprint(
@@ -166,7 +188,8 @@ final class FootprintBuilder {
                 List.copyOf(nonCommutingWrites),
                 pairableChildren,
                 List.copyOf(stepWrites),
-                hasParallelCalls,
+                sendSteps,
+                parallelCalls,
                 false);
     }
 }

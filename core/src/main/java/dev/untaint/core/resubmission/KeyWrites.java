@@ -115,6 +115,12 @@ public final class KeyWrites {
                         .anyMatch(last -> last.orderedPosition() >= ordered.previousPosition());
     }
 
+    /** Returns whether {@code write} repeats one of {@code ordered} without {@link #hasPreviousWrite}. */
+    public boolean lacksPreviousWrite(List<OrderedWrite> ordered, Op.Write write) {
+        long term = Terms.ofField(keyTerm, write.field());
+        return ordered.stream().anyMatch(own -> own.term() == term && !hasPreviousWrite(own));
+    }
+
     /**
      * Returns whether {@code write} repeats one of {@code ordered} after a successor with which it does not commute.
      */

@@ -21,7 +21,7 @@ final class TreeWrites {
     private record Entry(long requestId, Footprint.StepWrite write) {}
 
     private final Map<Long, List<Entry>> entriesByField = new LinkedHashMap<>();
-    private final Set<Long> parallelRequestIds = new HashSet<>();
+    private final ProgramOrder programOrder = new ProgramOrder();
     private int writeCount;
 
     /** Identifies a call within its request. */
@@ -35,9 +35,7 @@ final class TreeWrites {
 
     void addFootprint(Footprint footprint) {
         long requestId = footprint.requestId();
-        if (footprint.hasParallelCalls()) {
-            parallelRequestIds.add(requestId);
-        }
+        programOrder.addFootprint(footprint);
         for (Footprint.StepWrite write : footprint.stepWrites()) {
             if (writeCount++ < MAX_WRITES) {
                 entriesByField
@@ -72,13 +70,12 @@ final class TreeWrites {
 
     /**
      * Returns the position of the last earlier write that can race with {@code entry}, or 0. If the handler's code
-     * orders two writes, a wait could only be for an omitted one, and would let a child read too early.
+     * orders two writes, a wait could only be for an omitted one, and would reverse other races.
      */
     private long findPreviousPosition(List<Entry> earlierEntries, Entry entry) {
+        Map<Long, Footprint.StepPoint> causes = programOrder.collectCauses(entry.requestId, entry.write.step());
         return earlierEntries.reversed().stream()
-                .filter(earlier -> earlier.requestId != entry.requestId
-                        || (parallelRequestIds.contains(entry.requestId)
-                                && earlier.write.callDigest() != entry.write.callDigest()))
+                .filter(earlier -> !programOrder.precedesStep(earlier.requestId, earlier.write.step(), causes))
                 .mapToLong(earlier -> earlier.write.position())
                 .findFirst()
                 .orElse(0);

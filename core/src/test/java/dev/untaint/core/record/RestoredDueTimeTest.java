@@ -20,7 +20,8 @@ class RestoredDueTimeTest {
         "a fixed time, 1, 10000, 16000",
         "a constant delay, 1, 16000, 16000",
         "a delay that the forged value had extended, 1, 3000, 3000",
-        "another input, 2, 10000, 10000"
+        "a fixed time with another input, 2, 10000, 16000",
+        "another time with another input, 2, 7000, 7000"
     })
     void computesTheDueTimeInTheFirstRun(String description, byte input, long delayMillis, long expectedDelayMillis) {
         var send = new Op.Send(createId(6_000, 2), "lots", "lot", "close", new byte[] {input}, delayMillis);

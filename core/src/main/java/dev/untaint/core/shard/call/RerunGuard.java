@@ -52,6 +52,9 @@ final class RerunGuard {
     private int orderedStepIndex = -1;
     private long orderDeadlineMillis;
 
+    /** Whether that wait has timed out, and is not listed yet. The delay may have reversed another race. */
+    private boolean hasUnlistedTimeout;
+
     private RerunGuard(Rerun rerun, Call call, ShardContext context, KeyWrites keyWrites) {
         this.rerun = rerun;
         this.call = call;
@@ -99,6 +102,7 @@ final class RerunGuard {
         }
         if (nowMillis >= orderDeadlineMillis) {
             orderDeadlineMillis = NO_WAIT;
+            hasUnlistedTimeout = true;
             guards.orderBackoffEndMillis = nowMillis + ORDER_BACKOFF_MILLIS;
             return false;
         }
@@ -116,7 +120,8 @@ final class RerunGuard {
                     "field " + write.field() + " was written after the undone request "
                             + Ids.formatRequestId(rerun.originalId()));
         }
-        if (keyWrites.isReordered(orderedWrites, write, traits)) {
+        if (keyWrites.isReordered(orderedWrites, write, traits)
+                || (hasUnlistedTimeout && keyWrites.lacksPreviousWrite(orderedWrites, write))) {
             addRecord(WithheldKind.REORDERED_WRITE, write.field());
         }
     }
@@ -194,9 +199,12 @@ final class RerunGuard {
 
     /** Returns the records for the step that has ended. If it has {@code failed}, none of its writes was made. */
     List<StreamRecord.Withheld> takeRecords(boolean failed) {
-        List<StreamRecord.Withheld> records = withheld.stream()
-                .filter(record -> !failed || record.kind() != WithheldKind.REORDERED_WRITE)
-                .toList();
+        withheld.removeIf(record -> failed && record.kind() == WithheldKind.REORDERED_WRITE);
+        if (hasUnlistedTimeout && withheld.isEmpty()) {
+            addRecord(WithheldKind.REORDERED_WRITE, "");
+        }
+        hasUnlistedTimeout = false;
+        List<StreamRecord.Withheld> records = List.copyOf(withheld);
         withheld.clear();
         return records;
     }
