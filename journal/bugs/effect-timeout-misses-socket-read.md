@@ -4,7 +4,7 @@
 - **Symptom.** A receiver accepted the connection and never answered. The attempt outlasted its 60 s, and was never retried.
 - **Cause.** An interrupt ends a socket read only on a virtual thread, and effects had moved to platform threads.
 - **Fix.** Effects are virtual threads again, on a scheduler that adds a carrier for each one that runs.
-- **Still open.** That scheduler needs `--add-opens`, which `untaint node` always has. An embedded shard without the option uses the JDK's scheduler, as the released version did, so computing
-  effects delay each other there. Platform threads were the failed attempt: a delay is less harmful than an effect that is never retried.
-- **Cost.** None measured.
-- **Tests.** `EffectRunnerTest.interruptsAnAttemptThatIsBlockedInASocket`, and the expected failure `computingEffectsDoNotDelayEachOtherWithoutAddOpens`.
+  That scheduler needs `--add-opens`. Without it, each running effect raises the parallelism of the JDK's scheduler.
+- **Failed attempt.** With the JDK's scheduler unchanged, a model-written test showed that two computing effects on two cores fail all requests of an embedded shard with 503.
+- **Cost.** Without the option, the application's own virtual threads can get more carriers while effects run.
+- **Test.** `EffectRunnerTest`.

@@ -62,7 +62,7 @@ public final class EmbeddedShard implements AutoCloseable {
                 handler.name(),
                 CallRequest.checkPrincipal(caller.principal()),
                 CallRequest.parseTraceId(caller.traceparent()),
-                StoredJson.encodeVerified(input, handler.inputType()),
+                StoredJson.encodeCallInput(input, handler.inputType()),
                 caller.idempotencyKey(),
                 // A deployment can add a member to the input between two repetitions.
                 caller.idempotencyKey() == null

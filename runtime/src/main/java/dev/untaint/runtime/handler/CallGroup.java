@@ -80,7 +80,7 @@ final class CallGroup implements ParallelCalls {
     private static CallTarget createTarget(
             CallMemory.Account memory, HandlerRef<?, ?> handler, String key, @Nullable Object input) {
         Objects.requireNonNull(key, "key must not be null");
-        byte[] json = StoredJson.encodeVerified(input, handler.inputType()); // A resumed call must repeat these bytes.
+        byte[] json = StoredJson.encodeCallInput(input, handler.inputType()); // A resumed call must repeat these bytes.
         memory.reserve(json.length);
         return new CallTarget(handler.service(), key, handler.name(), handler instanceof QueryRef, json);
     }

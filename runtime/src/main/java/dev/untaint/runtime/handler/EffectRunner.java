@@ -41,9 +41,8 @@ final class EffectRunner {
 
     private void startAttempt(long effectId, String type, Consumer<Boolean> onCompletion, EffectAction action) {
         CompletableFuture<Boolean> outcome = new CompletableFuture<>();
-        Thread thread = scheduler.createEffectThread(
+        Thread thread = scheduler.startEffectThread(
                 () -> outcome.complete(runAttempt(Ids.formatEffectId(effectId), type, action)));
-        thread.start();
         Future<?> timeout = loop.schedule(timeoutMillis, thread::interrupt);
         var _ = outcome.thenAccept(succeeded -> loop.execute(() -> {
             timeout.cancel(false);

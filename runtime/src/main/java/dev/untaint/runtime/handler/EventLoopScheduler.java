@@ -32,8 +32,10 @@ final class EventLoopScheduler implements HandlerScheduler {
     }
 
     @Override
-    public Thread createEffectThread(Runnable task) {
-        return EFFECT_THREADS.newThread(task);
+    public Thread startEffectThread(Runnable task) {
+        Thread thread = EFFECT_THREADS.newThread(task);
+        thread.start();
+        return thread;
     }
 
     @Override

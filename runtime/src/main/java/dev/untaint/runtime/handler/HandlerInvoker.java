@@ -47,7 +47,7 @@ final class HandlerInvoker {
             Object output = runHandler(definition, invocation.input(), isClientCall, memory, context);
             byte[] json = isClientCall ? JsonCodec.encodeResponse(output) : JsonCodec.encode(output);
             if (!invocation.callPath().isEmpty()) {
-                StoredJson.verifyReadBack(output, json, definition.ref().outputType());
+                StoredJson.verifyCallValue(output, json, definition.ref().outputType());
             }
             memory.resize(json.length);
             return new StepResult.Return(json);

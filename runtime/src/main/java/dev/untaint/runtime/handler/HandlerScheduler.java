@@ -14,8 +14,8 @@ public sealed interface HandlerScheduler permits EventLoopScheduler, DefaultSche
     /** Returns an unstarted virtual thread. */
     Thread createThread(Runnable task);
 
-    /** Returns an unstarted virtual thread for an effect. An interrupt ends its I/O on a socket. */
-    Thread createEffectThread(Runnable task);
+    /** Starts a virtual thread for an effect. An interrupt ends its I/O on a socket. */
+    Thread startEffectThread(Runnable task);
 
     /** Runs {@code wakeUp}, which starts or unparks a handler's thread. That may run before this returns. */
     void dispatch(Runnable wakeUp);

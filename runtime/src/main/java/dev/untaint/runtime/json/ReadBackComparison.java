@@ -2,6 +2,7 @@ package dev.untaint.runtime.json;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.math.BigDecimal;
@@ -27,9 +28,8 @@ import tools.jackson.databind.introspect.AnnotatedMember;
 import tools.jackson.databind.introspect.BeanPropertyDefinition;
 
 /**
- * Compares a value with the copy that its JSON gives, when both have the same JSON and {@code equals} says that they
- * differ. Either a class defines no {@code equals}, which is harmless, or the JSON lacks a part of the value.
- * Confined to one comparison.
+ * Compares a value with the copy that its JSON gives. If {@code equals} says that they differ, either a class defines
+ * no {@code equals}, which is harmless, or the JSON lacks a part of the value. Confined to one comparison.
  */
 final class ReadBackComparison {
     private static final List<Object> EMPTY_VALUES = List.of("", false, 0, 0L, 0.0);
@@ -53,7 +53,9 @@ final class ReadBackComparison {
         }
         if (copy == null) {
             // @JsonInclude leaves these out.
-            boolean isEmpty = (elements != null && elements.isEmpty()) || EMPTY_VALUES.contains(value);
+            boolean isEmpty = (elements != null && elements.isEmpty())
+                    || EMPTY_VALUES.contains(value)
+                    || (value.getClass().isArray() && Array.getLength(value) == 0);
             return isEmpty ? null : value.getClass().getSimpleName();
         }
         if (value instanceof BigDecimal number && copy instanceof BigDecimal other && number.compareTo(other) == 0) {

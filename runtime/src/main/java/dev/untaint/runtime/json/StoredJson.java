@@ -72,28 +72,46 @@ public final class StoredJson {
     /** Like {@link #encode}, but throws {@link HandlerFailedException} unless the JSON reads back as {@code value}. */
     public static byte[] encodeVerified(@Nullable Object value, Class<?> type) {
         byte[] json = encode(value, type);
-        verifyReadBack(value, json, type);
+        if (value == null || JsonCodec.isPlain(type)) {
+            return json;
+        }
+        try {
+            Object copy = JsonCodec.decode(json, type);
+            if (!Objects.deepEquals(value, copy)) {
+                refuseLostState(
+                        type,
+                        isEquivalent(json, encode(copy, type))
+                                ? new ReadBackComparison().findLostState(value, copy)
+                                : "a part of it");
+            }
+            return json;
+        } catch (JacksonException e) {
+            throw createFailure(type, JsonFailures.describeWithoutValue(e));
+        }
+    }
+
+    /** Like {@link #encode}, followed by {@link #verifyCallValue}. */
+    public static byte[] encodeCallInput(@Nullable Object input, Class<?> type) {
+        byte[] json = encode(input, type);
+        verifyCallValue(input, json, type);
         return json;
     }
 
-    /** Throws {@link HandlerFailedException} unless {@code json} reads back as {@code value}. */
-    public static void verifyReadBack(@Nullable Object value, byte[] json, Class<?> type) {
+    /** Throws {@link HandlerFailedException} if {@code json} reads back without some state of {@code value}. */
+    public static void verifyCallValue(@Nullable Object value, byte[] json, Class<?> type) {
         if (value == null || JsonCodec.isPlain(type)) {
             return;
         }
         try {
-            Object copy = JsonCodec.decode(json, type);
-            if (Objects.deepEquals(value, copy)) {
-                return;
-            }
-            String lostState = isEquivalent(encode(value, type), encode(copy, type))
-                    ? new ReadBackComparison().findLostState(value, copy)
-                    : "a part of it";
-            if (lostState != null) {
-                throw createFailure(type, "the mapping drops or changes " + lostState);
-            }
-        } catch (JacksonException e) {
-            throw createFailure(type, JsonFailures.describeWithoutValue(e));
+            refuseLostState(type, new ReadBackComparison().findLostState(value, JsonCodec.decode(json, type)));
+        } catch (JacksonException _) {
+            // The other side of the call has another type for this JSON, or reports the failure itself.
+        }
+    }
+
+    private static void refuseLostState(Class<?> type, @Nullable String lostState) {
+        if (lostState != null) {
+            throw createFailure(type, "the mapping drops or changes " + lostState);
         }
     }
 

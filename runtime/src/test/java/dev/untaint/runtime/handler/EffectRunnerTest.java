@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.api.EffectType;
 import dev.untaint.api.Service;
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.transport.NodeEventLoop;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -44,17 +43,15 @@ class EffectRunnerTest {
 
     @Test
     void computingEffectsDelayNeitherEachOtherNorVirtualThreads() throws InterruptedException {
-        assertComputingEffectsStart(new EventLoopScheduler(), 30);
+        assertComputingEffectsStart(new EventLoopScheduler());
     }
 
     @Test
-    @ExpectedFailure(message = "all effects have started")
     void computingEffectsDoNotDelayEachOtherWithoutAddOpens() throws InterruptedException {
-        assertComputingEffectsStart(new DefaultScheduler(), 1);
+        assertComputingEffectsStart(new DefaultScheduler());
     }
 
-    private static void assertComputingEffectsStart(HandlerScheduler scheduler, int timeoutSeconds)
-            throws InterruptedException {
+    private static void assertComputingEffectsStart(HandlerScheduler scheduler) throws InterruptedException {
         int effectCount = Runtime.getRuntime().availableProcessors() + 1;
         CountDownLatch started = new CountDownLatch(effectCount);
         AtomicBoolean computing = new AtomicBoolean(true);
@@ -71,7 +68,7 @@ class EffectRunnerTest {
             for (int index = 0; index < effectCount; index++) {
                 loop.run(() -> runner.execute(1, "render", "1".getBytes(StandardCharsets.UTF_8), _ -> {}));
             }
-            assertThat(started.await(timeoutSeconds, TimeUnit.SECONDS))
+            assertThat(started.await(30, TimeUnit.SECONDS))
                     .as("all effects have started")
                     .isTrue();
             assertThat(Thread.startVirtualThread(() -> {}).join(Duration.ofSeconds(30)))

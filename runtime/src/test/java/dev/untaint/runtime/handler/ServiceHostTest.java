@@ -29,9 +29,12 @@ import dev.untaint.transport.NodeEventLoop;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -135,6 +138,28 @@ class ServiceHostTest {
         assertThat(runStep(host.createExecution(new Invocation(request, "", "key", "quote", new byte[0], 1)), false))
                 .as("the output of a child request, which no caller reads")
                 .isInstanceOf(StepResult.Return.class);
+    }
+
+    @Test
+    void passesCallInputsAndOutputsThatLoseNoState() {
+        assertPassesThroughCall(new Tags(new LinkedHashSet<>(List.of("b", "a"))), Tags.class);
+        assertPassesThroughCall(Set.of(new Item("boots", 2), new Item("coat", 1)), Set.class);
+        assertPassesThroughCall(new Rate(3, 4), Rate.class);
+    }
+
+    private <T> void assertPassesThroughCall(T value, Class<T> type) {
+        var source = CommandRef.of("shop", "source", Void.class, type);
+        ServiceHost host = createHost(
+                Service.named("shop").command(source, (_, _) -> value).build());
+        var callee = new Invocation(new RequestInfo(1, 0, "", TraceId.NONE), "0", "key", "source", new byte[0], 1);
+        assertThat(runStep(host.createExecution(callee), false)).isInstanceOf(StepResult.Return.class);
+
+        ServiceHost caller = createHost(Service.named("shop")
+                .command(source, (context, _) -> context.call(CommandRef.of("bank", "echo", type, type), "key", value))
+                .build());
+        var execution = caller.createExecution(callee);
+        assertThat(runStep(execution, false)).isInstanceOf(StepResult.Call.class);
+        loop.run(execution::abort);
     }
 
     @Test
@@ -335,6 +360,19 @@ class ServiceHostTest {
     }
 
     record Sale(long cents) {}
+
+    record Tags(Collection<String> names) {}
+
+    record Item(String sku, int count) {}
+
+    /** Cannot be deserialized, so its reader has another type. */
+    static final class Rate {
+        public final long percent;
+
+        private Rate(long numerator, long denominator) {
+            percent = 100 * numerator / denominator;
+        }
+    }
 
     static final class Quote {
         public long cents;
