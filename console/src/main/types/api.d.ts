@@ -104,6 +104,7 @@ declare namespace Api {
   }
   interface Selection {
     matched_requests: number;
+    starts_at_retention: boolean;
     excluded_requests: number;
     undone_requests: number;
     warnings: string[];

@@ -27,10 +27,7 @@ class RetentionTest {
 
     @Test
     void openRepairPinsHistoryWhichThenExpiresIntoABaseState() throws Exception {
-        ClusterSpec.Builder spec = ClusterSpec.builder("script")
-                .service("s0", 1)
-                .settings(Map.of("retention_seconds", RETENTION.toSeconds()));
-        try (TestCluster cluster = TestCluster.start(directory, new ScriptApplication(), spec)) {
+        try (TestCluster cluster = startCluster()) {
             Instant start = Instant.now();
             addToBalance(cluster, "early-attacker", 100);
             addToBalance(cluster, "attacker", 1_000);
@@ -44,8 +41,9 @@ class RetentionTest {
 
             await().atMost(Duration.ofMinutes(1)).until(() -> countHistorySteps(cluster) == 0);
             assertThat(runCommand("repair", "plan", "--dir", directory, "--principal", "early-attacker")
-                            .requireFailure())
-                    .contains("past retention", "the oldest time that the history covers", "matched no command");
+                            .requireSuccess())
+                    .contains("past retention", "the oldest time that the history covers", "matches no command");
+            cluster.getAdminClient().cancelRepair(getOpenPlanId(cluster));
             addToBalance(cluster, "early-attacker", 10_000);
             assertThat(runCommand(
                                     "repair",
@@ -71,6 +69,49 @@ class RetentionTest {
                             .asLong())
                     .isEqualTo(101);
         }
+    }
+
+    @Test
+    void planWithoutRequestsCancelsThePendingEffectOfAnExpiredRequest() throws Exception {
+        try (TestCluster cluster = startCluster()) {
+            callScript(
+                    cluster,
+                    "attacker",
+                    "command",
+                    Map.of("op", "emit", "type", "email", "payload", "forged", "delay_ms", 3_600_000));
+            await().atMost(Duration.ofMinutes(1)).until(() -> countHistorySteps(cluster) == 0);
+
+            runCommand("repair", "plan", "--dir", directory, "--principal", "attacker")
+                    .requireSuccess();
+
+            String planId = getOpenPlanId(cluster);
+            assertThat(cluster.apply(planId).getMarkedRequests()).isZero();
+            assertThat(cluster.getAdminClient().getList("/v1/repairs/" + planId + "/worklist"))
+                    .map(row -> row.path("status").asString())
+                    .containsExactly("expired_request_effect");
+            assertThat(cluster.getAdminClient()
+                            .checkSelection(Selector.ofPrincipal("attacker"))
+                            .path("starts_at_retention")
+                            .asBoolean())
+                    .isTrue();
+        }
+    }
+
+    private TestCluster startCluster() throws Exception {
+        ClusterSpec.Builder spec = ClusterSpec.builder("script")
+                .service("s0", 1)
+                .settings(Map.of("retention_seconds", RETENTION.toSeconds()));
+        return TestCluster.start(directory, new ScriptApplication(), spec);
+    }
+
+    private static String getOpenPlanId(TestCluster cluster) throws InterruptedException {
+        return cluster.getAdminClient().getList("/v1/repairs").stream()
+                .filter(repair -> List.of("planned", "tracing")
+                        .contains(repair.path("state").asString()))
+                .findFirst()
+                .orElseThrow()
+                .path("id")
+                .asString();
     }
 
     private static long countHistorySteps(TestCluster cluster) throws InterruptedException {

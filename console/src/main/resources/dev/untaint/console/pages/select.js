@@ -102,7 +102,10 @@ function renderSelection(selector, selection, isOperator) {
     selection.warnings.map((warning) => createNotice("warning", "Warning: ", renderText(warning))),
     unknownIds.length > 0 &&
       createNotice("warning", `${formatQuantity(unknownIds.length, "unknown id")}: `, renderText(listedIds)),
-    selection.matched_requests === 0
+    selection.matched_requests === 0 &&
+      selection.starts_at_retention &&
+      createNotice("warning", "No command within the retention is left to mark. Check the spelling before you plan."),
+    selection.matched_requests === 0 && !selection.starts_at_retention
       ? createNotice("warning", "No command is left to mark. Check the spelling and the time range.")
       : isOperator
         ? createPlanForm(selector)

@@ -60,6 +60,11 @@ public record Selector(
                 principal, fromMillis, toMillis, requestIds, traceIds, excludedIds, other, defaultFromMillis);
     }
 
+    /** Returns whether the retention limits the search, so that a repair can also stop older requests' pending work. */
+    public boolean hasDefaultStart() {
+        return defaultFromMillis != 0;
+    }
+
     public boolean matches(RequestInfo request) {
         return matchesTerms(request) || includes(request);
     }

@@ -46,11 +46,12 @@ public final class SelectorResolver {
 
     /** Returns what the administrator must be told of a selector that {@link #createSelector} has given a start. */
     public static Optional<String> describeDefaultStart(Selector selector) {
-        return selector.defaultFromMillis() == 0
+        return !selector.hasDefaultStart()
                 ? Optional.empty()
                 : Optional.of("the selection starts at " + Instant.ofEpochMilli(selector.defaultFromMillis())
                         + ", the oldest time that the history covers; earlier commands are past retention,"
-                        + " and are not undone");
+                        + " and are not undone; a plan omits their waiting child requests and pending effects,"
+                        + " although applying it can stop those");
     }
 
     /** Returns the selector for the tracer. It searches the history only if the criteria need that. */

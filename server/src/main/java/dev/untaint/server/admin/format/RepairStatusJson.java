@@ -31,6 +31,7 @@ public final class RepairStatusJson {
                 .put("effects", status.counts().effects())
                 .put("created_at", Json.formatTime(repair.createdMillis()));
         json.set("selector", describeSelector(repair.selector(), repair.getIdCounts(), repair.criteria()));
+        json.put("starts_at_retention", repair.selector().hasDefaultStart());
         json.putNull("max_tainted_requests").putNull("planned_requests");
         Repair.Plan plan = repair.plan();
         if (plan != null) {

@@ -64,7 +64,8 @@ public final class RepairEndpoints {
             long excludedRequests,
             List<String> unknownRequestIds,
             List<String> unknownTraceIds,
-            List<String> warnings) {}
+            List<String> warnings,
+            boolean startsAtRetention) {}
 
     private final LeaderClient leaders;
     private final LocalReplicas local;
@@ -116,7 +117,8 @@ public final class RepairEndpoints {
                                 .mapToObj(Ids::formatRequestId)
                                 .toList(),
                         result.unknownTraceIds().stream().map(TraceId::toString).toList(),
-                        result.warnings()));
+                        result.warnings(),
+                        result.selector().hasDefaultStart()));
     }
 
     private RetentionWindow findWindow(long nowMillis) throws InterruptedException {
