@@ -11,6 +11,7 @@ import tools.jackson.databind.annotation.JsonNaming;
  * The processes of all services, and which of them serves each shard.
  *
  * @param protocolVersion the newest that the coordinator and all active processes support
+ * @param removedProcesses their names, which no other process can have
  * @param moves the last ones, newest first
  */
 @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
@@ -19,6 +20,7 @@ public record Placement(
         long moveCount,
         long failoverCount,
         List<ServiceProcess> processes,
+        List<String> removedProcesses,
         List<Shard> shards,
         List<Move> moves) {
     /** {@code state} is active or draining, and {@code health} is up, stopping or down. */

@@ -4,6 +4,7 @@ import static dev.untaint.config.InvalidConfigException.require;
 
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.Layout;
+import dev.untaint.client.Placement;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.ClusterFileWatcher;
 import dev.untaint.config.NodeConfig;
@@ -15,6 +16,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -75,10 +78,8 @@ public final class ClusterGrowth implements AutoCloseable {
                 "log group %d has not been added",
                 selectedGroup);
         var shard = new ShardInfo(getNextShardId(file, layout), service, index, selectedGroup);
-        boolean isNameUsed = admin.getPlacement().processes().stream()
-                .anyMatch(process -> process.name().equalsIgnoreCase(shard.getName()));
         ServiceNodeConfig node = NodeAllocator.continueFile(file, basePort)
-                .createServiceNode(shard.getName() + (isNameUsed ? "-home" : ""), shard, host);
+                .createServiceNode(selectNodeName(shard, admin.getPlacement()), shard, host);
         writeNodes(file, List.of(node));
         return node;
     }
@@ -107,16 +108,29 @@ public final class ClusterGrowth implements AutoCloseable {
                 service,
                 file.applicationSettings());
         int firstId = getNextShardId(file, layout);
+        Placement placement = admin.getPlacement();
         int firstGroup = layout.findLeastUsedGroup();
         NodeAllocator allocator = NodeAllocator.continueFile(file, basePort);
         return writeNodes(
                 file,
                 IntStream.range(0, shardCount)
-                        .<NodeConfig>mapToObj(index -> allocator.createServiceNode(
-                                new ShardInfo(
-                                        firstId + index, service, index, (firstGroup + index) % layout.logGroups()),
-                                hosts.get(index % hosts.size())))
+                        .mapToObj(index -> new ShardInfo(
+                                firstId + index, service, index, (firstGroup + index) % layout.logGroups()))
+                        .<NodeConfig>map(shard -> allocator.createServiceNode(
+                                selectNodeName(shard, placement), shard, hosts.get(shard.index() % hosts.size())))
                         .toList());
+    }
+
+    /** The coordinator refuses a node with the name of another process, even a removed one. */
+    private static String selectNodeName(ShardInfo shard, Placement placement) {
+        Set<String> usedNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        usedNames.addAll(placement.removedProcesses());
+        placement.processes().forEach(process -> usedNames.add(process.name()));
+        String name = shard.getName();
+        for (int attempt = 1; usedNames.contains(name); attempt++) {
+            name = shard.getName() + "-home" + (attempt == 1 ? "" : "-" + attempt);
+        }
+        return name;
     }
 
     /** A copy of the file may lack added services, and the layout lacks the nodes that have yet to be added. */

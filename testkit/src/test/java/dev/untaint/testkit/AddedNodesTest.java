@@ -1,6 +1,7 @@
 package dev.untaint.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.untaint.client.AdminClient;
@@ -87,6 +88,53 @@ class AddedNodesTest {
         joinProcess("s0-1", "s0");
 
         assertThat(growth.writeShard("s0", null, HOST).name()).isEqualTo("s0-1-home");
+    }
+
+    @Test
+    void newNodesAvoidTheNamesOfRemovedProcesses() throws InterruptedException {
+        for (String name : List.of("s0-1", "s0-1-home", "s1-0")) {
+            joinProcess(name, "s0");
+            admin.setProcessState(name, "removed");
+        }
+
+        assertThat(growth.writeShard("s0", null, HOST).name()).isEqualTo("s0-1-home-2");
+        assertThat(growth.writeService("s1", 1, List.of(HOST), Map.of())
+                        .getFirst()
+                        .name())
+                .isEqualTo("s1-0-home");
+    }
+
+    @Test
+    void removedProcessCannotBeActivatedOrDrained() throws InterruptedException {
+        waitForShard(Placement.Shard::serving);
+        joinProcess("extra", "s0");
+        admin.setProcessState("extra", "removed");
+
+        for (String state : List.of("active", "draining")) {
+            assertThatThrownBy(() -> admin.setProcessState("extra", state))
+                    .hasMessageContaining("extra has been removed");
+        }
+        assertThatThrownBy(() -> admin.setProcessState("s0-0", "draining")).hasMessageContaining("last active process");
+        assertThat(admin.getPlacement().processes())
+                .extracting(Placement.ServiceProcess::name)
+                .containsExactly("s0-0");
+        admin.setProcessState("extra", "removed");
+    }
+
+    @Test
+    void callOnAGroupThatIsNotYetInTheLayoutIsRetryable() {
+        var clusterDirectory = new ClusterDirectory(directory.resolve("cluster"));
+        try (var client = new AdminClient(
+                cluster.getClusterFile(), cluster.getClusterFile().readAdminToken(), Duration.ofSeconds(1))) {
+            cluster.getClusterFile()
+                    .withAddedNodes(growth.writeGroup(List.of(HOST)))
+                    .write(clusterDirectory.getClusterFilePath());
+
+            await().atMost(Duration.ofSeconds(30))
+                    .untilAsserted(() -> assertThatThrownBy(() -> client.getList("/v1/history?group=1"))
+                            .hasMessageContaining("log group 1 is not yet in this node's layout"));
+        }
+        assertThatThrownBy(() -> admin.getList("/v1/history?group=2")).hasMessageContaining("group must be below 1");
     }
 
     @Test

@@ -103,7 +103,7 @@ public final class ClusterCommand extends GrowthCommands {
         getOut().printf("%s has no shards, and can be stopped.%n", name);
     }
 
-    @Command(name = "activate", description = "Lets a drained or removed process get shards again.")
+    @Command(name = "activate", description = "Lets a drained process get shards again.")
     void activateProcess(@Mixin DirectoryOption directory, @Parameters(paramLabel = "NAME") String name)
             throws InterruptedException {
         try (AdminClient admin = directory.createAdminClient()) {

@@ -170,8 +170,14 @@ public sealed interface MetadataCommand {
     @Tag(80)
     record SaveMember(Member member) implements PlacementCommand {}
 
+    /** {@code keepsRemoval} is false only in the log of an earlier release, whose replay must give the same state. */
     @Tag(81)
-    record SetMemberState(String name, Member.State state) implements PlacementCommand {}
+    record SetMemberState(
+            String name, Member.State state, @Since(7) boolean keepsRemoval) implements PlacementCommand {
+        public SetMemberState(String name, Member.State state) {
+            this(name, state, true);
+        }
+    }
 
     @Tag(82)
     record SaveAssignments(List<Assignment> assignments, List<Move> moves) implements PlacementCommand {}

@@ -53,7 +53,11 @@ public final class PlacementState {
     CommandResult apply(MetadataCommand.PlacementCommand command) {
         return switch (command) {
             case MetadataCommand.SaveMember(Member member) -> saveMember(member);
-            case MetadataCommand.SetMemberState(String name, Member.State state) -> setMemberState(name, state, false);
+            case MetadataCommand.SetMemberState(String name, Member.State state, boolean keepsRemoval) ->
+                keepsRemoval && state != Member.State.REMOVED && isRemoved(name)
+                        ? new CommandResult.Conflict(
+                                "process " + name + " has been removed; join it under another name")
+                        : setMemberState(name, state, false);
             case MetadataCommand.RepeatRemoval(String name) -> setMemberState(name, Member.State.REMOVED, true);
             case MetadataCommand.StartPlacementTerm(long term) -> {
                 table.startTerm(term);
@@ -134,6 +138,11 @@ public final class PlacementState {
         }
         table.putMember(member.withState(state));
         return new CommandResult.Accepted(0);
+    }
+
+    private boolean isRemoved(String name) {
+        Member member = findMember(name);
+        return member != null && member.state() == Member.State.REMOVED;
     }
 
     private @Nullable Member findMember(String name) {

@@ -64,6 +64,7 @@ public final class PlacementEndpoints {
             long failoverCount,
             boolean awaitsHeartbeats,
             List<ProcessJson> processes,
+            List<String> removedProcesses,
             List<ShardJson> shards,
             List<MoveJson> moves) {}
 
@@ -82,6 +83,11 @@ public final class PlacementEndpoints {
                     status.state().failoverCount(),
                     status.awaitsHeartbeats(),
                     members.stream().map(this::describeProcess).toList(),
+                    table.streamMembers()
+                            .map(Member::name)
+                            .filter(name -> members.stream()
+                                    .noneMatch(member -> member.name().equals(name)))
+                            .toList(),
                     status.topology().getShards().stream()
                             .map(this::describeShard)
                             .toList(),

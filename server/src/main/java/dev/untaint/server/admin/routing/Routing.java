@@ -209,12 +209,18 @@ public final class Routing {
         return group -> text == null || group == parseGroup(text);
     }
 
+    /** Throws 503 for a group that is only in the cluster file, since other nodes may have it in their layout. */
     private int parseGroup(String text) {
-        return IntStream.range(0, getGroupCount())
+        int group = IntStream.range(
+                        0, Math.max(getGroupCount(), node.fileGroupCount().getAsInt()))
                 .filter(candidate -> text.equals(Integer.toString(candidate)))
                 .findFirst()
                 .orElseThrow(() ->
                         ApiException.createInvalid("group must be below " + getGroupCount() + ", but is " + text));
+        if (group >= getGroupCount()) {
+            throw ApiException.createUnavailable("log group " + group + " is not yet in this node's layout");
+        }
+        return group;
     }
 
     private void runOnLeader(Context context, int group, Duration timeout, Handler handler) throws Exception {
