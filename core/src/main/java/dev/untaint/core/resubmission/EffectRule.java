@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EffectRule {
     /** The type digest of an earlier effect whose type is not recorded. */
-    static final long ANY_TYPE = 0;
+    public static final long ANY_TYPE = 0;
 
     /**
      * The decision about one emit.
@@ -93,7 +93,9 @@ public final class EffectRule {
         if (equal != null && equal.status() != EffectStatus.CANCELLED) {
             return pairByPayload(equal);
         }
-        if (equal != null && !hasAttemptedEffects(emit.typeDigest())) {
+        if (equal != null
+                && !hasAttemptedEffects(emit.typeDigest())
+                && (!hasAttemptedEffects(ANY_TYPE) || isDueBy(equal, emit))) {
             return replaceCancelledEffect(emit, equal);
         } else if (equal != null) {
             // An emit that is due earlier, or has a new site, may be an attempted effect with a changed payload.

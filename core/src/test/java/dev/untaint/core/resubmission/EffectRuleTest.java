@@ -135,6 +135,18 @@ class EffectRuleTest {
                 .isEqualTo(NEW_EFFECT);
     }
 
+    /** The withheld emit of schema version 4 has no site, so the cancelled instalment has the first. */
+    @Test
+    void doesNotExecuteAnEmitBeforeItsEqualPartnerIsDueIfItMayRepeatAnEffectOfSchemaVersion4() {
+        var untyped = new PriorEffect(EffectRule.ANY_TYPE, 0, UNKNOWN, Ids.NONE, 0, 0);
+        PriorEffect instalment = createPayout(1, 5, CANCELLED).withDueMillis(86_400_000);
+        EffectRule rule = createRule(untyped, instalment);
+
+        assertThat(classifyPayout(rule, 1, 5)).isEqualTo(CHANGED_EFFECT);
+        assertThat(rule.classifyResubmittedEmit(createPayout(2, 5, UNKNOWN).withDueMillis(86_400_000)))
+                .isEqualTo(new Verdict(null, instalment));
+    }
+
     @Test
     void pairsOnlyBySiteIfEarlierPairingsMayHaveExpired() {
         EffectRule rule = createRule(createPayout(1, 5, IRREVERSIBLE));

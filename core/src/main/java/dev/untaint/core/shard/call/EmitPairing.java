@@ -170,11 +170,14 @@ final class EmitPairing {
         effects.removeIf(effect -> effect.site() == 0 && entriesById.containsKey(effect.effectId()));
         effects.forEach(effect -> entriesById.remove(effect.effectId()));
         long scope = Objects.requireNonNull(call.guard).getScope();
+        // A step of schema version 4 does not describe the effects that it has repeated.
+        boolean lacksRepeated = effects.stream().anyMatch(effect -> effect.typeDigest() == EffectRule.ANY_TYPE);
+        entriesById.values().removeIf(entry -> lacksRepeated ? !entry.attempted() : !stored.isUnrepeated(entry));
+        entriesById.values().forEach(entry -> storedDigests.add(entry.effect().payloadDigest()));
         // The rule prefers later attempted effects, and only this request can consume those with its scope.
         effects.addAll(
                 0,
                 entriesById.values().stream()
-                        .filter(stored::isUnrepeated)
                         .map(entry -> convertEntry(entry).withSite(0, scope))
                         .toList());
         return effects;
