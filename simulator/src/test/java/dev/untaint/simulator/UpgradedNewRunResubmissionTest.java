@@ -24,7 +24,11 @@ class UpgradedNewRunResubmissionTest {
         var incidents = new EffectScenario();
         List.of("first", "second").forEach(forger -> incidents.scenario.runCommand(forger, A, setFlag(forger, true)));
         Program program = Program.createCommand(
-                A, new Instruction.Get("first"), new Instruction.Get("second"), emitPayout("pay", 0), new Instruction.Sleep(10_000));
+                A,
+                new Instruction.Get("first"),
+                new Instruction.Get("second"),
+                emitPayout("pay", 0),
+                new Instruction.Sleep(10_000));
         incidents.abortRun(program, "first");
         incidents.completeRun(program);
         incidents.scenario.getCluster().getNetwork().addFilter(UpgradedNewRunResubmissionTest::replaceDecisions);
@@ -35,10 +39,15 @@ class UpgradedNewRunResubmissionTest {
     }
 
     private static Envelope replaceDecisions(Envelope envelope) {
-        if (envelope.message() instanceof ControlMessage.ResubmissionQuestion message && message.question() instanceof Question.ExecuteDecisions question) {
-            var replacement = new Question.ExecuteDecisions(question.policyVersion(),
-                    question.decisions().stream().map(UpgradedNewRunResubmissionTest::replaceEffects).toList());
-            return envelope.withMessage(new ControlMessage.ResubmissionQuestion(message.id(), message.policyVersion(), message.committedEpoch(), replacement));
+        if (envelope.message() instanceof ControlMessage.ResubmissionQuestion message
+                && message.question() instanceof Question.ExecuteDecisions question) {
+            var replacement = new Question.ExecuteDecisions(
+                    question.policyVersion(),
+                    question.decisions().stream()
+                            .map(UpgradedNewRunResubmissionTest::replaceEffects)
+                            .toList());
+            return envelope.withMessage(new ControlMessage.ResubmissionQuestion(
+                    message.id(), message.policyVersion(), message.committedEpoch(), replacement));
         }
         return envelope;
     }
@@ -49,6 +58,29 @@ class UpgradedNewRunResubmissionTest {
         }
         Rerun rerun = run.rerun();
         var untyped = new Rerun.PriorEffect(EffectRule.ANY_TYPE, 0, EffectStatus.UNKNOWN, Ids.NONE, 0, 0);
-        return new Decision.Run(run.originalId(), run.shardId(), run.sender(), new Rerun(rerun.epoch(), rerun.originalId(), rerun.requestId(), rerun.originalMillis(), rerun.positions(), List.of(untyped), rerun.senderId(), rerun.earlierIds(), rerun.descendantIds(), rerun.emitSites(), rerun.requestSite(), rerun.childSites(), rerun.lastPositions(), rerun.descendants(), rerun.inputChanged(), rerun.dueMillis(), rerun.recordedDueMillis(), rerun.orderedWrites(), rerun.pairedSiteCount()));
+        return new Decision.Run(
+                run.originalId(),
+                run.shardId(),
+                run.sender(),
+                new Rerun(
+                        rerun.epoch(),
+                        rerun.originalId(),
+                        rerun.requestId(),
+                        rerun.originalMillis(),
+                        rerun.positions(),
+                        List.of(untyped),
+                        rerun.senderId(),
+                        rerun.earlierIds(),
+                        rerun.descendantIds(),
+                        rerun.emitSites(),
+                        rerun.requestSite(),
+                        rerun.childSites(),
+                        rerun.lastPositions(),
+                        rerun.descendants(),
+                        rerun.inputChanged(),
+                        rerun.dueMillis(),
+                        rerun.recordedDueMillis(),
+                        rerun.orderedWrites(),
+                        rerun.pairedSiteCount()));
     }
 }
