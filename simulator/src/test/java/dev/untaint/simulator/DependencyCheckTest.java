@@ -27,6 +27,7 @@ import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.Responder;
 import dev.untaint.simulator.workload.ServiceKey;
+import dev.untaint.simulator.workload.ServiceOperation;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,6 +41,7 @@ class DependencyCheckTest {
     private static final ServiceKey C = new ServiceKey("s2", "c");
     private static final Instruction EMIT = emitPayout("receipt", 0);
     private static final Instruction SLEEP = new Instruction.Sleep(120_000);
+    private static final Instruction APPLY = new Instruction.Apply(Scenario.FIELD, ServiceOperation.MIX, 1);
 
     private final Scenario scenario =
             new Scenario(new ClusterOptions(2, 3, 1, ClusterOptions.LONG_RETENTION_MILLIS, 0, ShardOptions.DEFAULTS));
@@ -178,6 +180,70 @@ class DependencyCheckTest {
         scenario.startCommand(USER, A, instructions);
         scenario.runFor(2_000);
         scenario.runCommand(USER, B, EMIT);
+
+        assertExecutedCount(1);
+    }
+
+    @Test
+    void effectWaitsIfTaintedRequestsHaveOverwrittenTheFieldWithAnEqualValue() {
+        scenario.startCommand(USER, A, set(5), SLEEP, callKey(C, GET));
+        scenario.runFor(500);
+        IntStream.range(0, 20).forEach(_ -> scenario.runCommand(USER, A, callKey(C, GET), set(5)));
+        runDependentCommand();
+
+        assertExecutedCount(0);
+    }
+
+    @Test
+    void effectWaitsIfATaintedOverwriteKeepsTheResultOfItsAtLeast() {
+        scenario.startCommand(USER, A, set(5), SLEEP, callKey(C, GET));
+        scenario.runFor(500);
+        scenario.runCommand(USER, A, callKey(C, GET), set(6));
+        scenario.runCommand(USER, A, new Instruction.AtLeast(Scenario.FIELD, 3, true), EMIT);
+        assertExecutedCount(0);
+
+        scenario.runCommand(USER, A, set(6));
+        runDependentCommand();
+        assertExecutedCount(1);
+    }
+
+    @Test
+    void operationIsNoReadButPassesTheDependencyOn() {
+        scenario.startCommand(USER, A, set(5), SLEEP);
+        scenario.runFor(500);
+        scenario.runCommand(USER, A, APPLY, EMIT);
+        assertExecutedCount(1);
+
+        runDependentCommand();
+        assertExecutedCount(1);
+    }
+
+    @Test
+    void addDependsOnTheOperationOfARunningRequest() {
+        scenario.startCommand(USER, A, APPLY, SLEEP, callKey(C, GET));
+        scenario.runFor(500);
+        scenario.runCommand(USER, A, Scenario.add(1), EMIT);
+
+        assertExecutedCount(0);
+    }
+
+    @Test
+    void addDependsOnARunningRequestThatHasOverwrittenATaintedOperation() {
+        scenario.runCommand(USER, A, callKey(C, GET), APPLY);
+        scenario.startCommand(USER, A, set(5), SLEEP, callKey(C, GET));
+        scenario.runFor(500);
+        scenario.runCommand(USER, A, Scenario.add(1), EMIT);
+
+        assertExecutedCount(0);
+    }
+
+    @Test
+    @ExpectedFailure(message = "(?s).*executed effects.*")
+    void effectIsExecutedAlthoughAClientHasAbandonedAKeyedCommand() {
+        scenario.getShard(B).getProcess().crash();
+        scenario.waitForOutcome(submitWithKey(Program.createCommand(A, set(5), callKey(B, GET))));
+        restartShard(B);
+        runDependentCommand();
 
         assertExecutedCount(1);
     }

@@ -29,7 +29,7 @@ final class PolicyParticipant {
         this.sessions = sessions;
         holdChecks = new HoldChecks(term, runs);
         senderLookups = new SenderLookups(term);
-        dependentLookups = new DependentLookups(term);
+        dependentLookups = new DependentLookups(term, runs);
         resubmission = new ResubmissionParticipant(term, sessions);
         activity = new ActivityWatcher(term);
     }
@@ -69,6 +69,7 @@ final class PolicyParticipant {
             }
         }
         holdChecks.reconcile();
+        dependentLookups.reconcile();
         resubmission.reconcile();
         activity.reconcile(directive.watches());
     }

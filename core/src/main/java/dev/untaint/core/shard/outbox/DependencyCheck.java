@@ -177,8 +177,12 @@ final class DependencyCheck {
         }
         oldestRunningCheckNumber = checkNumbersByRunningId.values().longStream().reduce(Long.MAX_VALUE, Math::min);
         maxIdMillis = context.getClusterMillis() + ClusterClock.MAX_SKEW_MILLIS;
-        deadlineMillis = context.getMonotonicMillis() + SEARCH_TIMEOUT_MILLIS;
         addDependents(runningIds);
+    }
+
+    /** Requires a trace that began after the poll, since the groups must know whether a put is a member's. */
+    void startSearch() {
+        deadlineMillis = context.getMonotonicMillis() + SEARCH_TIMEOUT_MILLIS;
         startRound();
     }
 

@@ -66,6 +66,7 @@ public final class EffectHolds {
     private boolean lateRecheck;
 
     private StreamMessage.@Nullable HoldCheck check;
+    private StreamMessage.@Nullable HoldVerdict verdict;
     private long blockingRequestId = Ids.NONE;
     private long checkMillis;
     private long resendMillis;
@@ -146,6 +147,7 @@ public final class EffectHolds {
     /** Discards all verdicts, and returns each effect to {@link Effects} as not cleared. */
     public void releaseAll() {
         check = null;
+        verdict = null;
         rechecking = true;
         ends.cancelQueries();
         dependencies.cancel();
@@ -170,7 +172,7 @@ public final class EffectHolds {
 
     public void onDependents(int group, StreamMessage.DependentResult response) {
         dependencies.onDependents(group, response);
-        sendCheckIfDue(context.getMonotonicMillis());
+        applyVerdictIfSearched();
     }
 
     public void onTick(long nowMillis) {
@@ -189,6 +191,7 @@ public final class EffectHolds {
             dependencies.start();
         }
         dependencies.onTick(nowMillis);
+        applyVerdictIfSearched();
         sendCheckIfDue(nowMillis);
     }
 
@@ -244,8 +247,16 @@ public final class EffectHolds {
                 .toArray();
     }
 
-    public void onVerdict(StreamMessage.HoldVerdict verdict) {
-        if (check == null || check.checkId() != verdict.checkId()) {
+    public void onVerdict(StreamMessage.HoldVerdict response) {
+        if (check != null && check.checkId() == response.checkId() && verdict == null) {
+            verdict = response;
+            dependencies.startSearch();
+            applyVerdictIfSearched();
+        }
+    }
+
+    private void applyVerdictIfSearched() {
+        if (check == null || verdict == null || dependencies.isRunning()) {
             return;
         }
         LongOpenHashSet taintedIds = new LongOpenHashSet(verdict.taintedRequestIds());
@@ -270,6 +281,7 @@ public final class EffectHolds {
         checkingChildIds.clear();
         checking.clear();
         check = null;
+        verdict = null;
         effects.startAttempts();
     }
 }
