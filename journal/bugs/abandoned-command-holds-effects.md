@@ -1,0 +1,14 @@
+# An abandoned command holds clean effects during a containment
+
+**Found by** a model-written test on real processes. The dependency check introduced it. It is open.
+
+**Symptom.** A client does not repeat an interrupted command with an idempotency key. During any containment in the next 24 hours, the effects of its dependents wait. If they are too many to find, all effects wait.
+
+**Cause.** The command can still resume and read a forged value, which taints its dependents.
+
+**Why its dependents must wait.** Take two runs that are equal until an effect is due. In one the client never returns. In the other it repeats the key later, and the command reads a forged value.
+A shard cannot tell them apart. So if it executes the effect in the first, it must in the second either execute a tainted effect, or refuse to resume an honest command within the key's lifetime. Each breaks a guarantee.
+
+**Unrelated effects** need not wait. A backward search from the effect's request, down to the oldest unfinished request, could clear those with few sources when the forward search exceeds its limits. It needs new messages, and has not been attempted.
+
+**Tests.** `DependencyCheckTest.effectIsExecutedAlthoughAClientHasAbandonedAKeyedCommand` and `unrelatedEffectIsExecutedWhileARunningRequestHasTooManyDependents` are expected failures.
