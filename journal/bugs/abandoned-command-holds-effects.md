@@ -12,3 +12,6 @@ A shard cannot tell them apart. So if it executes the effect in the first, it mu
 **Unrelated effects** need not wait. A backward search from the effect's request, down to the oldest unfinished request, could clear those with few sources when the forward search exceeds its limits. It needs new messages, and has not been attempted.
 
 **Tests.** `DependencyCheckTest.effectIsExecutedAlthoughAClientHasAbandonedAKeyedCommand` and `unrelatedEffectIsExecutedWhileARunningRequestHasTooManyDependents` are expected failures.
+
+**A compromised service** can exceed the same limits by reporting requests that never end. Ignoring such a report would release tainted effects when an honest shard has that many.
+`effectIsExecutedWhileAnotherServiceReportsFalseRunningRequests` is an expected failure.

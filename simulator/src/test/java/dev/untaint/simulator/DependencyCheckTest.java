@@ -248,6 +248,24 @@ class DependencyCheckTest {
         assertExecutedCount(1);
     }
 
+    @Test
+    @ExpectedFailure(message = "(?s).*executed effects.*")
+    void effectIsExecutedWhileAnotherServiceReportsFalseRunningRequests() {
+        int shardId = scenario.getShard(B).getNodeId();
+        long[] ids = new long[BoundedIds.MAX_COUNT + 1];
+        Arrays.setAll(ids, index -> index + 1L);
+        var network = scenario.getCluster().getNetwork();
+        network.addFilter(envelope -> {
+            if (envelope.sender() == shardId && envelope.message() instanceof CallMessage.RunningRequests running) {
+                return envelope.withMessage(new CallMessage.RunningRequests(running.searchId(), ids));
+            }
+            return envelope;
+        });
+        scenario.runCommand(USER, A, EMIT);
+
+        assertExecutedCount(1);
+    }
+
     private void runDependentCommand() {
         scenario.runFor(500);
         scenario.runCommand(USER, A, GET, EMIT);
