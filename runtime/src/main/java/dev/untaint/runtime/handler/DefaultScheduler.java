@@ -17,23 +17,16 @@ final class DefaultScheduler implements HandlerScheduler {
         return threads.newThread(task);
     }
 
-    /** A virtual thread is not preempted, so the JDK's scheduler may use one more carrier while the effect runs. */
     @Override
-    public Thread startEffectThread(Runnable task) {
-        addParallelism(1);
-        Thread thread = createThread(() -> {
-            try {
-                task.run();
-            } finally {
-                addParallelism(-1);
-            }
-        });
-        thread.start();
-        return thread;
+    public Thread createEffectThread(Runnable task) {
+        return createThread(task);
     }
 
-    private static synchronized void addParallelism(int carrierCount) {
-        JDK_SCHEDULER.setParallelism(JDK_SCHEDULER.getParallelism() + carrierCount);
+    @Override
+    public void addEffectCarriers(int carrierCount) {
+        synchronized (JDK_SCHEDULER) {
+            JDK_SCHEDULER.setParallelism(JDK_SCHEDULER.getParallelism() + carrierCount);
+        }
     }
 
     @Override

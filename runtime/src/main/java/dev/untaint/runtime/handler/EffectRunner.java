@@ -41,13 +41,16 @@ final class EffectRunner {
 
     private void startAttempt(long effectId, String type, Consumer<Boolean> onCompletion, EffectAction action) {
         CompletableFuture<Boolean> outcome = new CompletableFuture<>();
-        Thread thread = scheduler.startEffectThread(
+        Thread thread = scheduler.createEffectThread(
                 () -> outcome.complete(runAttempt(Ids.formatEffectId(effectId), type, action)));
+        scheduler.addEffectCarriers(1);
+        thread.start();
         Future<?> timeout = loop.schedule(timeoutMillis, thread::interrupt);
-        var _ = outcome.thenAccept(succeeded -> loop.execute(() -> {
-            timeout.cancel(false);
-            onCompletion.accept(succeeded);
-        }));
+        var _ = outcome.whenComplete((_, _) -> scheduler.addEffectCarriers(-1))
+                .thenAccept(succeeded -> loop.execute(() -> {
+                    timeout.cancel(false);
+                    onCompletion.accept(succeeded);
+                }));
     }
 
     private boolean runAttempt(String effectId, String type, EffectAction action) {

@@ -2,7 +2,6 @@ package dev.untaint.runtime.handler;
 
 import java.lang.reflect.Constructor;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ThreadFactory;
 import org.jspecify.annotations.Nullable;
@@ -15,10 +14,11 @@ import org.jspecify.annotations.Nullable;
  * behind it for a lock (a logger's, say), neither would ever run.
  */
 final class EventLoopScheduler implements HandlerScheduler {
-    /** A virtual thread is not preempted, so each effect that computes needs a carrier of its own. */
-    private static final ThreadFactory EFFECT_THREADS = createThreadFactory(Executors.newCachedThreadPool(
-            Thread.ofPlatform().daemon().name("effect-", 0).factory()));
+    /** The virtual threads that an effect starts inherit this pool. Its daemon threads end when they are idle. */
+    private final ForkJoinPool effectCarriers =
+            new ForkJoinPool(1, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
 
+    private final ThreadFactory effectThreads = createThreadFactory(effectCarriers::execute);
     private final ThreadFactory threads = createThreadFactory(this::submit);
 
     /** Other threads may read a stale value, but never themselves. */
@@ -32,10 +32,13 @@ final class EventLoopScheduler implements HandlerScheduler {
     }
 
     @Override
-    public Thread startEffectThread(Runnable task) {
-        Thread thread = EFFECT_THREADS.newThread(task);
-        thread.start();
-        return thread;
+    public Thread createEffectThread(Runnable task) {
+        return effectThreads.newThread(task);
+    }
+
+    @Override
+    public synchronized void addEffectCarriers(int carrierCount) {
+        effectCarriers.setParallelism(effectCarriers.getParallelism() + carrierCount);
     }
 
     @Override

@@ -1,6 +1,6 @@
 package dev.untaint.runtime.handler;
 
-/** Decides where the virtual threads of handlers and effects run. All methods are called on the event loop. */
+/** Decides where the virtual threads of handlers and effects run. Only {@link #dispatch} needs the event loop. */
 public sealed interface HandlerScheduler permits EventLoopScheduler, DefaultScheduler {
     /**
      * Returns a scheduler that runs steps on the event loop itself if the JVM was started with {@code --add-opens
@@ -14,8 +14,11 @@ public sealed interface HandlerScheduler permits EventLoopScheduler, DefaultSche
     /** Returns an unstarted virtual thread. */
     Thread createThread(Runnable task);
 
-    /** Starts a virtual thread for an effect. An interrupt ends its I/O on a socket. */
-    Thread startEffectThread(Runnable task);
+    /** Returns an unstarted virtual thread for an effect. An interrupt ends its I/O on a socket. */
+    Thread createEffectThread(Runnable task);
+
+    /** Changes the parallelism of effects. A virtual thread is not preempted, so one that computes needs a carrier. */
+    void addEffectCarriers(int carrierCount);
 
     /** Runs {@code wakeUp}, which starts or unparks a handler's thread. That may run before this returns. */
     void dispatch(Runnable wakeUp);

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,13 @@ import tools.jackson.databind.introspect.BeanPropertyDefinition;
  */
 final class ReadBackComparison {
     private static final List<Object> EMPTY_VALUES = List.of("", false, 0, 0L, 0.0);
+
+    private static final ClassValue<Set<String>> DECLARED_NAMES = new ClassValue<>() {
+        @Override
+        protected Set<String> computeValue(Class<?> type) {
+            return listDeclaredNames(type);
+        }
+    };
 
     /** Back references form cycles. */
     private final Set<Object> visitedObjects = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -51,6 +59,9 @@ final class ReadBackComparison {
                     .findFirst()
                     .orElse(null);
         }
+        if (hasFewerElements(value, copiedElements)) {
+            return value.getClass().getSimpleName();
+        }
         if (copy == null) {
             // @JsonInclude leaves these out.
             boolean isEmpty = (elements != null && elements.isEmpty())
@@ -65,6 +76,17 @@ final class ReadBackComparison {
             return isUntyped(copy) ? null : value.getClass().getSimpleName();
         }
         return visitedObjects.add(value) ? findLostField(value, copy) : null;
+    }
+
+    /** Empty elements do not count, since {@code @JsonInclude} can omit them. */
+    private boolean hasFewerElements(Object value, @Nullable List<?> copiedElements) {
+        Object container = value instanceof Map<?, ?> map ? map.values() : value;
+        return copiedElements != null
+                && container instanceof Collection<?> elements
+                && elements.stream()
+                                .filter(element -> findLostState(element, null) != null)
+                                .count()
+                        > copiedElements.size();
     }
 
     /** A member of type {@code Object} reads back as one of these. */
@@ -83,17 +105,23 @@ final class ReadBackComparison {
             case Optional<?> optional -> optional.stream().toList();
             case Collection<?> set
             when isUnordered ->
-                set.stream()
-                        .sorted(Comparator.comparing(ReadBackComparison::encodeElement))
-                        .toList();
+                sortByText(set, ReadBackComparison::encodeElement).toList();
             case Collection<?> collection -> collection.stream().toList();
             case Map<?, ?> map ->
-                map.entrySet().stream()
-                        .sorted(Comparator.comparing(entry -> encodeKey(entry.getKey())))
+                sortByText(map.entrySet(), entry -> encodeKey(entry.getKey()))
                         .map(entry -> Arrays.asList(entry.getKey(), entry.getValue()))
                         .toList();
             case null, default -> null;
         };
+    }
+
+    /** Encodes each element once. */
+    private static <T> Stream<T> sortByText(Collection<T> elements, Function<T, String> encoder) {
+        record Encoded<E>(E element, String text) {}
+        return elements.stream()
+                .map(element -> new Encoded<>(element, encoder.apply(element)))
+                .sorted(Comparator.comparing(Encoded::text))
+                .map(Encoded::element);
     }
 
     /** An object and its untyped copy have the same text. */
@@ -114,7 +142,7 @@ final class ReadBackComparison {
                         valueType.getMethod("equals", Object.class).getDeclaringClass() != Object.class;
                 return definesEquals ? valueType.getSimpleName() : null;
             }
-            Set<String> ignoredNames = listDeclaredNames(valueType);
+            Set<String> ignoredNames = DECLARED_NAMES.get(valueType);
             for (Class<?> type = valueType; !isJdkClass(type); type = type.getSuperclass()) {
                 for (Field field : type.getDeclaredFields()) {
                     if (isState(field)

@@ -11,10 +11,13 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,6 +52,36 @@ class EffectRunnerTest {
     @Test
     void computingEffectsDoNotDelayEachOtherWithoutAddOpens() throws InterruptedException {
         assertComputingEffectsStart(new DefaultScheduler());
+    }
+
+    @Test
+    void threadsThatAnEffectStartsShareItsCarriers() {
+        var runningCount = new AtomicInteger();
+        var maxRunningCount = new AtomicInteger();
+        Runnable computation = () -> {
+            maxRunningCount.accumulateAndGet(runningCount.incrementAndGet(), Math::max);
+            long endNanos = System.nanoTime() + 20_000_000;
+            while (System.nanoTime() < endNanos) {
+                Thread.onSpinWait();
+            }
+            runningCount.decrementAndGet();
+        };
+        Service service = Service.named("shop")
+                .effect(new EffectType<>("render", Long.class), (_, _) -> {
+                    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+                        Collections.nCopies(100, computation).forEach(executor::execute);
+                    }
+                })
+                .build();
+        try (var loop = new NodeEventLoop("test")) {
+            var runner = new EffectRunner(service, loop, new EventLoopScheduler(), 60_000);
+            var outcome = new CompletableFuture<Boolean>();
+
+            loop.run(() -> runner.execute(1, "render", "1".getBytes(StandardCharsets.UTF_8), outcome::complete));
+
+            assertThat(outcome).succeedsWithin(Duration.ofSeconds(60)).isEqualTo(true);
+            assertThat(maxRunningCount).hasValueLessThanOrEqualTo(4);
+        }
     }
 
     private static void assertComputingEffectsStart(HandlerScheduler scheduler) throws InterruptedException {

@@ -187,6 +187,51 @@ class ValueCodecTest {
     }
 
     @Test
+    void refusesAContainerWithoutAGetterWhoseDefaultHasAnotherClass() {
+        assertRefused(Cart.class, new Cart().fill(List.of("boots"), Map.of()), "Cart.items");
+        assertRefused(Cart.class, new Cart().fill(List.of(), Map.of("boots", 2)), "Cart.counts");
+    }
+
+    @Test
+    void encodesEachElementOfASetOnlyAFewTimes() {
+        Set<CountingBean> beans = new HashSet<>();
+        for (int index = 0; index < 2_000; index++) {
+            var bean = new CountingBean();
+            bean.id = index;
+            beans.add(bean);
+        }
+
+        ValueCodec.encodeVerified(ValueType.json(Beans.class), new Beans(beans));
+
+        assertThat(beans.stream().mapToInt(bean -> bean.encodingCount).max().orElseThrow())
+                .isLessThanOrEqualTo(4);
+    }
+
+    record Beans(Set<CountingBean> beans) {}
+
+    static final class CountingBean {
+        public int id;
+        transient int encodingCount;
+
+        public int getId() {
+            encodingCount++;
+            return id;
+        }
+    }
+
+    static final class Cart {
+        public String owner = "ada";
+        List<String> items = List.of();
+        Map<String, Integer> counts = Map.of();
+
+        Cart fill(List<String> newItems, Map<String, Integer> newCounts) {
+            items = newItems;
+            counts = newCounts;
+            return this;
+        }
+    }
+
+    @Test
     void storesAValueWithoutEqualsWhoseJsonHasItsState() {
         Wallet wallet = new Wallet();
         wallet.cachedHash = 1;
