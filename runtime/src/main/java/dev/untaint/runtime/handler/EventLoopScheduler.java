@@ -18,7 +18,7 @@ final class EventLoopScheduler implements HandlerScheduler {
     private final ForkJoinPool effectCarriers =
             new ForkJoinPool(1, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
 
-    private final ThreadFactory effectThreads = createThreadFactory(effectCarriers::execute);
+    private final ThreadFactory effectThreads = createThreadFactory(effectCarriers);
     private final ThreadFactory threads = createThreadFactory(this::submit);
 
     /** Other threads may read a stale value, but never themselves. */
