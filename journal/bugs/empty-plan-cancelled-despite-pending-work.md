@@ -6,8 +6,10 @@
 
 **Cause.** Both took a selection without requests for one without any result.
 
-**Fix.** A selection and a repair's status have `starts_at_retention`. With it, the command keeps the plan and the console offers one, each with a warning. The runbook plans such a repair before the lift.
+**Fix.** A selection and a repair's status have `starts_at_retention`. With it, the command still fails but keeps the plan, and the console offers one with a warning. The runbook plans such a repair before the lift.
 
-**Cost.** On a cluster that is older than its retention, a mistyped principal without `--from` gives a warning and exit status 0. Its plan keeps history from expiring until it is cancelled or expires.
+**Failed attempt.** Exit status 0 with a warning broke the promise that `repair plan` fails if nothing matched. `IncidentCasesTest` showed it.
+
+**Cost.** On a cluster that is older than its retention, a mistyped principal without `--from` leaves an empty plan. It keeps history from expiring until it is cancelled or expires.
 
 **Test.** `RetentionTest.planWithoutRequestsCancelsThePendingEffectOfAnExpiredRequest` in `cli`. The console's branch has no test.

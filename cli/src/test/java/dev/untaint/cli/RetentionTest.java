@@ -41,8 +41,8 @@ class RetentionTest {
 
             await().atMost(Duration.ofMinutes(1)).until(() -> countHistorySteps(cluster) == 0);
             assertThat(runCommand("repair", "plan", "--dir", directory, "--principal", "early-attacker")
-                            .requireSuccess())
-                    .contains("past retention", "the oldest time that the history covers", "matches no command");
+                            .requireFailure())
+                    .contains("past retention", "the oldest time that the history covers", "matched no command");
             cluster.getAdminClient().cancelRepair(getOpenPlanId(cluster));
             addToBalance(cluster, "early-attacker", 10_000);
             assertThat(runCommand(
@@ -81,10 +81,11 @@ class RetentionTest {
                     Map.of("op", "emit", "type", "email", "payload", "forged", "delay_ms", 3_600_000));
             await().atMost(Duration.ofMinutes(1)).until(() -> countHistorySteps(cluster) == 0);
 
-            runCommand("repair", "plan", "--dir", directory, "--principal", "attacker")
-                    .requireSuccess();
+            String error = runCommand("repair", "plan", "--dir", directory, "--principal", "attacker")
+                    .requireFailure();
 
             String planId = getOpenPlanId(cluster);
+            assertThat(error).contains("The plan is kept", "repair cancel", planId);
             assertThat(cluster.apply(planId).getMarkedRequests()).isZero();
             assertThat(cluster.getAdminClient().getList("/v1/repairs/" + planId + "/worklist"))
                     .map(row -> row.path("status").asString())

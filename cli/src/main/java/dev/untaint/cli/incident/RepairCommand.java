@@ -86,16 +86,18 @@ public final class RepairCommand {
             if (undoneCount > 0) {
                 options.printNote("All %,d selected commands are already undone. ".formatted(undoneCount)
                         + "Applying the plan marks them, so that they are never resubmitted.");
-            } else if (marksNothingLive
-                    && status.json().path("starts_at_retention").asBoolean(false)) {
-                options.printNote("warning: the selector matched no command within the retention. The plan is kept,"
-                        + " because applying it can stop waiting child requests and pending effects of earlier"
-                        + " commands. If the selector is wrong: " + options.formatCommand("repair cancel", id));
             } else if (marksNothingLive) {
-                admin.cancelRepair(id);
+                String message = "the selector matched no command";
+                if (status.json().path("starts_at_retention").asBoolean(false)) {
+                    message += " within the retention. The plan is kept. To stop waiting child requests and pending"
+                            + " effects of earlier commands: " + options.formatCommand("repair apply", id)
+                            + "\nIf the selector is wrong: " + options.formatCommand("repair cancel", id);
+                } else {
+                    admin.cancelRepair(id);
+                }
                 StatusPrinter.printStatus(options, admin.getRepair(id));
                 status.json().path("warnings").forEach(warning -> options.printNote("warning: " + warning.asString()));
-                return options.fail("the selector matched no command");
+                return options.fail(message);
             }
             StatusPrinter.printStatus(options, status);
             if (status.isCancelled()) {
