@@ -12,4 +12,4 @@
 
 **Cost.** On a cluster that is older than its retention, a mistyped principal without `--from` leaves an empty plan. It keeps history from expiring until it is cancelled or expires.
 
-**Test.** `RetentionTest.planWithoutRequestsCancelsThePendingEffectOfAnExpiredRequest` in `cli`. The console's branch has no test.
+**Test.** `RetentionTest.planWithoutRequestsCancelsThePendingEffectOfAnExpiredRequest` in `cli`, and the console's `retention.test.js`.
