@@ -101,6 +101,20 @@ class AcceptLossTest {
                     .ignoreExceptions()
                     .untilAsserted(() -> assertIncompleteExport(node, repairPath + "/worklist"));
         }
+        assertIncompleteWorklistNeedsFollowUp(repairId);
+    }
+
+    private void assertIncompleteWorklistNeedsFollowUp(String repairId) {
+        assertThat(runCommand("repair", "sign-off", "--dir", directory, "--all", "--note", "checked", repairId)
+                        .requireSuccess())
+                .contains("Open effects: 0");
+        for (CommandResult result : List.of(
+                runCommand("repair", "worklist", "--dir", directory, "--json", repairId),
+                runCommand("repair", "worklist", "--dir", directory, repairId),
+                runCommand("repair", "status", "--dir", directory, "--wait", repairId))) {
+            assertThat(result.exitStatus()).as("%s", result).isEqualTo(3);
+            assertThat(result.err()).contains("is incomplete", "log group 0 may have lost records");
+        }
     }
 
     private void assertIncompleteExport(LogNodeConfig node, String path) throws IOException, InterruptedException {

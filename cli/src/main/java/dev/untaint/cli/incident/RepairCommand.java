@@ -241,14 +241,17 @@ public final class RepairCommand {
         options.printNote("Nothing has changed. To undo: " + options.formatCommand("repair apply", status.getId()));
     }
 
-    /** Returns the exit status that says whether a finished repair has open items. */
+    /** Returns the exit status that says whether a finished repair may have open items. */
     private static int checkWorklist(ConnectionOptions options, AdminClient admin, RepairStatus status)
             throws InterruptedException {
-        long openCount = status.isDone()
-                ? admin.getWorklistSummary(status.getId()).path("open").asLong()
-                : 0;
-        if (openCount == 0) {
+        if (!status.isDone()) {
             return ExitCode.OK;
+        }
+        JsonNode summary = admin.getWorklistSummary(status.getId());
+        boolean complete = WorklistCommand.checkComplete(options, summary);
+        long openCount = summary.path("open").asLong();
+        if (openCount == 0) {
+            return complete ? ExitCode.OK : ConnectionOptions.EXIT_FOLLOW_UP;
         }
         options.printNote("Effects that need follow-up: %,d. To list them: %s"
                 .formatted(openCount, options.formatCommand("repair worklist", status.getId())));

@@ -14,7 +14,9 @@ import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
 /** {@code untaint repair worklist}. */
-@Command(name = "worklist", description = "Lists the effects that need a person. Exits with 3 while any is open.")
+@Command(
+        name = "worklist",
+        description = "Lists the effects that need a person. Exits with 3 while any is open or may be missing.")
 final class WorklistCommand implements Callable<Integer> {
     @Mixin
     ConnectionOptions options;
@@ -69,7 +71,8 @@ final class WorklistCommand implements Callable<Integer> {
                 options.printNote("To sign off exactly these effects, give `repair sign-off` the same filters"
                         + " or --all, and --reviewed " + filter.countEffects(summary));
             }
-            return open ? ConnectionOptions.EXIT_FOLLOW_UP : ExitCode.OK;
+            boolean complete = checkComplete(options, summary);
+            return open || !complete ? ConnectionOptions.EXIT_FOLLOW_UP : ExitCode.OK;
         }
     }
 
@@ -80,6 +83,13 @@ final class WorklistCommand implements Callable<Integer> {
                 row.path("later_sign_offs")
                         .valueStream()
                         .map(signOff -> row.asObject().deepCopy().set("sign_off", signOff)));
+    }
+
+    /** Returns false, after a warning, if {@code summary} says that the worklist may lack effects. */
+    static boolean checkComplete(ConnectionOptions options, JsonNode summary) {
+        JsonNode reasons = summary.path("incomplete_reasons");
+        reasons.forEach(reason -> options.printNote("warning: the worklist is incomplete: " + reason.asString()));
+        return reasons.isEmpty();
     }
 
     static void printSummary(PrintWriter out, JsonNode summary) {
