@@ -1,9 +1,12 @@
 package dev.untaint.replication;
 
 import java.util.Arrays;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.AwaitToRun;
 import org.apache.ratis.util.LifeCycle;
@@ -12,8 +15,8 @@ import org.apache.ratis.util.LifeCycle;
 final class RatisShutdown {
     private static final long APPLY_POLL_NANOS = 1_000_000;
 
-    /** Longer than the 3 s for which Ratis waits for its log writer. */
-    private static final long DEADLOCK_TIMEOUT_SECONDS = 5;
+    /** Two intervals are longer than the 3 s for which Ratis waits for its log writer. */
+    private static final long SAMPLE_INTERVAL_MILLIS = 2_500;
 
     private RatisShutdown() {}
 
@@ -38,17 +41,28 @@ final class RatisShutdown {
     static void startWatchdog(CountDownLatch closeSignal, ReplicaOptions options) {
         options.newThreadBuilder("watchdog").start(() -> {
             try {
-                while (!closeSignal.await(DEADLOCK_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
-                    Thread.getAllStackTraces().forEach((thread, frames) -> {
-                        if (Arrays.stream(frames).anyMatch(RatisShutdown::isEvictionJoin)) {
-                            thread.interrupt();
-                        }
-                    });
+                Set<Thread> joiningThreads = Set.of();
+                while (!closeSignal.await(SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
+                    joiningThreads = interruptStalledJoins(Thread.getAllStackTraces(), joiningThreads);
                 }
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
             }
         });
+    }
+
+    /**
+     * Returns the threads that join an eviction thread, and interrupts those that are also in {@code previousThreads}.
+     * One sample is no evidence of a deadlock, since another replica of this JVM may just be closing.
+     */
+    static Set<Thread> interruptStalledJoins(
+            Map<Thread, StackTraceElement[]> stackTraces, Set<Thread> previousThreads) {
+        Set<Thread> threads = stackTraces.entrySet().stream()
+                .filter(entry -> Arrays.stream(entry.getValue()).anyMatch(RatisShutdown::isEvictionJoin))
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+        threads.stream().filter(previousThreads::contains).forEach(Thread::interrupt);
+        return threads;
     }
 
     private static boolean isEvictionJoin(StackTraceElement frame) {
