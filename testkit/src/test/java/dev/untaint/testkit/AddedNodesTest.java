@@ -132,7 +132,10 @@ class AddedNodesTest {
 
             await().atMost(Duration.ofSeconds(30))
                     .untilAsserted(() -> assertThatThrownBy(() -> client.getList("/v1/history?group=1"))
-                            .hasMessageContaining("log group 1 is not yet in this node's layout"));
+                            .hasMessageContainingAll(
+                                    "log group 1 is not yet in this node's layout",
+                                    "cluster file",
+                                    "cluster add-group"));
         }
         assertThatThrownBy(() -> admin.getList("/v1/history?group=2")).hasMessageContaining("group must be below 1");
     }

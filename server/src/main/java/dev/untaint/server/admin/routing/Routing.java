@@ -218,7 +218,9 @@ public final class Routing {
                 .orElseThrow(() ->
                         ApiException.createInvalid("group must be below " + getGroupCount() + ", but is " + text));
         if (group >= getGroupCount()) {
-            throw ApiException.createUnavailable("log group " + group + " is not yet in this node's layout");
+            throw ApiException.createUnavailable(
+                    "log group " + group + " is not yet in this node's layout, only in its cluster file;"
+                            + " unless it is being added, add it with `untaint cluster add-group`");
         }
         return group;
     }
