@@ -33,6 +33,7 @@ final class RequestLineage {
             return send.delayMillis() == first.send.delayMillis()
                     || (send.delayMillis() > 0
                             && send.delayMillis() < first.send.delayMillis()
+                            && Arrays.equals(send.input(), first.send.input())
                             && Math.abs(getDueMillis() - first.getDueMillis()) < ClusterClock.MAX_SKEW_MILLIS);
         }
 
