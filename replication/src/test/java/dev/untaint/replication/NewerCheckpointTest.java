@@ -30,6 +30,7 @@ class NewerCheckpointTest {
             List<Long> checkpointIds = group.awaitLeader().getIds();
             TestGroup.waitUntil("the source to catch up", () -> source.getIds().equals(checkpointIds));
             source.getLog().createCheckpoint().join();
+            // The source has deleted its older checkpoints, and writes the next only after the threshold.
             receiver.installCheckpointOf(source);
             group.commitCommands(1);
             List<Long> expectedIds = group.awaitLeader().getIds();

@@ -428,6 +428,47 @@ class LossWitnessTest {
         assertThat(cluster.listServingInstances(home.getInfo())).containsExactly(successor.getNewestInstance());
     }
 
+    /** Neither drained process runs at the acceptance, and only one of them returns. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void successorThatIsDownAtTheAcceptanceServesAfterItsRestart(boolean isSuccessorJoined) {
+        ShardNode home = scenario.getShard(B);
+        ShardNode removed = cluster.startJoinedNode(B.service());
+        Member member = removed.createMember();
+        ShardNode joined = cluster.startJoinedNode(B.service());
+        submit(new MetadataCommand.SaveMember(member));
+        submit(new MetadataCommand.SaveMember(joined.createMember()));
+        scenario.runFor(5_000);
+        for (ShardNode node : List.of(home, joined)) {
+            submit(new MetadataCommand.SetMemberState(node.createMember().name(), Member.State.DRAINING));
+        }
+        scenario.runFor(5_000);
+        GroupBackup old = GroupBackup.create(cluster, 0);
+        ShardNode successor = isSuccessorJoined ? joined : home;
+        submit(new MetadataCommand.SetMemberState(successor.createMember().name(), Member.State.ACTIVE));
+        submit(new MetadataCommand.SetMemberState(member.name(), Member.State.DRAINING));
+        scenario.runFor(5_000);
+        submit(new MetadataCommand.SetMemberState(member.name(), Member.State.REMOVED));
+        scenario.runCommand(USER, A, set(500));
+        scenario.runFor(2_000);
+        home.getProcess().crash();
+        joined.getProcess().crash();
+
+        old.restore();
+        scenario.waitUntil("the group stops", () -> hasGroupStopped(cluster));
+        scenario.runFor(1_000);
+        old.acceptLoss();
+        scenario.runFor(15_000);
+        Coordinator coordinator = cluster.getMetadataNodes().getFirst().getCoordinator();
+        assertThat(coordinator.findMemberConflict(member)).contains("has been removed");
+        // It has reported its own removal. The simulated network, unlike the real one, would still accept it.
+        removed.getProcess().crash();
+        successor.restart(SimulatedStore.Recovery.INTACT);
+        scenario.runFor(30_000);
+
+        assertThat(cluster.listServingInstances(home.getInfo())).containsExactly(successor.getNewestInstance());
+    }
+
     @Test
     @ExpectedFailure(message = "a home with an empty store serves")
     void emptyLogAndHomesServeNothingBeforeAJoinedProcessHasReportedTheLoss() {

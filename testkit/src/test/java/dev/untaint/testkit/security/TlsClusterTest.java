@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,9 @@ class TlsClusterTest {
     private static final int KEY_COUNT = 16;
     private static final int MIN_BULK_WRITE_COUNT = 9;
     private static final int MAX_BULK_WRITE_COUNT = 60;
+
+    /** A replica that restarts, as after a checkpoint transfer, briefly adds a suffix to each segment's name. */
+    private static final Pattern FIRST_SEGMENT_NAME = Pattern.compile("log_(inprogress_)?0([-.].*)?");
 
     /** Adds on {@code s0}, which is split later, and calls it and sends to it from {@code s1}. */
     private static final String SCRIPT = """
@@ -147,7 +151,8 @@ class TlsClusterTest {
             return true;
         }
         try (Stream<Path> segments = Files.list(groupDirectory.resolve("current"))) {
-            return segments.anyMatch(segment -> segment.getFileName().toString().startsWith("log_0-"));
+            return segments.map(segment -> segment.getFileName().toString())
+                    .anyMatch(FIRST_SEGMENT_NAME.asMatchPredicate());
         }
     }
 }
