@@ -1,6 +1,6 @@
 # A resubmitted request can race with its own child
 
-Found by the model-written report `journal`, as a loosened test. It is fixed for two writes, and open for a read and a write.
+Found by the model-written report `journal`, as a loosened test. This is the race of two writes; [that of a read and a write](resubmitted-read-races-with-write.md) was fixed later.
 
 **Symptom.** A request sends a child that sets a field, and later sets that field itself. If a slow callee reversed the two writes in the resubmission,
 the field ended with another value than in the first run, and the request was `completed`.
@@ -16,7 +16,7 @@ children that increment one counter. Failing the write that comes out of order l
 
 **Cost.** `Rerun` gains `orderedWrites` in schema version 6, and `WithheldKind` gains `REORDERED_WRITE`. A shard can wait 2 s in every 12 s for writes that never come.
 
-**Open.** A step that only reads the field is not ordered: the guard has writes only, so a writer cannot wait for a reader. The wait for a write that another request of the tree, or a parallel call, omits can itself let such a reader come first, so [its timeout is listed](order-wait-ignores-program-order.md). Writes beyond the first 256 of such fields are not ordered.
+**Limits.** The wait for a write that another request of the tree, or a parallel call, omits can itself reverse another race, so [its timeout is listed](order-wait-ignores-program-order.md). Writes beyond the first 256 of such fields are not ordered.
 
 **Tests.** `ResubmissionTest.repeatsTheOutcomeOfARaceBetweenARequestAndItsChild`, `listsAWriteThatIsTooLateToRepeatItsOrder` and `waitsOnlyOnceForWritesThatTheNewRunsOmit`.
 `repeatsTheOutcomeOfARaceBetweenAWriteAndAReadOfItsChild` is expected to fail.

@@ -8,6 +8,7 @@ import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.ResubmissionProgress;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
+import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.shard.stream.ShardOptions;
 import dev.untaint.simulator.cluster.ClusterOptions;
@@ -35,6 +36,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Resubmits random programs that all read one forged value and ignore it. No write survives the repair, so far more of
@@ -48,12 +51,13 @@ class RandomResubmissionTest {
             .mapToObj(index -> new ServiceKey("s" + index % 3, "k" + index))
             .toList();
 
-    @Test
-    void restoresTheValuesOfTheCompletedOriginalsInTheirOrder() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoresTheValuesOfTheCompletedOriginalsInTheirOrder(boolean includesRaces) {
         long completedCount = 0;
         int comparedCount = 0;
         for (long seed = 0; seed < SEED_COUNT; seed++) {
-            Simulation simulation = runIncident(seed, 0);
+            Simulation simulation = runIncident(seed, 0, includesRaces);
             DurableState state = simulation.getCluster().getDurableState();
             ResubmissionProgress result =
                     Objects.requireNonNull(state.getResubmissions().getFirst().result());
@@ -65,6 +69,10 @@ class RandomResubmissionTest {
                 assertThat(countChecks(state, request -> request.rerun() != null))
                         .as("seed %d", seed)
                         .isEqualTo(countChecks(state, request -> originalIds.contains(request.id())));
+                assertThat(state.getRecords())
+                        .as("seed %d", seed)
+                        .noneMatch(durable -> durable.record() instanceof StreamRecord.Withheld withheld
+                                && withheld.kind() == WithheldKind.REORDERED_WRITE);
                 completedCount += result.completed();
                 comparedCount++;
             }
@@ -75,10 +83,10 @@ class RandomResubmissionTest {
 
     @Test
     void keepsItsPromisesUnderFaults() {
-        LongStream.range(SEED_COUNT, 2 * SEED_COUNT).forEach(seed -> runIncident(seed, 6));
+        LongStream.range(SEED_COUNT, 2 * SEED_COUNT).forEach(seed -> runIncident(seed, 6, true));
     }
 
-    private static Simulation runIncident(long seed, int faultCount) {
+    private static Simulation runIncident(long seed, int faultCount, boolean includesRaces) {
         EventQueue events = new EventQueue(seed, null);
         var simulation = new Simulation(
                 events, new ClusterOptions(3, 3, 2, ClusterOptions.LONG_RETENTION_MILLIS, 0, ShardOptions.DEFAULTS));
@@ -88,7 +96,7 @@ class RandomResubmissionTest {
         events.runFor(1_000);
         ProgramGenerator generator = new ProgramGenerator(events, KEYS);
         Stream.generate(() -> generator.drawProgram(false))
-                .filter(program -> isRepeatable(program) && (faultCount > 0 || !hasRace(program)))
+                .filter(program -> isRepeatable(program) && (includesRaces || !hasRace(program)))
                 .limit(REQUEST_COUNT)
                 .forEach(program -> {
                     List<Instruction> instructions = new ArrayList<>(program.instructions());

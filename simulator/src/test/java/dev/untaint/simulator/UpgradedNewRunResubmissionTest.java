@@ -81,6 +81,7 @@ class UpgradedNewRunResubmissionTest {
                         rerun.dueMillis(),
                         rerun.recordedDueMillis(),
                         rerun.orderedWrites(),
-                        rerun.pairedSiteCount()));
+                        rerun.pairedSiteCount(),
+                        rerun.orderedReads()));
     }
 }

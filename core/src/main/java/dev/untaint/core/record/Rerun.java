@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param orderedWrites the writes of the first run whose order within the tree decided a value
  * @param pairedSiteCount the number of sites of attempted {@code effects} with which the ancestors of the request that
  *     has this copy had paired an emit when they sent it
+ * @param orderedReads the reads of the first run whose order among {@code orderedWrites} decided their results
  */
 @SelfVersioned
 public record Rerun(
@@ -58,7 +59,8 @@ public record Rerun(
         @Since(5) long dueMillis,
         @Since(6) long recordedDueMillis,
         @Since(6) List<OrderedWrite> orderedWrites,
-        @Since(6) int pairedSiteCount) {
+        @Since(6) int pairedSiteCount,
+        @Since(7) List<OrderedRead> orderedReads) {
     /** The call path of the step that sends a resubmitted request. No handler ran for that step. */
     public static final String SENDER_PATH = "-1";
 
@@ -326,7 +328,8 @@ public record Rerun(
                 own.dueMillis,
                 own.recordedDueMillis,
                 orderedWrites,
-                own.pairedSiteCount);
+                own.pairedSiteCount,
+                orderedReads);
     }
 
     /** Returns the descendants of the original, and of its earlier runs, at {@code site}. */

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param pairableChildren its children, except those of a rerun that had no counterpart. Their sites and
  *     starts are not filled in.
  * @param stepWrites its first {@link TreeWrites#MAX_ORDERED_WRITES} writes, unless it is a rerun
+ * @param stepReads its first {@link TreeReads#MAX_ORDERED_READS} reads, unless it is a rerun
  * @param parallelCalls the first {@link #MAX_ENTRIES} steps that made several calls
  * @param tooLarge it exceeds {@link #MAX_ENTRIES}, so the lists are empty
  */
@@ -32,6 +33,7 @@ public record Footprint(
         List<FieldWrites> nonCommutingWrites,
         List<Rerun.PriorDescendant> pairableChildren,
         List<StepWrite> stepWrites,
+        List<StepRead> stepReads,
         List<SendStep> sendSteps,
         List<ParallelCalls> parallelCalls,
         boolean tooLarge) {
@@ -48,10 +50,14 @@ public record Footprint(
             long callDigest,
             int stepIndex,
             StepPoint step,
+            long keyTerm,
             long term,
             long position,
             String kind,
             boolean commutative) {}
+
+    /** A read of the field {@code term}, or of all fields if that is the term of the key. */
+    public record StepRead(long callDigest, int stepIndex, StepPoint step, long term, long position) {}
 
     /** Locates a step in its request. */
     public record StepPoint(String callPath, long timestamp) {}

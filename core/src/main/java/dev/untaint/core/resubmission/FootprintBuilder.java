@@ -32,6 +32,7 @@ final class FootprintBuilder {
     private final List<Rerun.PriorDescendant> pairableChildren = new ArrayList<>();
     private final Map<Long, Rerun.PriorPosition> positionsByKey = new LinkedHashMap<>();
     private final Set<Footprint.StepWrite> stepWrites = new LinkedHashSet<>();
+    private final Set<Footprint.StepRead> stepReads = new LinkedHashSet<>();
     private final List<Footprint.SendStep> sendSteps = new ArrayList<>();
     private final List<Footprint.ParallelCalls> parallelCalls = new ArrayList<>();
     private final Map<String, Integer> calleeCountsByPath = new HashMap<>();
@@ -88,6 +89,14 @@ final class FootprintBuilder {
             } else if (op instanceof Op.Send send) {
                 addChild(step.request().createChild(send.childId()), send);
                 sendSteps.add(new Footprint.SendStep(send.childId(), createStepPoint(step)));
+            } else if (step.request().rerun() == null && stepReads.size() < TreeReads.MAX_ORDERED_READS) {
+                TreeReads.findReadTerm(keyTerm, op)
+                        .ifPresent(term -> stepReads.add(new Footprint.StepRead(
+                                TreeWrites.computeCallDigest(keyTerm, step.handler(), step.callPath()),
+                                step.details().stepIndex(),
+                                createStepPoint(step),
+                                term,
+                                position)));
             }
         }
         effects.addStep(service, step);
@@ -139,6 +148,7 @@ final class FootprintBuilder {
                     TreeWrites.computeCallDigest(Terms.ofKey(service, step.key()), step.handler(), step.callPath()),
                     step.details().stepIndex(),
                     createStepPoint(step),
+                    Terms.ofKey(service, step.key()),
                     term,
                     position,
                     FieldWrites.getKind(write),
@@ -174,6 +184,7 @@ final class FootprintBuilder {
                     List.of(),
                     List.of(),
                     List.of(),
+                    List.of(),
                     true);
         }
         return new Footprint(
@@ -188,6 +199,7 @@ final class FootprintBuilder {
                 List.copyOf(nonCommutingWrites),
                 pairableChildren,
                 List.copyOf(stepWrites),
+                List.copyOf(stepReads),
                 sendSteps,
                 parallelCalls,
                 false);

@@ -101,11 +101,16 @@ public final class KeyWrites {
         if (rerun.orderedWrites().isEmpty()) {
             return List.of();
         }
-        long stepSite = TreeWrites.computeStepSite(
-                rerun.requestSite(), TreeWrites.computeCallDigest(keyTerm, handler, callPath), stepIndex);
+        long stepSite = computeStepSite(rerun, handler, callPath, stepIndex);
         return rerun.orderedWrites().stream()
                 .filter(write -> write.stepSite() == stepSite)
                 .toList();
+    }
+
+    /** Identifies a step on this key within the tree of {@code rerun}. */
+    public long computeStepSite(Rerun rerun, String handler, String callPath, int stepIndex) {
+        return TreeWrites.computeStepSite(
+                rerun.requestSite(), TreeWrites.computeCallDigest(keyTerm, handler, callPath), stepIndex);
     }
 
     /** Returns whether the write that preceded {@code ordered}, or a later one, has been restored. */
@@ -113,6 +118,25 @@ public final class KeyWrites {
         return ordered.previousPosition() == 0
                 || fields.getOrDefault(ordered.term(), List.of()).stream()
                         .anyMatch(last -> last.orderedPosition() >= ordered.previousPosition());
+    }
+
+    /** Returns whether {@code ordered} has been restored, and no later ordered write of its field and kind. */
+    public boolean isLastRestoredWrite(OrderedWrite ordered) {
+        return fields.getOrDefault(ordered.term(), List.of()).stream()
+                .anyMatch(last -> last.orderedPosition() == ordered.position());
+    }
+
+    /**
+     * Returns whether the field of {@code write} had a race in the first run, and no write among {@code ordered}. The
+     * write may have moved from another step, so its order is unknown.
+     */
+    public boolean hasUnknownOrder(Rerun rerun, List<OrderedWrite> ordered, Op.Write write) {
+        long term = Terms.ofField(keyTerm, write.field());
+        return findOrderedPosition(ordered, term) == 0
+                && rerun.orderedWrites().size() < TreeWrites.MAX_ORDERED_WRITES
+                && (rerun.orderedWrites().stream()
+                                .anyMatch(other -> other.term() == term && other.previousPosition() > 0)
+                        || rerun.orderedReads().stream().anyMatch(read -> read.term() == term));
     }
 
     /** Returns whether {@code write} repeats one of {@code ordered} without {@link #hasPreviousWrite}. */

@@ -1,6 +1,7 @@
 package dev.untaint.core.resubmission;
 
 import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.OrderedRead;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.ResubmissionResult.SkipReason;
@@ -14,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Combines all groups' footprints of an undone request and its descendants into a {@link Decision}. */
@@ -177,12 +180,29 @@ public final class TreeFootprint {
         return descendants;
     }
 
+    /** If the root is a descendant of an earlier resubmission, no write must wait for a request that survives. */
+    private List<OrderedRead> listInheritedReads(Rerun earlier) {
+        if (earlier.requestId() == rootId) {
+            return earlier.orderedReads();
+        }
+        Set<Long> sites = Stream.concat(
+                        Stream.of(rootId), pairableDescendants.stream().map(Rerun.PriorDescendant::id))
+                .map(effects::findRequestSite)
+                .collect(Collectors.toSet());
+        return earlier.orderedReads().stream()
+                .filter(read -> sites.contains(read.requestSite()))
+                .toList();
+    }
+
     private Rerun createRerun(int epoch, Footprint.Start start) {
         Map<Long, Rerun.PriorPosition> positions = collectPositions();
         Map<Long, Rerun.PriorPosition> laterPositions = new LinkedHashMap<>(lastPositions);
         laterPositions.entrySet().removeAll(positions.entrySet());
         // A root has due times if it is a descendant of an earlier resubmission.
         Rerun earlier = start.request().rerun();
+        TreeWrites.Order order = earlier == null
+                ? writes.computeOrder(effects::findRequestSite)
+                : new TreeWrites.Order(earlier.orderedWrites(), listInheritedReads(earlier));
         return new Rerun(
                 epoch,
                 rootId,
@@ -201,7 +221,8 @@ public final class TreeFootprint {
                 false,
                 earlier == null ? 0 : earlier.dueMillis(),
                 earlier == null ? 0 : earlier.recordedDueMillis(),
-                earlier == null ? writes.listOrderedWrites(effects::findRequestSite) : earlier.orderedWrites(),
-                earlier == null ? 0 : earlier.pairedSiteCount());
+                order.writes(),
+                earlier == null ? 0 : earlier.pairedSiteCount(),
+                order.reads());
     }
 }

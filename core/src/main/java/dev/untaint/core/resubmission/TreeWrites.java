@@ -1,6 +1,7 @@
 package dev.untaint.core.resubmission;
 
 import dev.untaint.core.record.ByteSlice;
+import dev.untaint.core.record.OrderedRead;
 import dev.untaint.core.record.OrderedWrite;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,18 +11,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
 
-/** Finds the writes of an undone request and its descendants whose order decides the value of a field. */
+/** Finds the writes of an undone request and its descendants whose order decides a value or the result of a read. */
 final class TreeWrites {
     /** Further writes are not ordered. Each new call carries the list. */
     static final int MAX_ORDERED_WRITES = 256;
 
     private static final int MAX_WRITES = 4_096;
 
-    private record Entry(long requestId, Footprint.StepWrite write) {}
+    record Entry(long requestId, Footprint.StepWrite write) {}
+
+    record Order(List<OrderedWrite> writes, List<OrderedRead> reads) {}
 
     private final Map<Long, List<Entry>> entriesByField = new LinkedHashMap<>();
     private final ProgramOrder programOrder = new ProgramOrder();
+    private final TreeReads reads = new TreeReads(programOrder);
     private int writeCount;
 
     /** Identifies a call within its request. */
@@ -36,6 +41,7 @@ final class TreeWrites {
     void addFootprint(Footprint footprint) {
         long requestId = footprint.requestId();
         programOrder.addFootprint(footprint);
+        reads.addFootprint(footprint);
         for (Footprint.StepWrite write : footprint.stepWrites()) {
             if (writeCount++ < MAX_WRITES) {
                 entriesByField
@@ -45,35 +51,50 @@ final class TreeWrites {
         }
     }
 
-    List<OrderedWrite> listOrderedWrites(LongUnaryOperator findRequestSite) {
-        List<OrderedWrite> ordered = new ArrayList<>();
-        for (List<Entry> entries : entriesByField.values()) {
-            if (!dependsOnOrder(entries)) {
-                continue;
-            }
-            entries.sort(Comparator.comparingLong(entry -> entry.write.position()));
-            Set<Long> stepSites = new HashSet<>();
-            List<Entry> earlierEntries = new ArrayList<>();
-            for (Entry entry : entries) {
-                Footprint.StepWrite write = entry.write;
-                long stepSite = computeStepSite(
-                        findRequestSite.applyAsLong(entry.requestId), write.callDigest(), write.stepIndex());
-                if (ordered.size() < MAX_ORDERED_WRITES && stepSites.add(stepSite)) {
-                    ordered.add(new OrderedWrite(
-                            stepSite, write.term(), write.position(), findPreviousPosition(earlierEntries, entry)));
-                    earlierEntries.add(entry);
-                }
+    /** Fields with racing writes take precedence over those on which only a read races with a write. */
+    Order computeOrder(LongUnaryOperator findRequestSite) {
+        var order = new Order(new ArrayList<>(), new ArrayList<>());
+        Map<Boolean, List<List<Entry>>> fields =
+                entriesByField.values().stream().collect(Collectors.partitioningBy(TreeWrites::dependsOnOrder));
+        for (boolean dependsOnOrder : List.of(true, false)) {
+            for (List<Entry> entries : fields.getOrDefault(dependsOnOrder, List.of())) {
+                addField(order, entries, dependsOnOrder, findRequestSite);
             }
         }
-        return ordered;
+        return order;
+    }
+
+    private void addField(Order order, List<Entry> entries, boolean dependsOnOrder, LongUnaryOperator findRequestSite) {
+        entries.sort(Comparator.comparingLong(entry -> entry.write.position()));
+        Set<Long> stepSites = new HashSet<>();
+        List<Entry> earlierEntries = new ArrayList<>();
+        List<OrderedWrite> ordered = new ArrayList<>();
+        for (Entry entry : entries) {
+            Footprint.StepWrite write = entry.write;
+            long stepSite = computeStepSite(
+                    findRequestSite.applyAsLong(entry.requestId), write.callDigest(), write.stepIndex());
+            if (order.writes.size() + ordered.size() < MAX_ORDERED_WRITES && stepSites.add(stepSite)) {
+                long previousPosition =
+                        findPreviousPosition(programOrder, earlierEntries, entry.requestId, write.step());
+                ordered.add(new OrderedWrite(stepSite, write.term(), write.position(), previousPosition));
+                earlierEntries.add(entry);
+            }
+        }
+        List<OrderedRead> orderedReads = reads.listOrderedReads(
+                earlierEntries, TreeReads.MAX_ORDERED_READS - order.reads.size(), findRequestSite);
+        if (dependsOnOrder || !orderedReads.isEmpty()) {
+            order.writes.addAll(ordered);
+            order.reads.addAll(orderedReads);
+        }
     }
 
     /**
-     * Returns the position of the last earlier write that can race with {@code entry}, or 0. If the handler's code
+     * Returns the position of the last earlier write that can race with {@code step}, or 0. If the handler's code
      * orders two writes, a wait could only be for an omitted one, and would reverse other races.
      */
-    private long findPreviousPosition(List<Entry> earlierEntries, Entry entry) {
-        Map<Long, Footprint.StepPoint> causes = programOrder.collectCauses(entry.requestId, entry.write.step());
+    static long findPreviousPosition(
+            ProgramOrder programOrder, List<Entry> earlierEntries, long requestId, Footprint.StepPoint step) {
+        Map<Long, Footprint.StepPoint> causes = programOrder.collectCauses(requestId, step);
         return earlierEntries.reversed().stream()
                 .filter(earlier -> !programOrder.precedesStep(earlier.requestId, earlier.write.step(), causes))
                 .mapToLong(earlier -> earlier.write.position())

@@ -52,7 +52,8 @@ class ReplacedIdsTest {
                 0,
                 0,
                 List.of(),
-                0);
+                0,
+                List.of());
         return new RequestInfo(REQUEST_ID, 20, "buyer", TraceId.NONE, rerun)
                 .createChild(CHILD_ID)
                 .listReplacedIds();

@@ -70,7 +70,8 @@ class RestoredDueTimeTest {
                 0,
                 0,
                 List.of(),
-                0);
+                0,
+                List.of());
     }
 
     private static long createId(long elapsedMillis, int sequence) {

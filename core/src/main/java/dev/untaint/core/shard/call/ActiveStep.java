@@ -87,7 +87,7 @@ final class ActiveStep implements StepSink {
         }
         List<StreamRecord.Withheld> records = new ArrayList<>(failed ? List.of() : pairing.getRecords());
         if (guard != null) {
-            records.addAll(guard.takeRecords(failed));
+            records.addAll(guard.takeRecords(failed, executor.getOps()));
         }
         return records;
     }

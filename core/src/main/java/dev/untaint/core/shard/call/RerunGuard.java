@@ -1,5 +1,6 @@
 package dev.untaint.core.shard.call;
 
+import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.Op;
@@ -21,9 +22,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one call of a resubmitted request from overwriting later writes, orders its writes among those of the request's
+ * Keeps one call of a resubmitted request from overwriting later writes, orders its reads and writes among those of the request's
  * other calls, and names its emits and sends. It belongs to
  * the holder of the key's lock. What it withholds is recorded in the same append as the step.
  */
@@ -48,6 +50,10 @@ final class RerunGuard {
      * The ordered writes of the step with {@link #orderedStepIndex}, and the end of its wait for their predecessors.
      */
     private List<OrderedWrite> orderedWrites = List.of();
+
+    private @Nullable ReadOrder readOrder;
+    /** Whether the step starts without a predecessor of {@link #readOrder}. */
+    private boolean violatesReadOrder;
 
     private int orderedStepIndex = -1;
     private long orderDeadlineMillis;
@@ -74,7 +80,7 @@ final class RerunGuard {
     /** Gives {@code call} its guard if it needs one. Returns false if its next step must wait for that. */
     static boolean prepareStep(CallComponents parts, Call call) {
         Rerun rerun = call.request.rerun();
-        if (rerun == null || call.queryHandler) {
+        if (rerun == null || (call.queryHandler && !ReadOrder.hasRace(rerun, parts.context.info.service(), call.key))) {
             return true;
         }
         KeyWrites writes = parts.policy.writeGuards.findWrites(call.key);
@@ -88,16 +94,20 @@ final class RerunGuard {
         return !call.guard.awaitsPreviousWrite(parts);
     }
 
-    /** Returns whether the next step must wait for a write that preceded one of its own in the first run. */
+    /** Returns whether the next step must wait for a read or write that preceded one of its own in the first run. */
     private boolean awaitsPreviousWrite(CallComponents parts) {
         long nowMillis = parts.context.getMonotonicMillis();
         WriteGuards guards = parts.policy.writeGuards;
-        if (orderedStepIndex != call.transcript.getNextStepIndex()) {
+        if (readOrder == null || orderedStepIndex != call.transcript.getNextStepIndex()) {
             orderedStepIndex = call.transcript.getNextStepIndex();
             orderedWrites = keyWrites.listOrderedWrites(rerun, call.handler, call.path, orderedStepIndex);
+            long stepSite = keyWrites.computeStepSite(rerun, call.handler, call.path, orderedStepIndex);
+            readOrder = new ReadOrder(guards, rerun, stepSite, orderedWrites);
             orderDeadlineMillis = nowMillis < guards.orderBackoffEndMillis ? NO_WAIT : nowMillis + ORDER_TIMEOUT_MILLIS;
         }
-        if (orderDeadlineMillis == NO_WAIT || orderedWrites.stream().allMatch(keyWrites::hasPreviousWrite)) {
+        violatesReadOrder = !readOrder.hasPredecessors(keyWrites);
+        if (orderDeadlineMillis == NO_WAIT
+                || (!violatesReadOrder && orderedWrites.stream().allMatch(keyWrites::hasPreviousWrite))) {
             return false;
         }
         if (nowMillis >= orderDeadlineMillis) {
@@ -121,6 +131,7 @@ final class RerunGuard {
                             + Ids.formatRequestId(rerun.originalId()));
         }
         if (keyWrites.isReordered(orderedWrites, write, traits)
+                || keyWrites.hasUnknownOrder(rerun, orderedWrites, write)
                 || (hasUnlistedTimeout && keyWrites.lacksPreviousWrite(orderedWrites, write))) {
             addRecord(WithheldKind.REORDERED_WRITE, write.field());
         }
@@ -198,9 +209,18 @@ final class RerunGuard {
     }
 
     /** Returns the records for the step that has ended. If it has {@code failed}, none of its writes was made. */
-    List<StreamRecord.Withheld> takeRecords(boolean failed) {
+    List<StreamRecord.Withheld> takeRecords(boolean failed, List<Op> ops) {
         withheld.removeIf(record -> failed && record.kind() == WithheldKind.REORDERED_WRITE);
-        if (hasUnlistedTimeout && withheld.isEmpty()) {
+        if (readOrder != null) {
+            long keyTerm = Terms.ofKey(context.info.service(), call.key);
+            for (Op op : ops) {
+                if (readOrder.hasUnknownOrder(keyTerm, op)) {
+                    addRecord(WithheldKind.REORDERED_WRITE, op instanceof Op.FieldOp read ? read.field() : "");
+                }
+            }
+            readOrder.onStepEnded();
+        }
+        if ((hasUnlistedTimeout || violatesReadOrder) && withheld.isEmpty()) {
             addRecord(WithheldKind.REORDERED_WRITE, "");
         }
         hasUnlistedTimeout = false;

@@ -1,10 +1,13 @@
 package dev.untaint.core.shard.call;
 
 import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.record.ByteSlice;
+import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.resubmission.KeyWrites;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -22,6 +25,7 @@ final class WriteGuards {
     private static final int MAX_BATCH_KEYS = 256;
     private static final int MAX_GUARDS = 20_000;
     private static final int MAX_FIELDS = 2 * KeyWrites.MAX_FIELDS;
+    private static final int MAX_REPEATED_STEPS = 100_000;
     private static final long IDLE_MILLIS = 30_000;
     private static final long RESEND_MILLIS = 250;
 
@@ -41,6 +45,9 @@ final class WriteGuards {
 
     /** The least recently used first. Only loaded guards are evicted. Waiting calls bound the others. */
     private final LinkedHashMap<String, Guard> guards = new LinkedHashMap<>();
+
+    /** Digests of the ended steps that a {@link ReadOrder} may wait for, oldest first. */
+    private final LongLinkedOpenHashSet repeatedSteps = new LongLinkedOpenHashSet();
 
     private final ArrayDeque<String> unloadedKeys = new ArrayDeque<>();
     private StreamMessage.@Nullable KeyWritesLookup lookup;
@@ -74,7 +81,27 @@ final class WriteGuards {
         Guard guard = guards.isEmpty() ? null : guards.get(step.key());
         if (guard != null) {
             guard.writes.addStep(step, position);
+            Rerun rerun = step.request().rerun();
+            if (rerun != null && !rerun.orderedWrites().isEmpty()) {
+                // At one step per tick, a long chain of waits would exceed their timeout.
+                session.execute(parts.admission::retryParkedCalls);
+            }
         }
+    }
+
+    void addRepeatedStep(Rerun rerun, long stepSite) {
+        repeatedSteps.add(computeStepDigest(rerun, stepSite));
+        if (repeatedSteps.size() > MAX_REPEATED_STEPS) {
+            repeatedSteps.removeFirstLong();
+        }
+    }
+
+    boolean hasRepeatedStep(Rerun rerun, long stepSite) {
+        return repeatedSteps.contains(computeStepDigest(rerun, stepSite));
+    }
+
+    private static long computeStepDigest(Rerun rerun, long stepSite) {
+        return ByteSlice.computeHash(stepSite, Long.toString(rerun.requestId()));
     }
 
     /** A repair changes which writes survive. */
