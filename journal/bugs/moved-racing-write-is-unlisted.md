@@ -11,4 +11,4 @@ A late write from its original step was always listed.
 
 **Cost.** Such a request is listed even if its order is right.
 
-**Test.** `ResubmissionTest.listsARacingWriteFromAnotherCallWhileWaitsAreSuspended`.
+**Test.** `RacingAccessResubmissionTest.listsARacingWriteFromAnotherCallWhileWaitsAreSuspended`.

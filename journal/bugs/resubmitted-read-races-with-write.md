@@ -12,5 +12,4 @@ A step that starts without such a predecessor, after its timeout or while waits 
 **Cost.** `Rerun` gains `orderedReads` in schema version 7, and the message `Footprint` up to 256 reads. A request that omits or moves a racing read or write can wait 2 s, and is listed even if its result is right.
 So is a write whose shard has restarted since the read before it, because only memory has the repeated reads. Reads beyond the first 256 are not ordered.
 
-**Tests.** In `ResubmissionTest`: `repeatsTheOutcomeOfARaceBetweenAWriteAndAReadOfItsChild`, `delaysAWriteUntilTheRacingReadThatPrecededIt`, `waitsForARacingAddAfterAnotherRequestHasRestoredALaterOne`,
-`listsAWriteWhoseWaitForARacingReadTimesOut` and `listsEachReadThatRunsWithoutItsRacingWrite`. `RandomResubmissionTest` shows that random programs with races are not listed.
+**Tests.** `ResubmissionTest.repeatsTheOutcomeOfARaceBetweenAWriteAndAReadOfItsChild` and `RacingAccessResubmissionTest`. `RandomResubmissionTest` shows that random programs with races are not listed.

@@ -9,6 +9,7 @@ import static dev.untaint.simulator.workload.Program.createCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.record.ResubmissionResult;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.record.WithheldKind;
@@ -247,7 +248,6 @@ class RecurringJobResubmissionTest extends ResubmissionTestBase {
 
     /** The second repair undoes the second of two restored periods. */
     @Test
-    @ExpectedFailure(message = "the result of the second resubmission")
     void resubmitsARestoredPeriodThatFollowsItsOwnJobsWrite() {
         Program second = createCommand(B, Scenario.call(createCommand(A, Scenario.GET)), set(2));
         runTainted(B, set(1), sendNext(second));
@@ -263,6 +263,63 @@ class RecurringJobResubmissionTest extends ResubmissionTestBase {
         assertThat(scenario.readField(B))
                 .as("the result of the second resubmission")
                 .isEqualTo(new Value.Int(2));
+        scenario.assertPromisesHold();
+    }
+
+    /** The second repair undoes the last two of three restored periods, and the third repair the last one. */
+    @Test
+    void resubmitsTheLastPeriodsOfARestoredJobAfterEachRepair() {
+        Program third = createCommand(B, Scenario.call(createCommand(A, new Instruction.Get("fee"))), set(3));
+        Program second = createCommand(B, Scenario.call(createCommand(A, Scenario.GET)), set(2), sendNext(third));
+        runTainted(B, set(1), sendNext(second));
+        scenario.runFor(2 * PERIOD_MILLIS + 1_000);
+        scenario.runCommand("eve", A, set(1));
+        scenario.runCommand("trudy", A, new Instruction.Add("fee", 1));
+
+        for (String principal : List.of(FORGER, "eve", "trudy")) {
+            repairAndResubmit(principal);
+            scenario.runFor(2 * PERIOD_MILLIS + 1_000);
+            assertValue(B, 3);
+        }
+
+        assertThat(listWithheld()).isEmpty();
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void skipsARestoredPeriodThatPrecedesASurvivingWriteOfItsOwnJob() {
+        Program second = createCommand(B, Scenario.call(createCommand(A, Scenario.GET)), set(2));
+        runTainted(B, set(1), sendNext(second), new Instruction.Send(createCommand(B, set(3)), PERIOD_MILLIS + 500));
+        scenario.runFor(PERIOD_MILLIS + 1_000);
+        scenario.runCommand("eve", A, set(1));
+        repairAndResubmit(FORGER);
+        scenario.runFor(PERIOD_MILLIS + 1_000);
+
+        repairAndResubmit("eve");
+
+        scenario.assertPromisesHold();
+        assertValue(B, 3);
+        assertThat(scenario.listDurableRecords(B, StreamRecord.Resubmitted.class)
+                        .getLast()
+                        .result())
+                .isInstanceOf(ResubmissionResult.Skipped.class);
+    }
+
+    /** The parent reads the field after its send, so that the child's write can race with that read. */
+    @Test
+    void doesNotWaitForARacingReadOfAPeriodThatSurvives() {
+        Program second = createCommand(B, Scenario.call(createCommand(A, Scenario.GET)), set(2));
+        runTainted(B, sendNext(second), new Instruction.Sleep(10), Scenario.GET);
+        scenario.runFor(PERIOD_MILLIS + 1_000);
+        scenario.runCommand("eve", A, set(1));
+        repairAndResubmit(FORGER);
+        scenario.runFor(PERIOD_MILLIS + 1_000);
+
+        repairAndResubmit("eve");
+
+        scenario.assertPromisesHold();
+        assertValue(B, 2);
+        assertThat(listWithheld()).isEmpty();
     }
 
     @Test

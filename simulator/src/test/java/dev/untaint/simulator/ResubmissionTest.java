@@ -12,11 +12,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.untaint.core.coordinator.MetadataCommand;
-import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
-import dev.untaint.core.record.Rerun;
-import dev.untaint.core.record.ResubmissionProgress;
 import dev.untaint.core.record.ResubmissionResult;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
@@ -29,29 +26,16 @@ import dev.untaint.simulator.workload.EffectType;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.ServiceKey;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The forger writes {@code A}. The requests that read it there, and write {@code B}, are resubmitted. */
-class ResubmissionTest {
+class ResubmissionTest extends ForgedKeyTestBase {
     private static final Instruction EMIT = new Instruction.Emit(EffectType.PAYOUT, 0);
-
-    private static final Program SET_IF_FORGED = Program.createCommand(
-            A, new Instruction.AtLeast(Scenario.FIELD, 1, true), call(Program.createCommand(B, set(1))));
-
-    private final Scenario scenario = new Scenario();
-
-    @BeforeEach
-    void forgeValue() {
-        scenario.runCommand(FORGER, A, set(99));
-    }
 
     @Test
     void keepsALiveDeleteThatArrivesWhileTheRequestRuns() {
@@ -155,107 +139,6 @@ class ResubmissionTest {
         assertThat(scenario.readField(A))
                 .as("the write that depends on the child's read")
                 .isEqualTo(new Value.Int(1));
-    }
-
-    /** The second request's add follows the parent's, precedes the child's read, and is restored before both. */
-    @Test
-    void waitsForARacingAddAfterAnotherRequestHasRestoredALaterOne() {
-        Program reader = Program.createCommand(
-                B, GET, new Instruction.AtLeast(Scenario.FIELD, 2, true), call(Program.createCommand(A, add(1))));
-        scenario.runCommand(FORGER, B, new Instruction.Add("rate", 1));
-        scenario.runCommand(USER, B, new Instruction.Send(reader, 500), call(Program.createCommand(A, GET)), add(1));
-        Program check = Program.createCommand(B, new Instruction.AtLeast(Scenario.FIELD, -1, false));
-        scenario.runCommand(
-                USER,
-                B,
-                new Instruction.Get("rate"),
-                new Instruction.Send(check, 100),
-                new Instruction.Sleep(10),
-                add(1));
-
-        resubmitWithSlowCallee(1_500);
-
-        assertThat(getResult(0).completed()).isEqualTo(2);
-        assertThat(scenario.readField(A)).isEqualTo(new Value.Int(1));
-        assertThat(listWithheld()).isEmpty();
-    }
-
-    /** The query precedes the child's write in the first run, and is 1 s late in the new run. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void delaysAWriteUntilTheRacingReadThatPrecededIt(boolean readsAllFields) {
-        runReadBeforeWrite(readsAllFields ? new Instruction.GetAll() : GET);
-
-        resubmitWithSlowCallee(1_000);
-
-        assertThat(scenario.listDurableRecords(B, StreamRecord.Step.class))
-                .filteredOn(step -> step.request().rerun() != null)
-                .flatMap(StreamRecord.Step::ops)
-                .filteredOn(op -> !(op instanceof Op.Send))
-                .hasExactlyElementsOfTypes(readsAllFields ? Op.GetAll.class : Op.Get.class, Op.Put.class);
-        assertThat(listWithheld()).isEmpty();
-    }
-
-    @Test
-    void listsAWriteWhoseWaitForARacingReadTimesOut() {
-        runReadBeforeWrite(GET);
-
-        resubmitWithSlowCallee(4_000);
-
-        assertThat(listWithheld()).containsExactly(WithheldKind.REORDERED_WRITE);
-    }
-
-    private void runReadBeforeWrite(Instruction read) {
-        scenario.runCommand(
-                USER,
-                B,
-                new Instruction.Send(Program.createCommand(B, set(1)), 500),
-                call(Program.createCommand(A, GET)),
-                call(Program.createQuery(B, read)));
-    }
-
-    /** The first child's wait times out, so the second child does not wait. */
-    @Test
-    void listsEachReadThatRunsWithoutItsRacingWrite() {
-        for (int count = 0; count < 2; count++) {
-            scenario.runCommand(USER, A, new Instruction.Send(Program.createCommand(B, GET), 500), call(SET_IF_FORGED));
-            scenario.runFor(1_000);
-        }
-
-        startRepairAndResubmission();
-
-        scenario.assertPromisesHold();
-        assertThat(listWithheld()).containsExactly(WithheldKind.REORDERED_WRITE, WithheldKind.REORDERED_WRITE);
-    }
-
-    /**
-     * Without the forged value, another call makes each parent's write, after the child's. The first child's wait times
-     * out, so the second child does not wait.
-     */
-    @Test
-    void listsARacingWriteFromAnotherCallWhileWaitsAreSuspended() {
-        Instruction write = call(Program.createCommand(B, set(1)));
-        Program setIfClean = Program.createCommand(
-                A, new Instruction.AtLeast("limit", 0, true), new Instruction.Sleep(3_000), write);
-        scenario.runCommand("owner", A, new Instruction.Add("limit", 1));
-        scenario.runCommand(FORGER, A, new Instruction.Add("limit", -2));
-        List<Long> originalIds = new ArrayList<>();
-        for (int count = 0; count < 2; count++) {
-            var send = new Instruction.Send(Program.createCommand(B, set(2)), 500);
-            originalIds.add(scenario.runCommand(USER, A, send, call(SET_IF_FORGED), call(setIfClean))
-                    .getResponse()
-                    .requestId());
-            scenario.runFor(1_000);
-        }
-
-        startRepairAndResubmission();
-
-        scenario.assertPromisesHold();
-        assertThat(getResult(0).completed()).isEqualTo(2);
-        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(1));
-        assertThat(scenario.listDurableRecords(B, StreamRecord.Withheld.class))
-                .extracting(StreamRecord.Withheld::originalId)
-                .containsAll(originalIds);
     }
 
     @Test
@@ -411,25 +294,6 @@ class ResubmissionTest {
                 readForgedValue,
                 set(2));
         resubmitWithSlowCallee(calleeDelayMillis);
-    }
-
-    private void resubmitWithSlowCallee(long calleeDelayMillis) {
-        scenario.runFor(1_000);
-        Scenario.Hold slowCallee = startResubmissionWithSlowCallee();
-        scenario.runFor(calleeDelayMillis);
-        slowCallee.release();
-        scenario.assertPromisesHold();
-    }
-
-    private Scenario.Hold startResubmissionWithSlowCallee() {
-        Scenario.Hold slowCallee =
-                scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.KeyWritesResult
-                        && envelope.receiver() == scenario.getShard(A).getInfo().id());
-        scenario.startRepair();
-        scenario.waitForDone();
-        scenario.getSimulation().getResponder().resubmitWhenDone(1, 100);
-        slowCallee.waitForMessage();
-        return slowCallee;
     }
 
     @Test
@@ -627,13 +491,6 @@ class ResubmissionTest {
         assertThat(getResult(0).completed()).isEqualTo(600);
     }
 
-    private void startRepairAndResubmission() {
-        scenario.startRepair();
-        scenario.waitForDone();
-        scenario.getSimulation().getResponder().resubmitWhenDone(1, 100);
-        scenario.waitUntil("a request is resubmitted", () -> countStartedRequests() > 0);
-    }
-
     /** Undoes the steps of the last resubmitted request, and resubmits that repair. */
     private void retryLastRequest(Outcome expectedOutcome, long... conflictingIds) {
         ResubmissionResult.Ran failed = scenario.listDurableRecords(A, StreamRecord.Resubmitted.class).stream()
@@ -659,25 +516,5 @@ class ResubmissionTest {
                 "its steps are undone",
                 () -> scenario.getCluster().getDurableState().getDoneEpoch() == 2);
         administrator.submitAfter(0, new MetadataCommand.Resubmit(2, 100, true, true));
-    }
-
-    private long countStartedRequests() {
-        return scenario.listDurableRecords(A, StreamRecord.Step.class).stream()
-                .filter(step -> step.callPath().equals(Rerun.SENDER_PATH))
-                .count();
-    }
-
-    private List<WithheldKind> listWithheld() {
-        return scenario.listDurableRecords(B, StreamRecord.Withheld.class).stream()
-                .map(StreamRecord.Withheld::kind)
-                .toList();
-    }
-
-    private ResubmissionProgress getResult(int index) {
-        return Objects.requireNonNull(scenario.getCluster()
-                .getDurableState()
-                .getResubmissions()
-                .get(index)
-                .result());
     }
 }

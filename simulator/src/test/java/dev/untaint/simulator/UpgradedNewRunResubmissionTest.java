@@ -82,6 +82,7 @@ class UpgradedNewRunResubmissionTest {
                         rerun.recordedDueMillis(),
                         rerun.orderedWrites(),
                         rerun.pairedSiteCount(),
-                        rerun.orderedReads()));
+                        rerun.orderedReads(),
+                        rerun.firstOriginalId()));
     }
 }

@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  * @param pairedSiteCount the number of sites of attempted {@code effects} with which the ancestors of the request that
  *     has this copy had paired an emit when they sent it
  * @param orderedReads the reads of the first run whose order among {@code orderedWrites} decided their results
+ * @param firstOriginalId see {@link #getTreeId}; {@link Ids#NONE} in a first resubmission, and before schema version 7
  */
 @SelfVersioned
 public record Rerun(
@@ -60,7 +61,8 @@ public record Rerun(
         @Since(6) long recordedDueMillis,
         @Since(6) List<OrderedWrite> orderedWrites,
         @Since(6) int pairedSiteCount,
-        @Since(7) List<OrderedRead> orderedReads) {
+        @Since(7) List<OrderedRead> orderedReads,
+        @Since(7) long firstOriginalId) {
     /** The call path of the step that sends a resubmitted request. No handler ran for that step. */
     public static final String SENDER_PATH = "-1";
 
@@ -150,6 +152,11 @@ public record Rerun(
             long inputDigest,
             boolean started,
             @Since(6) long delayMillis) {}
+
+    /** Identifies the first run, whose positions a restored descendant keeps if it is resubmitted alone. */
+    public long getTreeId() {
+        return firstOriginalId == Ids.NONE ? originalId : firstOriginalId;
+    }
 
     /** Returns null if the original has no position for {@code term}. */
     public @Nullable PriorPosition findPosition(long term) {
@@ -329,7 +336,8 @@ public record Rerun(
                 own.recordedDueMillis,
                 orderedWrites,
                 own.pairedSiteCount,
-                orderedReads);
+                orderedReads,
+                firstOriginalId);
     }
 
     /** Returns the descendants of the original, and of its earlier runs, at {@code site}. */

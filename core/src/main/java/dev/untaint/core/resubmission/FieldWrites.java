@@ -10,7 +10,8 @@ import dev.untaint.core.record.OrderedWrite;
  * @param term the field's index term, or {@link #ANY_FIELD}
  * @param position that of the last write that is not restored
  * @param timeMillis the time of that write
- * @param restoredPosition the last position of the restored writes, by original
+ * @param restoredPosition the last position that the trees of the restored writes have for the field, by tree
+ * @param stepPosition like {@code restoredPosition}, but by original, and an {@link OrderedWrite} has its own position
  * @param restoredMillis the last time of the restored writes, by the epoch of their repair
  * @param unpositionedMillis the last time of the restored writes that have no position, by original
  * @param scheduledMillis the last scheduled time of the restored writes, by original
@@ -22,6 +23,7 @@ public record FieldWrites(
         long position,
         long timeMillis,
         Maximum restoredPosition,
+        Maximum stepPosition,
         Maximum restoredMillis,
         Maximum unpositionedMillis,
         Maximum scheduledMillis,
@@ -42,6 +44,10 @@ public record FieldWrites(
                     : other.merge(this);
         }
 
+        Maximum omitValuesBelow(long minValue) {
+            return value < minValue ? NONE : new Maximum(value, sourceId, otherValue < minValue ? 0 : otherValue);
+        }
+
         long getValueExcluding(long excludedSourceId) {
             return sourceId == excludedSourceId ? otherValue : value;
         }
@@ -49,7 +55,16 @@ public record FieldWrites(
 
     static FieldWrites createLive(long term, String kind, long position, long timeMillis) {
         return new FieldWrites(
-                term, kind, position, timeMillis, Maximum.NONE, Maximum.NONE, Maximum.NONE, Maximum.NONE, 0);
+                term,
+                kind,
+                position,
+                timeMillis,
+                Maximum.NONE,
+                Maximum.NONE,
+                Maximum.NONE,
+                Maximum.NONE,
+                Maximum.NONE,
+                0);
     }
 
     static FieldWrites createRestored(long term, String kind, WriteOrigin origin, long orderedPosition) {
@@ -58,7 +73,8 @@ public record FieldWrites(
                 kind,
                 0,
                 0,
-                new Maximum(origin.lastPosition(), origin.originalId(), 0),
+                new Maximum(origin.lastPosition(), origin.treeId(), 0),
+                new Maximum(orderedPosition > 0 ? orderedPosition : origin.lastPosition(), origin.originalId(), 0),
                 new Maximum(origin.lastMillis(), origin.epoch(), 0),
                 origin.position() > 0 ? Maximum.NONE : new Maximum(origin.lastMillis(), origin.originalId(), 0),
                 new Maximum(origin.scheduledMillis(), origin.originalId(), 0),
@@ -74,12 +90,25 @@ public record FieldWrites(
     }
 
     FieldWrites withTerm(long otherTerm) {
+        return createCopy(otherTerm, stepPosition);
+    }
+
+    /**
+     * Returns a copy for a write that repeats the {@link OrderedWrite} at {@code ownPosition}, or none if that is 0.
+     * The earlier writes of its own tree do not conflict with it.
+     */
+    FieldWrites omitStepsBefore(long ownPosition) {
+        return createCopy(term, stepPosition.omitValuesBelow(ownPosition));
+    }
+
+    private FieldWrites createCopy(long otherTerm, Maximum otherStepPosition) {
         return new FieldWrites(
                 otherTerm,
                 kind,
                 position,
                 timeMillis,
                 restoredPosition,
+                otherStepPosition,
                 restoredMillis,
                 unpositionedMillis,
                 scheduledMillis,
@@ -93,6 +122,7 @@ public record FieldWrites(
                 Math.max(position, other.position),
                 Math.max(timeMillis, other.timeMillis),
                 restoredPosition.merge(other.restoredPosition),
+                stepPosition.merge(other.stepPosition),
                 restoredMillis.merge(other.restoredMillis),
                 unpositionedMillis.merge(other.unpositionedMillis),
                 scheduledMillis.merge(other.scheduledMillis),
@@ -104,7 +134,8 @@ public record FieldWrites(
         long originalId = origin.originalId();
         long originMillis = origin.timeMillis();
         if (origin.position() > 0) {
-            return Math.max(position, restoredPosition.getValueExcluding(originalId)) > origin.position()
+            return Math.max(position, restoredPosition.getValueExcluding(origin.treeId())) > origin.position()
+                    || stepPosition.getValueExcluding(originalId) > origin.position()
                     || unpositionedMillis.getValueExcluding(originalId) > originMillis;
         }
         // Within one repair, a write that ran preceded each dropped request, however long that was overdue. So a

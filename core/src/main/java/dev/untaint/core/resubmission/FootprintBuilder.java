@@ -155,8 +155,9 @@ final class FootprintBuilder {
                     traits.isCommutative(write)));
         }
         // Reading the key for every write also fills the cache, before a running request has to wait for it.
-        history.getKeyWrites(service, step.key())
-                .streamNonCommuting(write, traits)
+        KeyWrites keyWrites = history.getKeyWrites(service, step.key());
+        keyWrites
+                .streamPossibleConflicts(keyWrites.listOrderedWrites(step), write, traits)
                 .forEach(nonCommutingWrites::add);
     }
 

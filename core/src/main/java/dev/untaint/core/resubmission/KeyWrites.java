@@ -79,10 +79,7 @@ public final class KeyWrites {
     /** Adds the writes of a step that is not undone. */
     public void addStep(StreamRecord.Step step, long position) {
         Rerun rerun = step.request().rerun();
-        List<OrderedWrite> ordered = rerun == null
-                ? List.of()
-                : listOrderedWrites(
-                        rerun, step.handler(), step.callPath(), step.details().stepIndex());
+        List<OrderedWrite> ordered = listOrderedWrites(step);
         for (Op op : step.ops()) {
             if (op instanceof Op.Write write) {
                 long term = Terms.ofField(keyTerm, write.field());
@@ -94,6 +91,14 @@ public final class KeyWrites {
                                         term, kind, findOrigin(rerun, term), findOrderedPosition(ordered, term)));
             }
         }
+    }
+
+    List<OrderedWrite> listOrderedWrites(StreamRecord.Step step) {
+        Rerun rerun = step.request().rerun();
+        return rerun == null
+                ? List.of()
+                : listOrderedWrites(
+                        rerun, step.handler(), step.callPath(), step.details().stepIndex());
     }
 
     /** Returns the ordered writes that a step on this key had in the first run. */
@@ -163,9 +168,15 @@ public final class KeyWrites {
     }
 
     /** Returns whether a write follows the original of {@code rerun}, and does not commute with {@code write}. */
-    public boolean hasConflict(Rerun rerun, Op.Write write, ServiceTraits traits) {
+    public boolean hasConflict(Rerun rerun, List<OrderedWrite> ordered, Op.Write write, ServiceTraits traits) {
         WriteOrigin origin = findOrigin(rerun, Terms.ofField(keyTerm, write.field()));
-        return streamNonCommuting(write, traits).anyMatch(last -> last.isAfter(origin));
+        return streamPossibleConflicts(ordered, write, traits).anyMatch(last -> last.isAfter(origin));
+    }
+
+    /** {@code ordered} are the ordered writes of the step of {@code write}. */
+    Stream<FieldWrites> streamPossibleConflicts(List<OrderedWrite> ordered, Op.Write write, ServiceTraits traits) {
+        long position = findOrderedPosition(ordered, Terms.ofField(keyTerm, write.field()));
+        return streamNonCommuting(write, traits).map(last -> last.omitStepsBefore(position));
     }
 
     /** All results have the term of the field of {@code write}. */

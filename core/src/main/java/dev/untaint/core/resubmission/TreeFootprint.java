@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Combines all groups' footprints of an undone request and its descendants into a {@link Decision}. */
 public final class TreeFootprint {
     /** Groups expire their histories independently, and a step's time is its own shard's estimate. */
-    private static final long EXPIRY_MARGIN_MILLIS = 1_000;
+    public static final long EXPIRY_MARGIN_MILLIS = 1_000;
 
     private final long rootId;
     private final Map<Long, Rerun.PriorPosition> writePositions = new LinkedHashMap<>();
@@ -223,6 +223,7 @@ public final class TreeFootprint {
                 earlier == null ? 0 : earlier.recordedDueMillis(),
                 order.writes(),
                 earlier == null ? 0 : earlier.pairedSiteCount(),
-                order.reads());
+                order.reads(),
+                earlier == null ? Ids.NONE : earlier.getTreeId());
     }
 }

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where a resubmitted request's write to a field was, or would have been, in the first run.
  *
+ * @param treeId see {@link Rerun#getTreeId}
  * @param position that of the original's first write to the field, or else of its first step on the key. It is 0 if
  *     there is none, and for a delayed request that did not start.
  * @param timeMillis the time at {@code position}, but no earlier than the writing request could start
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 record WriteOrigin(
         int epoch,
         long originalId,
+        long treeId,
         long position,
         long timeMillis,
         long lastPosition,
@@ -30,6 +32,7 @@ record WriteOrigin(
         return new WriteOrigin(
                 rerun.epoch(),
                 rerun.originalId(),
+                rerun.getTreeId(),
                 first.position(),
                 Math.max(first.timeMillis(), rerun.getEarliestStartMillis()),
                 last.position(),

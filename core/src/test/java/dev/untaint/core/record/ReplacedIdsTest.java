@@ -53,7 +53,8 @@ class ReplacedIdsTest {
                 0,
                 List.of(),
                 0,
-                List.of());
+                List.of(),
+                Ids.NONE);
         return new RequestInfo(REQUEST_ID, 20, "buyer", TraceId.NONE, rerun)
                 .createChild(CHILD_ID)
                 .listReplacedIds();

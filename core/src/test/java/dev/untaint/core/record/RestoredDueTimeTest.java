@@ -71,7 +71,8 @@ class RestoredDueTimeTest {
                 0,
                 List.of(),
                 0,
-                List.of());
+                List.of(),
+                Ids.NONE);
     }
 
     private static long createId(long elapsedMillis, int sequence) {

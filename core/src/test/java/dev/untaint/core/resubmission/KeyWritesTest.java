@@ -72,12 +72,12 @@ class KeyWritesTest {
     }
 
     private static WriteOrigin createTimerOrigin(long originalId, long scheduledMillis, long dueMillis) {
-        return new WriteOrigin(1, originalId, 0, dueMillis, 0, dueMillis, scheduledMillis);
+        return new WriteOrigin(1, originalId, originalId, 0, dueMillis, 0, dueMillis, scheduledMillis);
     }
 
     private boolean hasConflict(String field, long position) {
         return writes.streamNonCommuting(new Op.Put(field, Value.ABSENT, Value.ABSENT), ServiceTraits.EMPTY)
-                .anyMatch(
-                        last -> last.isAfter(new WriteOrigin(1, 1, position, position, position, position, position)));
+                .anyMatch(last ->
+                        last.isAfter(new WriteOrigin(1, 1, 1, position, position, position, position, position)));
     }
 }

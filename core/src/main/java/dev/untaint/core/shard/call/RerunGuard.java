@@ -25,9 +25,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one call of a resubmitted request from overwriting later writes, orders its reads and writes among those of the request's
- * other calls, and names its emits and sends. It belongs to
- * the holder of the key's lock. What it withholds is recorded in the same append as the step.
+ * Keeps one call of a resubmitted request from overwriting later writes, orders its reads and writes among those
+ * of the request's other calls, and names its emits and sends. It belongs to the holder of the key's lock.
+ * What it withholds is recorded in the same append as the step.
  */
 final class RerunGuard {
     /** The new run may omit the write for which a step waits. */
@@ -123,7 +123,7 @@ final class RerunGuard {
 
     /** Throws {@link StepException} if {@code write} conflicts with one that follows the original. */
     void checkWrite(Op.Write write) {
-        if (keyWrites.hasConflict(rerun, write, traits)) {
+        if (keyWrites.hasConflict(rerun, orderedWrites, write, traits)) {
             addRecord(WithheldKind.CONFLICTING_WRITE, write.field());
             throw new StepException(
                     Outcome.HANDLER_FAILED,

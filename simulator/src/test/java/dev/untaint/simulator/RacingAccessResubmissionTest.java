@@ -1,0 +1,127 @@
+package dev.untaint.simulator;
+
+import static dev.untaint.simulator.Scenario.A;
+import static dev.untaint.simulator.Scenario.B;
+import static dev.untaint.simulator.Scenario.FORGER;
+import static dev.untaint.simulator.Scenario.GET;
+import static dev.untaint.simulator.Scenario.USER;
+import static dev.untaint.simulator.Scenario.add;
+import static dev.untaint.simulator.Scenario.call;
+import static dev.untaint.simulator.Scenario.set;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.Value;
+import dev.untaint.core.record.WithheldKind;
+import dev.untaint.simulator.workload.Instruction;
+import dev.untaint.simulator.workload.Program;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A resubmitted request repeats the order of its racing reads and writes of {@code B}, or is listed. */
+class RacingAccessResubmissionTest extends ForgedKeyTestBase {
+    /** The second request's add follows the parent's, precedes the child's read, and is restored before both. */
+    @Test
+    void waitsForARacingAddAfterAnotherRequestHasRestoredALaterOne() {
+        Program reader = Program.createCommand(
+                B, GET, new Instruction.AtLeast(Scenario.FIELD, 2, true), call(Program.createCommand(A, add(1))));
+        scenario.runCommand(FORGER, B, new Instruction.Add("rate", 1));
+        scenario.runCommand(USER, B, new Instruction.Send(reader, 500), call(Program.createCommand(A, GET)), add(1));
+        Program check = Program.createCommand(B, new Instruction.AtLeast(Scenario.FIELD, -1, false));
+        scenario.runCommand(
+                USER,
+                B,
+                new Instruction.Get("rate"),
+                new Instruction.Send(check, 100),
+                new Instruction.Sleep(10),
+                add(1));
+
+        resubmitWithSlowCallee(1_500);
+
+        assertThat(getResult(0).completed()).isEqualTo(2);
+        assertThat(scenario.readField(A)).isEqualTo(new Value.Int(1));
+        assertThat(listWithheld()).isEmpty();
+    }
+
+    /** The query precedes the child's write in the first run, and is 1 s late in the new run. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void delaysAWriteUntilTheRacingReadThatPrecededIt(boolean readsAllFields) {
+        runReadBeforeWrite(readsAllFields ? new Instruction.GetAll() : GET);
+
+        resubmitWithSlowCallee(1_000);
+
+        assertThat(scenario.listDurableRecords(B, StreamRecord.Step.class))
+                .filteredOn(step -> step.request().rerun() != null)
+                .flatMap(StreamRecord.Step::ops)
+                .filteredOn(op -> !(op instanceof Op.Send))
+                .hasExactlyElementsOfTypes(readsAllFields ? Op.GetAll.class : Op.Get.class, Op.Put.class);
+        assertThat(listWithheld()).isEmpty();
+    }
+
+    @Test
+    void listsAWriteWhoseWaitForARacingReadTimesOut() {
+        runReadBeforeWrite(GET);
+
+        resubmitWithSlowCallee(4_000);
+
+        assertThat(listWithheld()).containsExactly(WithheldKind.REORDERED_WRITE);
+    }
+
+    private void runReadBeforeWrite(Instruction read) {
+        scenario.runCommand(
+                USER,
+                B,
+                new Instruction.Send(Program.createCommand(B, set(1)), 500),
+                call(Program.createCommand(A, GET)),
+                call(Program.createQuery(B, read)));
+    }
+
+    /** The first child's wait times out, so the second child does not wait. */
+    @Test
+    void listsEachReadThatRunsWithoutItsRacingWrite() {
+        for (int count = 0; count < 2; count++) {
+            scenario.runCommand(USER, A, new Instruction.Send(Program.createCommand(B, GET), 500), call(SET_IF_FORGED));
+            scenario.runFor(1_000);
+        }
+
+        startRepairAndResubmission();
+
+        scenario.assertPromisesHold();
+        assertThat(listWithheld()).containsExactly(WithheldKind.REORDERED_WRITE, WithheldKind.REORDERED_WRITE);
+    }
+
+    /**
+     * Without the forged value, another call makes each parent's write, after the child's. The first child's wait times
+     * out, so the second child does not wait.
+     */
+    @Test
+    void listsARacingWriteFromAnotherCallWhileWaitsAreSuspended() {
+        Instruction write = call(Program.createCommand(B, set(1)));
+        Program setIfClean = Program.createCommand(
+                A, new Instruction.AtLeast("limit", 0, true), new Instruction.Sleep(3_000), write);
+        scenario.runCommand("owner", A, new Instruction.Add("limit", 1));
+        scenario.runCommand(FORGER, A, new Instruction.Add("limit", -2));
+        List<Long> originalIds = new ArrayList<>();
+        for (int count = 0; count < 2; count++) {
+            var send = new Instruction.Send(Program.createCommand(B, set(2)), 500);
+            originalIds.add(scenario.runCommand(USER, A, send, call(SET_IF_FORGED), call(setIfClean))
+                    .getResponse()
+                    .requestId());
+            scenario.runFor(1_000);
+        }
+
+        startRepairAndResubmission();
+
+        scenario.assertPromisesHold();
+        assertThat(getResult(0).completed()).isEqualTo(2);
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(1));
+        assertThat(scenario.listDurableRecords(B, StreamRecord.Withheld.class))
+                .extracting(StreamRecord.Withheld::originalId)
+                .containsAll(originalIds);
+    }
+}
