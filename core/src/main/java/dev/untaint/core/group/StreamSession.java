@@ -11,6 +11,7 @@ import dev.untaint.core.message.StreamMessage.Append;
 import dev.untaint.core.message.StreamMessage.OpenStream;
 import dev.untaint.core.record.RecordView;
 import dev.untaint.core.repair.Closure;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -289,26 +290,40 @@ final class StreamSession {
             return;
         }
         List<Closure> closures = term.state.getClosuresBefore(lookup.epoch() + 1);
-        long[] undoneIds = lookup.items().stream()
-                .filter(item -> closures.stream()
-                        .anyMatch(closure -> closure.epoch() > item.epoch() && isUndone(closure, item)))
-                .mapToLong(item -> item.request().id())
-                .toArray();
+        var undoneIds = new LongArrayList();
+        var droppedIds = new LongArrayList();
+        for (StreamMessage.LookupItem item : lookup.items()) {
+            List<Closure> laterClosures = closures.stream()
+                    .filter(closure -> closure.epoch() > item.epoch())
+                    .toList();
+            if (laterClosures.stream().anyMatch(closure -> isUndone(closure, item))) {
+                undoneIds.add(item.request().id());
+            } else if (laterClosures.stream().anyMatch(closure -> isDropped(closure, item))) {
+                undoneIds.add(item.request().id());
+                droppedIds.add(item.request().id());
+            }
+        }
         int expiredEpoch = lookup.epoch();
         for (Closure closure : closures.reversed()) {
             expiredEpoch -= closure.epoch() == expiredEpoch ? 1 : 0;
         }
-        term.node.send(shard.id(), new StreamMessage.LookupResult(lookup.lookupId(), undoneIds, expiredEpoch));
+        term.node.send(
+                shard.id(),
+                new StreamMessage.LookupResult(
+                        lookup.lookupId(), undoneIds.toLongArray(), expiredEpoch, droppedIds.toLongArray()));
+    }
+
+    private static boolean isUndone(Closure closure, StreamMessage.LookupItem item) {
+        return closure.selector().matches(item.request())
+                || closure.contains(item.request().id());
     }
 
     /**
      * The tracer cannot find a child request that has no step and whose sender has expired. If such a child matches by
      * its earliest start, it is either a member or has no step, so dropping it never leaves a part of it.
      */
-    private static boolean isUndone(Closure closure, StreamMessage.LookupItem item) {
-        return closure.selector().matches(item.request())
-                || closure.contains(item.request().id())
-                || closure.selector()
-                        .matchesDelayedChild(item.request(), item.earliestStartMillis() - ClusterClock.MAX_SKEW_MILLIS);
+    private static boolean isDropped(Closure closure, StreamMessage.LookupItem item) {
+        return closure.selector()
+                .matchesDelayedChild(item.request(), item.earliestStartMillis() - ClusterClock.MAX_SKEW_MILLIS);
     }
 }

@@ -273,9 +273,18 @@ public sealed interface StreamMessage extends ShardMessage {
      */
     record LookupItem(RequestInfo request, int epoch, long earliestStartMillis) {}
 
-    /** The closures up to {@code expiredEpoch} may be past retention, so their members may be missing. */
+    /**
+     * The closures up to {@code expiredEpoch} may be past retention, so their members may be missing.
+     *
+     * @param droppedChildIds those of {@code undoneRequestIds} that are no members, because their senders have expired
+     */
     @Tag(12)
-    record LookupResult(long lookupId, long[] undoneRequestIds, int expiredEpoch) implements FromGroup {}
+    record LookupResult(long lookupId, long[] undoneRequestIds, int expiredEpoch, long[] droppedChildIds)
+            implements FromGroup {
+        public LookupResult(long lookupId, long[] undoneRequestIds, int expiredEpoch) {
+            this(lookupId, undoneRequestIds, expiredEpoch, new long[0]);
+        }
+    }
 
     /**
      * The result of every lookup of the committed {@code epoch} for an id from {@code fromMillis} on, which is after

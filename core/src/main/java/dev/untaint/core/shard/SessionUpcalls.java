@@ -23,13 +23,8 @@ final class SessionUpcalls implements OutboxHost, RepairHost {
     }
 
     @Override
-    public void lookUpRequest(RequestInfo request, int epoch, long earliestStartMillis, LookupListener listener) {
+    public void lookUpRequest(RequestInfo request, int epoch, long earliestStartMillis, VerdictListener listener) {
         session.repair.lookups.add(request, epoch, earliestStartMillis, listener);
-    }
-
-    @Override
-    public long getExpiredBeforeMillis() {
-        return session.repair.getExpiredBeforeMillis();
     }
 
     @Override

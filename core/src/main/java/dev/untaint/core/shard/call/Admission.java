@@ -6,6 +6,7 @@ import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.shard.key.KeyState;
+import dev.untaint.core.shard.outbox.OutboxHost.Verdict;
 import dev.untaint.core.shard.stream.Counter;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
@@ -212,13 +213,15 @@ public final class Admission {
                 call.request,
                 call.epoch,
                 parts.inbox.getEarliestStartMillis(call),
-                (undone, lookupEpoch) -> onLookedUp(call, undone, lookupEpoch));
+                (verdict, lookupEpoch) -> onLookedUp(call, verdict, lookupEpoch));
     }
 
-    private void onLookedUp(Call call, boolean undone, int lookupEpoch) {
+    private void onLookedUp(Call call, Verdict verdict, int lookupEpoch) {
+        boolean undone = verdict != Verdict.SURVIVING;
         if (parts.resumption.restartIfAborted(call, undone)) {
             retryStep(call);
         } else if (undone) {
+            call.dropped = verdict == Verdict.DROPPED;
             parts.runner.abortUndone(call);
         } else {
             call.epoch = lookupEpoch;

@@ -73,6 +73,8 @@ public final class Call {
     @Nullable KeyedRun keyedRun;
     /** The call has ended without its last step, or before that was durable. */
     boolean aborted;
+    /** The call is the root of a child request that a repair has dropped, although it is no member. */
+    boolean dropped;
     /** The call is aborted because its shard moves, and the next owner can resume it. */
     public boolean leftToNextOwner;
     /** Nonzero for the root of a child request. */

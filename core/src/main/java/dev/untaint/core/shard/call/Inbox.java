@@ -8,6 +8,7 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.shard.outbox.ChildMarkers;
+import dev.untaint.core.shard.outbox.Outbox;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.step.CallOutput;
@@ -173,7 +174,11 @@ public final class Inbox {
             } else if (call.markerPosition != 0) {
                 markers.add(childId, call.childDueMillis, outcome);
             }
-            if (ended) {
+            if (ended && call.dropped) {
+                session.send(
+                        Ids.getShardId(childId),
+                        new CallMessage.ChildEnded(childId, outcome, false, Outbox.DROP_REASON));
+            } else if (ended) {
                 if (outcome != Outcome.OK && outcome != Outcome.REQUEST_UNDONE) {
                     logChildState(call, "failed with " + outcome, output.getMessage());
                 }

@@ -31,6 +31,10 @@ import org.slf4j.LoggerFactory;
  * it is due, and again until its receiver reports its end. The store has them all, and memory a bounded part.
  */
 public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
+    /** Why a child with {@link OutboxHost.Verdict#DROPPED} is listed as interrupted. */
+    public static final String DROP_REASON =
+            "a repair has dropped it, but its sender is past the retention and keeps its writes";
+
     private static final Logger LOG = LoggerFactory.getLogger(Outbox.class);
 
     /** Beyond this sum over all windows, each route has one delivery at a time. */
@@ -300,14 +304,14 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
         pendingLookupCount++;
         pendingLookupBytes += entry.heapBytes;
         entry.spillPosition = Long.MAX_VALUE;
-        host.lookUpRequest(entry.child, entry.epoch, entry.getEarliestStartMillis(), (undone, resultEpoch) -> {
+        host.lookUpRequest(entry.child, entry.epoch, entry.getEarliestStartMillis(), (verdict, resultEpoch) -> {
             pendingLookupCount--;
             pendingLookupBytes -= entry.heapBytes;
             entry.spillPosition = 0;
-            if (!undone) {
+            if (verdict == OutboxHost.Verdict.SURVIVING) {
                 entry.epoch = resultEpoch;
             } else if (!entry.completed) {
-                complete(entry, Outcome.REQUEST_UNDONE, "");
+                complete(entry, Outcome.REQUEST_UNDONE, verdict == OutboxHost.Verdict.DROPPED ? DROP_REASON : "");
             }
             requeueRetiredEntries();
         });
@@ -340,12 +344,8 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
             context.count(dropped ? Counter.CHILDREN_DROPPED : Counter.CHILDREN_FAILED);
         }
         long position = session.stream.append(new StreamRecord.SendCompleted(entry.id, outcome));
-        if (outcome.isInterruption()) {
+        if (outcome.isInterruption() || (outcome == Outcome.REQUEST_UNDONE && !interruptionReason.isEmpty())) {
             interruptedChildren.add(ChildSummary.create(entry.child, entry.send), interruptionReason);
-        } else if (outcome == Outcome.REQUEST_UNDONE && Ids.getTimeMillis(entry.id) < host.getExpiredBeforeMillis()) {
-            interruptedChildren.add(
-                    ChildSummary.create(entry.child, entry.send),
-                    "a repair has dropped it, but its sender is past the retention and keeps its writes");
         }
         if (entry.child.rerun() != null) {
             host.onRerunEnded(entry.child, entry.send, outcome);

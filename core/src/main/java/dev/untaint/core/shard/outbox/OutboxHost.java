@@ -14,14 +14,24 @@ public interface OutboxHost {
         void onResult(boolean undone, int epoch);
     }
 
+    /** What the repairs have done to a request. */
+    enum Verdict {
+        SURVIVING,
+        UNDONE,
+        /** A child request without a step must not start, although it is no member. Its sender keeps its writes. */
+        DROPPED
+    }
+
+    /** Gets the verdict of the repairs up to {@code epoch} on a request that may be a child without a step. */
+    interface VerdictListener {
+        void onResult(Verdict verdict, int epoch);
+    }
+
     /**
      * Determines whether a repair after {@code epoch} has undone the child {@code request}, which has no step before
      * {@code earliestStartMillis}.
      */
-    void lookUpRequest(RequestInfo request, int epoch, long earliestStartMillis, LookupListener listener);
-
-    /** Returns the time before which a repair cannot have traced a send, or 0. */
-    long getExpiredBeforeMillis();
+    void lookUpRequest(RequestInfo request, int epoch, long earliestStartMillis, VerdictListener listener);
 
     /** Returns whether a repair holds commands, and therefore effects. */
     boolean isHoldingCommands();

@@ -5,6 +5,7 @@ import dev.untaint.core.message.StreamMessage.RecentMembers;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.shard.outbox.OutboxHost;
+import dev.untaint.core.shard.outbox.OutboxHost.Verdict;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -24,7 +25,7 @@ public final class Lookups {
     private static final int MAX_BATCHES_IN_FLIGHT = 4;
     private static final long RESEND_MILLIS = 200;
 
-    private record Item(StreamMessage.LookupItem item, OutboxHost.LookupListener listener) {}
+    private record Item(StreamMessage.LookupItem item, OutboxHost.VerdictListener listener) {}
 
     private record Batch(StreamMessage.Lookup message, List<Item> items) {}
 
@@ -56,17 +57,17 @@ public final class Lookups {
 
     /** Calls {@code listener} after the current task at the earliest. {@code epoch} is that of the command. */
     public void add(RequestInfo request, int epoch, OutboxHost.LookupListener listener) {
-        add(request, epoch, 0, listener);
+        add(request, epoch, 0, (verdict, resultEpoch) -> listener.onResult(verdict != Verdict.SURVIVING, resultEpoch));
     }
 
     /** {@code earliestStartMillis} is that of {@link StreamMessage.LookupItem}. */
-    public void add(RequestInfo request, int epoch, long earliestStartMillis, OutboxHost.LookupListener listener) {
+    public void add(RequestInfo request, int epoch, long earliestStartMillis, OutboxHost.VerdictListener listener) {
         int shardEpoch = repair.getEpoch();
         if (recent.epoch() == shardEpoch
                 && epoch == shardEpoch - 1
                 && Ids.getTimeMillis(request.id()) >= recent.fromMillis()) {
             boolean undone = Arrays.binarySearch(recent.memberIds(), request.id()) >= 0;
-            session.execute(() -> listener.onResult(undone, shardEpoch));
+            session.execute(() -> listener.onResult(undone ? Verdict.UNDONE : Verdict.SURVIVING, shardEpoch));
             return;
         }
         unsent.add(new Item(new StreamMessage.LookupItem(request, epoch, earliestStartMillis), listener));
@@ -80,11 +81,13 @@ public final class Lookups {
         if (batch != null) {
             expiredEpoch = result.expiredEpoch();
             LongOpenHashSet undoneIds = new LongOpenHashSet(result.undoneRequestIds());
+            LongOpenHashSet droppedIds = new LongOpenHashSet(result.droppedChildIds());
             for (Item item : batch.items()) {
-                item.listener()
-                        .onResult(
-                                undoneIds.contains(item.item().request().id()),
-                                batch.message().epoch());
+                long id = item.item().request().id();
+                Verdict verdict = droppedIds.contains(id)
+                        ? Verdict.DROPPED
+                        : undoneIds.contains(id) ? Verdict.UNDONE : Verdict.SURVIVING;
+                item.listener().onResult(verdict, batch.message().epoch());
             }
             sendBatches();
         }

@@ -66,7 +66,6 @@ public final class RepairFollower {
     private int finishedEpoch;
     private long changedFields;
     private long progress;
-    private long expiredBeforeMillis;
 
     private boolean caughtUp;
     private boolean workStarted;
@@ -106,11 +105,6 @@ public final class RepairFollower {
 
     public int getFinishedEpoch() {
         return finishedEpoch;
-    }
-
-    /** Returns the latest {@link ExpiredScope#beforeMillis} that this session has seen, or 0. */
-    public long getExpiredBeforeMillis() {
-        return expiredBeforeMillis;
     }
 
     /** Returns whether the shard has restarted in mid-sweep, and lacks the new feed. */
@@ -184,9 +178,6 @@ public final class RepairFollower {
             return;
         }
         context.lossMillis = Math.max(context.lossMillis, next.lossMillis());
-        for (ExpiredScope scope : next.expiredScopes()) {
-            expiredBeforeMillis = Math.max(expiredBeforeMillis, scope.beforeMillis());
-        }
         host.onKeyDrain(next.layout().drain());
         Feed nextFeed = next.feed();
         Stamp nextFeedId = nextFeed == null || nextFeed.epoch() <= loadedEpoch ? null : nextFeed.id();

@@ -5,6 +5,7 @@ import dev.untaint.core.record.Op;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.shard.outbox.OutboxHost;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.stream.Stream;
@@ -27,6 +28,7 @@ final class RepairWarmUp {
                         // The staged keys may be the first that need its tree nodes.
                         HashMap.class,
                         Op.class,
+                        OutboxHost.class,
                         RepairWork.class,
                         StreamRecord.class,
                         Value.class)
