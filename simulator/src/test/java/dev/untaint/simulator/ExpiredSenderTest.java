@@ -8,22 +8,31 @@ import static dev.untaint.simulator.Scenario.FORGER;
 import static dev.untaint.simulator.Scenario.USER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.cluster.DurableRecord;
+import dev.untaint.simulator.cluster.ShardNode;
 import dev.untaint.simulator.environment.SimulatedStore;
+import dev.untaint.simulator.workload.EffectType;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Responder;
+import dev.untaint.simulator.workload.ServiceKey;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A repair without {@code from} meets pending work of a request that is past the retention. */
@@ -31,6 +40,12 @@ class ExpiredSenderTest {
     private static final long RETENTION_MILLIS = 20_000;
     private static final long DELAY_MILLIS = 40_000;
     private static final Instruction EMIT = emitPayout("receipt", 0);
+
+    enum Event {
+        NONE,
+        RESTART,
+        SPLIT
+    }
 
     private final Scenario scenario = new Scenario(RETENTION_MILLIS);
     private final Responder responder = scenario.getSimulation().getResponder();
@@ -143,6 +158,85 @@ class ExpiredSenderTest {
         assertThat(countDeliveries()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void shardThatWasDownCancelsAnEffectThatIsDueAtTheRestart(int repairCount) {
+        scenario.runCommand(FORGER, A, emitPayout("receipt", DELAY_MILLIS));
+        scenario.runFor(RETENTION_MILLIS + 10_000);
+        scenario.getShard(A).getProcess().crash();
+        for (int index = 0; index < repairCount; index++) {
+            repairForger(true);
+        }
+        scenario.runFor(DELAY_MILLIS);
+
+        scenario.getShard(A).restart(SimulatedStore.Recovery.INTACT);
+        scenario.waitUntilServing(A);
+        scenario.runFor(DELAY_MILLIS);
+
+        assertThat(countDeliveries()).isZero();
+        assertThat(scenario.listEffectStatuses(A)).containsExactly(EffectStatus.CANCELLED);
+    }
+
+    /** A person may have executed the effect from the first repair's worklist. */
+    @ParameterizedTest
+    @CsvSource({"PAYOUT, NONE", "RESERVATION, NONE", "PAYOUT, RESTART", "RESERVATION, SPLIT"})
+    void secondRepairReportsACancelledEffectAsUnknown(EffectType type, Event event) {
+        scenario.runCommand(FORGER, A, sendChild(B, DELAY_MILLIS, new Instruction.Emit(type, DELAY_MILLIS, "receipt")));
+        scenario.runFor(DELAY_MILLIS + 2_000);
+        createRepair(true, new long[0]);
+        scenario.waitForDone();
+        runEvent(event);
+
+        repairForger(true);
+
+        assertThat(countDeliveries()).as("the compensations").isZero();
+        assertThat(scenario.listEffectStatuses(B)).last().isEqualTo(EffectStatus.UNKNOWN);
+        assertThat(streamRecords(StreamRecord.EffectResolved.class))
+                .extracting(StreamRecord.EffectResolved::status)
+                .containsExactly(EffectStatus.CANCELLED, EffectStatus.UNKNOWN);
+        assertThat(scenario.getCluster().getDurableState().getStreams())
+                .extracting(stream -> stream.summary().pendingEffects())
+                .containsOnly(0L);
+    }
+
+    /** The sender learns of the undo from its own lookup, or from the receiver. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void undoneMemberIsNotListedAsInterrupted(boolean isSenderFirst) {
+        scenario.runCommand(
+                FORGER, A, sendChild(B, DELAY_MILLIS, EffectScenario.callKey(A), new Instruction.Sleep(3_000), EMIT));
+        scenario.runFor(DELAY_MILLIS + 1_000);
+        Scenario.Hold lookups = holdLookups(isSenderFirst ? B : A);
+
+        createRepair(true, null);
+        scenario.waitUntil(
+                "the child has left the outbox",
+                () -> streamRecords(StreamRecord.SendCompleted.class).findAny().isPresent());
+        lookups.release();
+        scenario.waitForDone();
+
+        assertThat(countMembers()).isOne();
+        assertThat(streamRecords(StreamRecord.SendCompleted.class))
+                .extracting(StreamRecord.SendCompleted::outcome)
+                .containsExactly(Outcome.REQUEST_UNDONE);
+        assertThat(streamRecords(StreamRecord.RequestInterrupted.class)).isEmpty();
+    }
+
+    @Test
+    void childThatItsReceiverDropsIsListedAsInterrupted() {
+        Scenario.Hold deliveries = scenario.holdMessages(envelope -> envelope.message() instanceof CallMessage.Deliver);
+        scenario.runCommand(FORGER, A, sendChild(B, DELAY_MILLIS, EMIT));
+        deliveries.waitForMessage();
+        Scenario.Hold lookups = holdLookups(A);
+
+        createRepair(true, null);
+        lookups.waitForMessage();
+        deliveries.release();
+        scenario.runFor(1_000);
+
+        assertThat(streamRecords(StreamRecord.RequestInterrupted.class)).hasSize(1);
+    }
+
     @Test
     void repairResolvesTheEffectsOfAnExpiredRequestAndOfItsRetainedChildOnce() {
         scenario.runCommand(
@@ -200,14 +294,54 @@ class ExpiredSenderTest {
 
         repairForger(true);
 
-        assertThat(scenario.getCluster()
+        assertThat(countMembers()).as("the members").isOne();
+    }
+
+    private long countMembers() {
+        return Objects.requireNonNull(scenario.getCluster()
                         .getDurableState()
                         .getRepairs()
                         .getFirst()
                         .findCommit())
-                .extracting(commit -> commit.counts().taintedRequests())
-                .as("the members")
-                .isEqualTo(1L);
+                .counts()
+                .taintedRequests();
+    }
+
+    private Scenario.Hold holdLookups(ServiceKey key) {
+        int nodeId = scenario.getShard(key).getNodeId();
+        return scenario.holdMessages(
+                envelope -> envelope.sender() == nodeId && envelope.message() instanceof StreamMessage.Lookup);
+    }
+
+    private void runEvent(Event event) {
+        ShardNode shard = scenario.getShard(B);
+        switch (event) {
+            case NONE -> {}
+            case RESTART -> {
+                shard.getProcess().crash();
+                shard.restart(SimulatedStore.Recovery.INTACT);
+            }
+            case SPLIT -> {
+                while (scenario.getShard(B).equals(shard)) {
+                    splitShard(shard);
+                }
+            }
+        }
+        scenario.waitUntilServing(B);
+    }
+
+    private void splitShard(ShardNode shard) {
+        Topology topology = scenario.getCluster().getDurableState().getTopology();
+        ShardInfo source = topology.getShard(shard.getNodeId());
+        ShardInfo target = scenario.getCluster()
+                .startShard(source.service(), 1 - source.group())
+                .getInfo();
+        scenario.getSimulation()
+                .getAdministrator()
+                .submitAfter(0, new MetadataCommand.ChangeLayout(topology.createSplit(source.id(), target)));
+        scenario.waitUntil(
+                "the split is complete",
+                () -> scenario.getCluster().getDurableState().getTopology().getVersion() > topology.getVersion());
     }
 
     private int countDeliveriesAfterResolvedRepair() {

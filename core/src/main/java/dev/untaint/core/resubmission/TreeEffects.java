@@ -88,7 +88,14 @@ final class TreeEffects {
                         effectsById.merge(effect.effectId(), effect, TreeEffects::mergeEmits);
                     }
                 });
+        // An effect that was cancelled as an expired request's has a second status, which may be in another group.
+        Set<Long> unreversedIds = new HashSet<>();
         for (PriorEffect effect : resolved) {
+            if (!effect.status().isReversed()) {
+                unreversedIds.add(effect.effectId());
+            } else if (unreversedIds.contains(effect.effectId())) {
+                continue;
+            }
             effectsById.merge(
                     effect.effectId(),
                     effect,

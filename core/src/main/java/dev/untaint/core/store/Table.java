@@ -10,7 +10,7 @@ public enum Table {
     SEND('S'),
     /** By effect id: a {@link StoredEffect} that is neither executed nor resolved. */
     EFFECT('E'),
-    /** By effect id: an empty value, if the pending effect has an attempt record. */
+    /** By effect id: an empty value, if the pending effect has an attempt record, or as a tombstone. */
     ATTEMPT('A'),
     /** By child id: a {@link StoredMarker}. */
     MARKER('M'),

@@ -7,6 +7,7 @@ import dev.untaint.core.history.History;
 import dev.untaint.core.history.Index;
 import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
 import java.util.List;
@@ -100,6 +101,7 @@ public record GroupClosure(
             history.find(Index.REPAIR, Terms.ofRepair(epoch), fromOffset, toOffset, stored -> {
                 if (stored.record() instanceof StreamRecord.Withheld withheld
                         && withheld.kind().isEffect()
+                        && withheld.kind() != WithheldKind.EXPIRED_REQUEST_EFFECT
                         && closure.contains(withheld.requestId())) {
                     action.accept(topology.getShard(stored.shardId()), withheld);
                 }

@@ -1,5 +1,6 @@
 package dev.untaint.core.shard.outbox;
 
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.shard.stream.Counter;
@@ -11,6 +12,7 @@ import dev.untaint.core.store.StoredEffect;
 import dev.untaint.core.store.Table;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +27,9 @@ import org.slf4j.LoggerFactory;
  * and again, with backoff, until it succeeds. Its attempt record is durable before the first attempt starts, so after
  * a crash an effect without one has certainly not reached the outside world. The store has all effects, and memory a
  * bounded part.
+ *
+ * <p>A tombstone is an entry of {@link Table#ATTEMPT} without one of {@link Table#EFFECT}. It marks an effect that a
+ * repair has put on a worklist without undoing its request, so that a later repair does not take it for executed.
  *
  * <pre>
  * waiting -> attempting -> executed, or waiting
@@ -47,7 +52,7 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
     public enum State {
         NOT_ATTEMPTED,
         ATTEMPTING,
-        /** An attempt has started, and no success is recorded. */
+        /** An attempt has started, or a person may have made one, and no success is recorded. */
         ATTEMPTED,
         EXECUTED
     }
@@ -64,6 +69,9 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
     /** By effect id, in ascending order: the position of the record that removes it, until the store has that. */
     private final Long2LongLinkedOpenHashMap removalPositions = new Long2LongLinkedOpenHashMap();
 
+    /** The keys of {@link #removalPositions} that have a tombstone. */
+    private final LongOpenHashSet unstoredTombstoneIds = new LongOpenHashSet();
+
     private final List<PendingEffect> attempting = new ArrayList<>();
     private final Set<String> missingTypes = new HashSet<>();
     private final DueQueueGroup<PendingEffect> queues;
@@ -76,6 +84,8 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
     private long excessCount;
     private long checkingBytes;
     private long lastExecutionPosition;
+    /** Saves a read of the store for each later effect. */
+    private long maxTombstoneId = Ids.NONE;
 
     public Effects(SessionScope session, ShardContext context, OutboxHost host) {
         this.host = host;
@@ -139,7 +149,12 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
                             page.forEach(this::restoreEntry);
                             queues.trim();
                         },
-                        onDone);
+                        () -> restoreMaxTombstoneId(onDone));
+    }
+
+    private void restoreMaxTombstoneId(Runnable onDone) {
+        new TableScan<>(session, context.store, Table.ATTEMPT, (id, _) -> hasStoredTombstone(id) ? id : Ids.NONE)
+                .readAll(page -> page.forEach(id -> maxTombstoneId = Math.max(maxTombstoneId, id)), onDone);
     }
 
     private void restoreEntry(PendingEffect entry) {
@@ -194,12 +209,12 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         requeueRetiredEntries();
     }
 
-    /** {@code effectId} must have been emitted on this shard, and not be resolved. */
+    /** {@code effectId} must have been emitted on this shard, and not be resolved as that of a member. */
     public State getState(long effectId) {
         try {
             PendingEffect entry = findEntry(effectId);
             if (entry == null) {
-                return State.EXECUTED;
+                return hasTombstone(effectId) ? State.ATTEMPTED : State.EXECUTED;
             }
             return entry.state == State.NOT_ATTEMPTED && mayHaveLostAttempt(entry.stored.emit())
                     ? State.ATTEMPTED
@@ -230,15 +245,41 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         }
     }
 
-    /** Forgets a pending effect, which the record at {@code position} ends. */
+    /** Forgets a pending effect or a tombstone, which the record at {@code position} ends. */
     public void remove(long effectId, long position) {
         PendingEffect entry = entries.get(effectId);
         if (entry == null) {
-            pendingCount--;
+            try {
+                pendingCount -= hasTombstone(effectId) ? 0 : 1;
+            } catch (RuntimeException error) {
+                session.onStoreError(error);
+            }
         } else {
             forgetEntry(entry);
         }
-        removalPositions.put(effectId, position);
+        unstoredTombstoneIds.remove(effectId);
+        removalPositions.putAndMoveToLast(effectId, position);
+    }
+
+    /** Replaces the pending effect that the last record has resolved. Returns the position of the tombstone. */
+    public long replaceWithTombstone(long effectId) {
+        long position = session.stream.appendAttached(new StreamRecord.EffectAttempted(effectId));
+        remove(effectId, position);
+        unstoredTombstoneIds.add(effectId);
+        maxTombstoneId = Math.max(maxTombstoneId, effectId);
+        return position;
+    }
+
+    private boolean hasTombstone(long effectId) {
+        return effectId <= maxTombstoneId
+                && (removalPositions.containsKey(effectId)
+                        ? unstoredTombstoneIds.contains(effectId)
+                        : hasStoredTombstone(effectId));
+    }
+
+    private boolean hasStoredTombstone(long effectId) {
+        return context.store.get(Table.ATTEMPT.createKey(effectId)) != null
+                && context.store.get(Table.EFFECT.createKey(effectId)) == null;
     }
 
     public void onTick(long nowMillis) {
@@ -246,6 +287,7 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         excessCount = waiting.updateExcessCount(nowMillis, context.getDueClockMillis());
         while (!removalPositions.isEmpty()
                 && removalPositions.get(removalPositions.firstLongKey()) <= session.storeWriter.getAppliedPosition()) {
+            unstoredTombstoneIds.remove(removalPositions.firstLongKey());
             removalPositions.removeFirstLong();
         }
         queues.trim();

@@ -103,8 +103,7 @@ final class ExpiredEffects {
                     emit.payload()));
         }
         var member = new MemberEffect(emit.effectId(), effect.requestId(), emit.type(), emit.payload());
-        long position = session.stream.append(member.resolve(commit.epoch(), status));
-        repair.effects.remove(emit.effectId(), position);
-        repair.host.onWorklistRecord(position);
+        session.stream.append(member.resolve(commit.epoch(), status));
+        repair.host.onWorklistRecord(repair.effects.replaceWithTombstone(emit.effectId()));
     }
 }

@@ -2,6 +2,7 @@ package dev.untaint.server.admin.cache;
 
 import dev.untaint.core.coordinator.SignOff;
 import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.report.ReportPart;
 import dev.untaint.core.report.block.ReportGaps;
 import dev.untaint.core.report.scan.ReportException;
@@ -71,7 +72,7 @@ public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) 
         if (hasExpired && rows.getRowCount() == 0) {
             throw ReportException.createExpired(subject.repairId());
         }
-        return new WorklistSection(worklist, rows, gaps.withoutUnresponsiveShards());
+        return new WorklistSection(worklist, rows, gaps);
     }
 
     /**
@@ -119,7 +120,7 @@ public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) 
             }
             if (isOfSubject(row, subject)) {
                 addWithheldEffect(worklist, rows, row, row.hasNonNull(RequestRows.UNDOING_REPAIR_COLUMN));
-            } else if (idsUndoneBySubject.contains(getEffectId(row))) {
+            } else if (idsUndoneBySubject.contains(getEffectId(row)) && !isExpiredRequestEffect(row)) {
                 repetitions.addWithheldEffect(
                         getEffectId(row), row.path(EPOCH_MEMBER).asInt());
                 addWithheldEffect(worklist, rows, row.put("status", Worklist.UNDONE_STATUS), isRepeated);
@@ -135,6 +136,11 @@ public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) 
                 addWithheldEffect(worklist, rows, row.put("status", Worklist.UNDONE_STATUS), isRepeated);
             }
         });
+    }
+
+    /** The repair that undoes the request of such an effect gives it a status of its own. */
+    private static boolean isExpiredRequestEffect(ObjectNode row) {
+        return Json.getText(row, "status").equals(Json.formatConstant(WithheldKind.EXPIRED_REQUEST_EFFECT));
     }
 
     private static boolean isUndoneBySubject(ObjectNode row, Report.Subject subject) {
