@@ -15,9 +15,11 @@ import dev.untaint.launcher.ClusterSpec;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -154,6 +156,59 @@ class LateWithheldEffectTest {
                     .containsExactly("expired_request_effect 9");
             assertThat(admin.get("/v1/status").path("pending_effects").asLong()).isZero();
         }
+    }
+
+    @Test
+    void listsAreIncompleteUntilAShardThatWasDownHasCancelledItsEffect() throws Exception {
+        ClusterSpec.Builder spec =
+                ClusterSpec.builder("shop").service("shop", 1).settings(Map.of("retention_seconds", 10));
+        try (TestCluster cluster = TestCluster.start(directory, new Shop(), spec)) {
+            AdminClient admin = cluster.getAdminClient();
+            cluster.call("attacker", PAY_LATER, "shop", 9L);
+            ProcessCluster.waitUntil(
+                    "the expiry of the request",
+                    () -> admin.getList("/v1/history").isEmpty());
+            // An open plan keeps the records of the repair from expiring.
+            cluster.plan(new Selector("buyer", null, null, null, null));
+            cluster.getNodes().stopNode("shop-0");
+
+            String path = AdminClient.getRepairPath(cluster.repair(new Selector("attacker", null, null, null, null))
+                    .getId());
+
+            assertThat(listIncompleteFlags(admin, path)).containsExactly(true, true, true);
+
+            cluster.getNodes().startNode("shop-0");
+            ProcessCluster.waitUntil(
+                    "complete lists", () -> !listIncompleteFlags(admin, path).contains(true));
+
+            assertThat(waitForMember(admin, path + "/effects?limit=10", "items").path("items"))
+                    .hasSize(1);
+            assertThat(waitForMember(admin, path + "/summary", "changes").at("/changes/effects"))
+                    .hasSize(1);
+            assertThat(waitForMember(admin, path + "/worklist/summary", "open")
+                            .path("open")
+                            .asInt())
+                    .isOne();
+        }
+    }
+
+    private static List<Boolean> listIncompleteFlags(AdminClient admin, String path) throws Exception {
+        return Stream.of(
+                        waitForMember(admin, path + "/effects?limit=10", "items"),
+                        waitForMember(admin, path + "/summary", "changes").path("changes"),
+                        waitForMember(admin, path + "/worklist/summary", "open"))
+                .map(json -> json.path("incomplete").asBoolean())
+                .toList();
+    }
+
+    /** Returns the first response of {@code path} that has {@code member}. */
+    private static JsonNode waitForMember(AdminClient admin, String path, String member) throws Exception {
+        List<JsonNode> responses = new ArrayList<>();
+        ProcessCluster.waitUntil(member + " of " + path, () -> {
+            responses.add(admin.get(path));
+            return responses.getLast().hasNonNull(member);
+        });
+        return responses.getLast();
     }
 
     private static boolean hasExpired(AdminClient admin, String path) {

@@ -1,7 +1,9 @@
 package dev.untaint.core.report.change;
 
 import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.group.StreamState;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.ExpiredScope;
 import dev.untaint.core.report.block.PartOutput;
 import dev.untaint.core.report.block.ReportBlock;
 import dev.untaint.core.report.block.RowBlock.Kind;
@@ -56,6 +58,7 @@ public final class ChangeScan {
 
     public void run() {
         if (source.committed()) {
+            addUnfinishedShardGaps();
             scanRecords();
         } else {
             scanPlan();
@@ -81,6 +84,28 @@ public final class ChangeScan {
 
     private boolean ranksFields() {
         return kinds.equals(SUMMARY_KINDS);
+    }
+
+    /**
+     * A repair is done without a shard that is down and has no feed, and that shard cancels the effects of expired
+     * requests only after its restart. This must precede the scan, during which the shard may finish.
+     */
+    private void addUnfinishedShardGaps() {
+        ExpiredScope scope = ExpiredScope.create(source.closure());
+        if (!kinds.contains(Kind.EFFECT) || scope == null || scope.principal() == null) {
+            return;
+        }
+        shards.listStreams().stream()
+                .filter(stream -> stream.summary().finishedEpoch() < scope.epoch() && mayHavePendingEffects(stream))
+                .forEach(stream ->
+                        output.addBlock(new ReportBlock.Gap(source.topology().getShard(stream.shardId()))));
+    }
+
+    /** After a crash, the summary can be older than the last records. A retired service's shards may never restart. */
+    private boolean mayHavePendingEffects(StreamState stream) {
+        String service = source.topology().getShard(stream.shardId()).service();
+        return stream.summary().pendingEffects() > 0
+                || (!stream.released() && !source.topology().isRetired(service));
     }
 
     private void scanRecords() {

@@ -97,8 +97,7 @@ public final class Report implements AutoCloseable {
             }
             case CHANGES -> getChangeRows(changes, ChangesSection::changes, !subject.committed);
             case EFFECTS ->
-                getChangeRows(
-                        subject.committed ? committedEffects : changes, ChangesSection::effects, !subject.committed);
+                getChangeRows(subject.committed ? committedEffects : changes, ChangesSection::effects, true);
             case VIOLATIONS -> getChangeRows(changes, ChangesSection::violations, true);
             case EXPOSED -> exposed.getResult(POLL_TIMEOUT);
             case UNDONE, TIMED_OUT ->
@@ -118,6 +117,7 @@ public final class Report implements AutoCloseable {
 
     /** Returns the worklist, or throws 202 while it is being computed. A resubmission changes {@code version}. */
     public WorklistSection getWorklist(List<Object> version) throws InterruptedException {
+        retryUnresponsiveShards(worklist, WorklistSection::gaps);
         discardOutdatedWorklist(version);
         return worklist.getResult(POLL_TIMEOUT);
     }
@@ -135,14 +135,16 @@ public final class Report implements AutoCloseable {
 
     /** Has each section computed again that lacks the answer of a shard which answers now. */
     public void retryUnresponsiveShards() throws InterruptedException {
-        retryUnresponsiveShards(changes);
-        retryUnresponsiveShards(exposed);
-        retryUnresponsiveShards(exposedCount);
+        retryUnresponsiveShards(changes, Result::gaps);
+        retryUnresponsiveShards(committedEffects, Result::gaps);
+        retryUnresponsiveShards(exposed, Result::gaps);
+        retryUnresponsiveShards(exposedCount, Result::gaps);
     }
 
-    private <T> void retryUnresponsiveShards(ReportSection<Result<T>> section) throws InterruptedException {
-        Result<T> served = section.findServedResult();
-        if (served != null && sources.isAnyResponsive(served.gaps.getUnresponsiveShardNames())) {
+    private <T> void retryUnresponsiveShards(ReportSection<T> section, Function<T, ReportGaps> getGaps)
+            throws InterruptedException {
+        T served = section.findServedResult();
+        if (served != null && sources.isAnyResponsive(getGaps.apply(served).getUnresponsiveShardNames())) {
             section.discardResult(served);
         }
     }
