@@ -55,7 +55,7 @@ final class ContainmentRuns {
     private final GroupReports groups;
     private final Map<List<Containment>, Trace> traces = new LinkedHashMap<>();
 
-    /** The epoch, leaders and handover state for which the runs are valid. */
+    /** The epoch, leaders, handover state and last accepted loss for which the runs are valid. */
     private List<Object> basis = List.of();
     /** The repair to whose run the traces have yielded their memory. */
     private long priorityRepairId = NO_REPAIR_ID;
@@ -129,7 +129,7 @@ final class ContainmentRuns {
         }
         int epoch = state.getEpoch();
         boolean handingOver = state.getLayout().getState().isHandingOver();
-        followBasis(List.of(epoch, groups.getLeaders(), handingOver));
+        followBasis(List.of(epoch, groups.getLeaders(), handingOver, groups.getLossMillis()));
         Repair last = state.findLastCommitted();
         boolean mayStart = !handingOver
                 && priorityRepairId == NO_REPAIR_ID
@@ -189,7 +189,8 @@ final class ContainmentRuns {
         long expiredBeforeMillis = groups.streamReports()
                 .mapToLong(report -> report.policy().holds().expiredBeforeMillis())
                 .reduce(0, Math::max);
-        var scope = new ContainmentScope(containments, excludedIds, term.node.retentionMillis(), expiredBeforeMillis);
+        var scope = new ContainmentScope(
+                containments, excludedIds, term.node.retentionMillis(), expiredBeforeMillis, groups.getLossMillis());
         var setup = new ControlMessage.RunSetup(
                 NO_REPAIR_ID, state.getEpoch() + 1, scope.createSelector(), 0, groups.getLeaders(), scope);
         var run = new RunControl(term.createStamp(), setup, groups, false, term.node.getMonotonicMillis());

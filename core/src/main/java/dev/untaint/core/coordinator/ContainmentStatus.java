@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param holdingAll a trace is incomplete, so that no effect can be proved clean
  * @param blockingRequestIds the oldest unfinished requests, if clean effects wait because their dependents are unknown
  * @param pinnedMillis the time of the oldest tainted request, if that is past the retention
+ * @param lossMillis the time of an accepted loss, if no earlier request can be proved clean
  */
 public record ContainmentStatus(
         List<Entry> entries,
@@ -21,7 +22,8 @@ public record ContainmentStatus(
         List<String> uncounted,
         boolean holdingAll,
         List<Long> blockingRequestIds,
-        @Nullable Long pinnedMillis) {
+        @Nullable Long pinnedMillis,
+        @Nullable Long lossMillis) {
     /**
      * One containment.
      *

@@ -60,6 +60,13 @@ final class GroupReports {
         return getMemberEntries().stream().map(Entry::report);
     }
 
+    /** Returns the time of the last accepted loss that any group reports, or 0. */
+    long getLossMillis() {
+        return streamReports()
+                .mapToLong(report -> report.policy().holds().lossMillis())
+                .reduce(0, Math::max);
+    }
+
     /** Returns the last known leaders, in group order. */
     List<ControlMessage.Leader> getLeaders() {
         return getMemberEntries().stream()

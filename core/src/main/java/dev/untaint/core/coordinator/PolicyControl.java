@@ -102,6 +102,7 @@ public final class PolicyControl {
         }
         List<Containment> containments = getPolicy().containments();
         List<HoldReport> holds = streamReports().map(PolicyReport::holds).toList();
+        long lossMillis = groups.getLossMillis();
         long oldestMillis = getOldestMemberMillis();
         long retainedFromMillis = term.node.clusterClock().findMillis().orElse(0) - term.node.retentionMillis();
         List<Long> blockingRequestIds = holds.stream()
@@ -117,7 +118,10 @@ public final class PolicyControl {
                 containments.isEmpty() ? List.of() : List.copyOf(uncounted),
                 !containments.isEmpty() && !(isTraced() && blockingRequestIds.isEmpty()),
                 blockingRequestIds,
-                oldestMillis < retainedFromMillis ? oldestMillis : null);
+                oldestMillis < retainedFromMillis ? oldestMillis : null,
+                containments.stream().anyMatch(containment -> containment.mayPrecedeLoss(lossMillis))
+                        ? lossMillis
+                        : null);
     }
 
     /**

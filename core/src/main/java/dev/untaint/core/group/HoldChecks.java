@@ -66,8 +66,9 @@ final class HoldChecks {
         }
         if (traced) {
             LongStream memberIds = Arrays.stream(check.message.requestIds())
-                    .filter(id ->
-                            tracing.stream().anyMatch(run -> run.getDriver().isMember(id)));
+                    .filter(id -> tracing.stream()
+                            .anyMatch(run -> run.getDriver().isMember(id)
+                                    || Objects.requireNonNull(run.findScope()).mayHaveLostTaint(id)));
             LongStream expiredIds = Arrays.stream(check.message.ownRequestIds())
                     .filter(id -> tracing.stream()
                             .anyMatch(run ->

@@ -99,7 +99,8 @@ final class PolicyParticipant {
                 uncounted,
                 blockingRequestIds,
                 holdChecks.getOldestMemberMillis(),
-                term.state.getExpiredBeforeMillis());
+                term.state.getExpiredBeforeMillis(),
+                term.state.getLineage().getAcceptance().timeMillis());
     }
 
     ControlMessage.PolicyReport createReport() {

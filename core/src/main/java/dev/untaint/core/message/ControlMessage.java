@@ -237,6 +237,7 @@ public sealed interface ControlMessage extends Message {
      * @param blockingRequestIds see {@link StreamMessage.HeldCounts}
      * @param oldestMemberMillis the time of the oldest tainted request, or {@link Long#MAX_VALUE}
      * @param expiredBeforeMillis the time from which none of the group's records has expired
+     * @param lossMillis the time of the group's last accepted loss, or 0
      */
     record HoldReport(
             long effectCount,
@@ -244,7 +245,8 @@ public sealed interface ControlMessage extends Message {
             List<String> uncountedShards,
             List<Long> blockingRequestIds,
             long oldestMemberMillis,
-            long expiredBeforeMillis) {}
+            long expiredBeforeMillis,
+            long lossMillis) {}
 
     /** A message between the scheduler of a resubmission and a group. */
     sealed interface ResubmissionMessage extends ControlMessage {}

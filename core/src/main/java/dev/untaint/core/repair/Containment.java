@@ -47,6 +47,16 @@ public record Containment(
                 inheritedStartMillis > 0 ? Math.min(inheritedStartMillis, retainedFromMillis) : retainedFromMillis);
     }
 
+    /**
+     * Returns whether the loss that was accepted at {@code lossMillis}, or 0 for none, may include the reason of a hold.
+     * Of a replaced containment, only the search start is known.
+     */
+    public boolean mayPrecedeLoss(long lossMillis) {
+        return lossMillis > 0
+                && lossMillis
+                        >= (inheritedStartMillis > 0 ? Math.max(fromMillis, inheritedStartMillis) : createdMillis);
+    }
+
     /** Returns whether the principal sent {@code request}, or its original, at {@code fromMillis} or later. */
     public boolean covers(RequestInfo request) {
         return principal.equals(request.principal()) && Ids.getTimeMillis(getOriginalId(request)) >= fromMillis;

@@ -12,9 +12,14 @@ import java.util.List;
  *
  * @param excludedIds sorted; the requests that committed repairs have excluded as honest
  * @param expiredBeforeMillis the time from which no record of any group had expired at the start of the run
+ * @param lossMillis the time of the last accepted loss of any group, or 0
  */
 public record ContainmentScope(
-        List<Containment> containments, long[] excludedIds, long retentionMillis, long expiredBeforeMillis) {
+        List<Containment> containments,
+        long[] excludedIds,
+        long retentionMillis,
+        long expiredBeforeMillis,
+        long lossMillis) {
     /** History keeps expiring between the creation of a containment and its arrival at a log group. */
     private static final long MAX_EXPIRY_MARGIN_MILLIS = 60_000;
 
@@ -61,6 +66,12 @@ public record ContainmentScope(
     public boolean mayMiss(long requestId) {
         return !isExcluded(requestId)
                 && containments.stream().anyMatch(containment -> mayHaveExpired(containment, requestId));
+    }
+
+    /** Returns whether an accepted loss may include a record that tainted the request, so no run can prove it clean. */
+    public boolean mayHaveLostTaint(long requestId) {
+        return Ids.getTimeMillis(requestId) < lossMillis
+                && containments.stream().anyMatch(containment -> containment.mayPrecedeLoss(lossMillis));
     }
 
     /**

@@ -60,6 +60,12 @@ public record ContainmentStatusJson(
             warnings.add("the history since " + Json.formatTime(pinnedMillis)
                     + " does not expire, because a containment has a tainted request of that time");
         }
+        Long lossMillis = status.lossMillis();
+        if (lossMillis != null) {
+            warnings.add("the effects of all requests from before the accepted loss at " + Json.formatTime(lossMillis)
+                    + " are held, because a lost record may have tainted them; a repair cancels only those that it"
+                    + " finds tainted, and the lift executes the others");
+        }
         return warnings;
     }
 
