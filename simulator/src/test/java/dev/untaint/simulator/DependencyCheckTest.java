@@ -11,6 +11,7 @@ import static dev.untaint.simulator.Scenario.USER;
 import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.coordinator.ContainmentStatus;
 import dev.untaint.core.coordinator.MetadataCommand;
@@ -32,6 +33,8 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Which effects wait for an unfinished request while shards stop, recover or split. The forger has written {@code C},
@@ -142,6 +145,26 @@ class DependencyCheckTest {
         scenario.runFor(1_000);
         responses.release();
 
+        assertExecutedCount(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1_000, 15_000})
+    void effectWaitsForARunningRequestWhoseLogGroupIsUnreachable(long outageMillis) {
+        scenario.runCommand(USER, C, sendChild(B, 0, callKey(A, set(5)), SLEEP));
+        scenario.runFor(500);
+        Scenario.Hold outage = scenario.holdMessages(
+                envelope -> NodeIds.isLogNode(envelope.sender()) && NodeIds.getGroup(envelope.sender()) == 1);
+        scenario.waitUntil(
+                "the lease expires",
+                () -> !scenario.getShard(B).getNewestInstance().shard().isServing());
+
+        runDependentCommand();
+        scenario.runFor(outageMillis);
+        outage.discard();
+
+        assertExecutedCount(0);
+        scenario.runCommand(USER, A, EMIT);
         assertExecutedCount(1);
     }
 

@@ -15,6 +15,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,12 @@ final class DependencyCheck {
     /** For this long, the result of a poll stands in for the response of a shard that has become silent. */
     private static final long POLL_LIFETIME_MILLIS = 10_000;
 
+    /** A verdict that arrives later than this after the poll may have waited for the end of a log outage. */
+    private static final long DELAYED_VERDICT_MILLIS = 1_000;
+
+    /** Bounds the time for which a slow shard or a slow trace can delay a check. */
+    private static final int MAX_POLLS_PER_CHECK = 4;
+
     /** A request that is evicted waits for later requests too. */
     private static final int MAX_WAITING_IDS = 65_536;
 
@@ -47,6 +54,15 @@ final class DependencyCheck {
     /** For each request that was dependent: the number of the first check that found it so. */
     private final Long2LongLinkedOpenHashMap checkNumbersByWaitingId = new Long2LongLinkedOpenHashMap();
 
+    /** {@link #checkNumbersByRunningId} at the start of this check. */
+    private Long2LongMap earlierNumbers = new Long2LongOpenHashMap();
+
+    private BitSet timedOutShardIds = new BitSet();
+
+    /** The shards that timed out in this check's previous poll, and have not responded since. */
+    private BitSet suspectedShardIds = new BitSet();
+
+    private int pollCount;
     private long checkNumber;
     private long oldestRunningCheckNumber;
     private @Nullable RunningRequestPoll poll;
@@ -73,9 +89,34 @@ final class DependencyCheck {
 
     /** Starts a check for the requests that have ended by now, and discards the previous one. */
     void start() {
-        cancel();
         checkNumber++;
-        poll = new RunningRequestPoll(session, context, checkNumbersByRunningId.keySet(), silentShardIds);
+        earlierNumbers = checkNumbersByRunningId;
+        suspectedShardIds = new BitSet();
+        pollCount = 0;
+        startPoll();
+    }
+
+    /**
+     * Polls again unless the shards that have timed out count as down, and returns whether it does. Call it at the
+     * verdict: a shard cannot respond during an outage of its log group, and the verdict shows that this has ended.
+     */
+    boolean repeatIncompletePoll() {
+        boolean isDelayed = context.getMonotonicMillis() - polledMillis > DELAYED_VERDICT_MILLIS;
+        if (pollCount == MAX_POLLS_PER_CHECK
+                || timedOutShardIds.stream().allMatch(shardId -> suspectedShardIds.get(shardId) && !isDelayed)) {
+            silentShardIds.or(timedOutShardIds);
+            return false;
+        }
+        suspectedShardIds = (BitSet) timedOutShardIds.clone();
+        startPoll();
+        return true;
+    }
+
+    private void startPoll() {
+        cancel();
+        pollCount++;
+        poll = new RunningRequestPoll(
+                session, context, checkNumbersByRunningId.keySet(), silentShardIds, pollCount == 1);
     }
 
     void cancel() {
@@ -114,10 +155,12 @@ final class DependencyCheck {
 
     /** Finds the shards that have recovered, so that the next poll waits for them. */
     void probeSilentShards(long nowMillis) {
-        if (poll == null && nowMillis >= probeMillis && !silentShardIds.isEmpty()) {
+        if (poll == null && nowMillis >= probeMillis && !(silentShardIds.isEmpty() && suspectedShardIds.isEmpty())) {
             probeMillis = nowMillis + RESEND_MILLIS;
             var query = new CallMessage.ListRunning(context.createMessageId(), context.topology.getVersion());
-            silentShardIds.stream().forEach(shardId -> session.send(shardId, query));
+            IntStream.concat(silentShardIds.stream(), suspectedShardIds.stream())
+                    .distinct()
+                    .forEach(shardId -> session.send(shardId, query));
         }
     }
 
@@ -135,6 +178,7 @@ final class DependencyCheck {
     void onRunningRequests(int shardId, CallMessage.RunningRequests response) {
         if (context.topology.findShard(shardId) != null) {
             silentShardIds.clear(shardId);
+            suspectedShardIds.clear(shardId);
             if (poll != null) {
                 poll.onResponse(shardId, response);
                 advancePoll();
@@ -164,13 +208,13 @@ final class DependencyCheck {
             return;
         }
         poll = null;
+        timedOutShardIds = finished.collectTimedOutShardIds();
         boolean isLastPollRecent = context.getMonotonicMillis() - polledMillis <= POLL_LIFETIME_MILLIS;
         runningIdsByShard = finished.collectRunningIds(isLastPollRecent ? runningIdsByShard : Map.of());
         polledMillis = context.getMonotonicMillis();
         long[] runningIds = runningIdsByShard.values().stream()
                 .flatMapToLong(LongSet::longStream)
                 .toArray();
-        Long2LongMap earlierNumbers = checkNumbersByRunningId;
         checkNumbersByRunningId = new Long2LongOpenHashMap();
         for (long id : runningIds) {
             checkNumbersByRunningId.put(id, earlierNumbers.getOrDefault(id, checkNumber));

@@ -184,6 +184,7 @@ public final class EffectHolds {
         if (check == null && unchecked.isEmpty() && uncheckedChildIds.isEmpty()) {
             rechecking = rechecking && hasFurtherEffects();
         } else if (check == null) {
+            fillBatch();
             check = createCheck();
             lateRecheck = rechecking && hasFurtherEffects();
             checkMillis = nowMillis;
@@ -227,12 +228,15 @@ public final class EffectHolds {
         return effects.getUncheckedCount() > 0 || effects.isLoadingDueEffects();
     }
 
-    private StreamMessage.HoldCheck createCheck() {
+    private void fillBatch() {
         while (!unchecked.isEmpty() && checking.size() < MAX_BATCH_EFFECTS) {
             checking.put(unchecked.firstLongKey(), unchecked.removeFirst());
         }
         checkingChildIds.addAll(uncheckedChildIds);
         uncheckedChildIds.clear();
+    }
+
+    private StreamMessage.HoldCheck createCheck() {
         return new StreamMessage.HoldCheck(
                 context.createMessageId(),
                 host.getPolicy().version(),
@@ -248,7 +252,12 @@ public final class EffectHolds {
     }
 
     public void onVerdict(StreamMessage.HoldVerdict response) {
-        if (check != null && check.checkId() == response.checkId() && verdict == null) {
+        if (check == null || check.checkId() != response.checkId() || verdict != null) {
+            return;
+        }
+        if (dependencies.repeatIncompletePoll()) {
+            check = createCheck();
+        } else {
             verdict = response;
             dependencies.startSearch();
             applyVerdictIfSearched();

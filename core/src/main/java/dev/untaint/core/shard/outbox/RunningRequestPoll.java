@@ -25,19 +25,27 @@ final class RunningRequestPoll {
     private final ShardContext context;
     private final long searchId;
     private final long startMillis;
+    private final long responseTimeoutMillis;
     private final LongSet longRunningIds;
     private final BitSet silentShardIds;
     private final Map<Integer, LongSet> runningIdsByShard = new TreeMap<>();
 
     /**
      * @param longRunningIds the requests that have outlasted an earlier poll, which this one does not wait for
-     * @param silentShardIds the shards that get only {@link #END_TIMEOUT_MILLIS}, to which it adds those that time out
+     * @param silentShardIds the shards that get only {@link #END_TIMEOUT_MILLIS}
+     * @param isFirst all shards get only that, since the caller polls again if one times out
      */
-    RunningRequestPoll(SessionScope session, ShardContext context, LongSet longRunningIds, BitSet silentShardIds) {
+    RunningRequestPoll(
+            SessionScope session,
+            ShardContext context,
+            LongSet longRunningIds,
+            BitSet silentShardIds,
+            boolean isFirst) {
         this.session = session;
         this.context = context;
         this.longRunningIds = longRunningIds;
         this.silentShardIds = silentShardIds;
+        responseTimeoutMillis = isFirst ? END_TIMEOUT_MILLIS : RESPONSE_TIMEOUT_MILLIS;
         searchId = context.createMessageId();
         startMillis = context.getMonotonicMillis();
     }
@@ -65,15 +73,23 @@ final class RunningRequestPoll {
     boolean checkFinished() {
         long elapsedMillis = context.getMonotonicMillis() - startMillis;
         for (ShardInfo shard : context.topology.getShards()) {
-            if (!runningIdsByShard.containsKey(shard.id())) {
-                if (elapsedMillis < (silentShardIds.get(shard.id()) ? END_TIMEOUT_MILLIS : RESPONSE_TIMEOUT_MILLIS)) {
-                    return false;
-                }
-                silentShardIds.set(shard.id());
+            if (!runningIdsByShard.containsKey(shard.id())
+                    && elapsedMillis < (silentShardIds.get(shard.id()) ? END_TIMEOUT_MILLIS : responseTimeoutMillis)) {
+                return false;
             }
         }
         return elapsedMillis >= END_TIMEOUT_MILLIS
                 || runningIdsByShard.values().stream().allMatch(longRunningIds::containsAll);
+    }
+
+    /** Returns the shards that have not responded, and were not silent. Call it before {@link #collectRunningIds}. */
+    BitSet collectTimedOutShardIds() {
+        BitSet shardIds = new BitSet();
+        context.topology
+                .getShards()
+                .forEach(shard -> shardIds.set(shard.id(), !runningIdsByShard.containsKey(shard.id())));
+        shardIds.andNot(silentShardIds);
+        return shardIds;
     }
 
     /** Returns the running requests by shard. A silent shard keeps those of {@code earlierIdsByShard}. */
