@@ -23,11 +23,13 @@ final class StatusPrinter {
         printMember(
                 out, "Blocked on", status.getBlockedOn().isEmpty() ? null : String.join(", ", status.getBlockedOn()));
         printMember(out, "Selector", describeSelector(status.json().path("selector")));
-        if (status.json().hasNonNull("tainted_requests")) {
-            printMember(out, "Marked requests", "%,d".formatted(status.getMarkedRequests()));
-            printMember(out, "Tainted requests", "%,d (including the marked)".formatted(status.getTaintedRequests()));
-            printMember(out, "Changed fields", "%,d".formatted(status.getChangedFields()));
-        }
+        printCount(out, "Marked requests", "%,d", status.json().path("marked_requests"));
+        printCount(
+                out,
+                "Tainted requests",
+                "%,d (including the marked)",
+                status.json().path("tainted_requests"));
+        printCount(out, "Changed fields", "%,d", status.json().path("changed_fields"));
         printMember(out, "Epoch", status.getEpoch());
         status.json().path("warnings").forEach(warning -> printMember(out, "Warning", warning.asString()));
     }
@@ -38,6 +40,10 @@ final class StatusPrinter {
                 .filter(member -> !member.getValue().isNull())
                 .map(member -> member.getKey() + " " + member.getValue())
                 .collect(Collectors.joining(", "));
+    }
+
+    private static void printCount(PrintWriter out, String name, String format, JsonNode count) {
+        printMember(out, name, count.isNumber() ? format.formatted(count.longValue()) : null);
     }
 
     private static void printMember(PrintWriter out, String name, @Nullable Object value) {

@@ -46,6 +46,7 @@ final class MetadataResumption {
                         new StreamMessage.Commit(
                                 commit.epoch(), repair.id(), repair.selector().getEndMillis()),
                         commit.attempt(),
+                        commit.counts().markedRequests(),
                         commit.counts().taintedRequests(),
                         null);
             }
@@ -108,7 +109,7 @@ final class MetadataResumption {
 
     private static Repair createRepair(CommittedRepair found) {
         StreamMessage.Commit commit = found.commit();
-        var counts = new TraceCounts(0, found.memberCount(), 0, 0);
+        var counts = new TraceCounts(found.markedCount(), found.memberCount(), 0, 0);
         return new Repair(
                 commit.repairId(),
                 found.part() != null
@@ -119,7 +120,7 @@ final class MetadataResumption {
                 0,
                 commit.selectorEndMillis(),
                 new Repair.Plan(counts, 0, null),
-                new Repair.Committed(commit.epoch(), found.attempt(), counts),
+                new Repair.Committed(commit.epoch(), found.attempt(), counts, true),
                 0,
                 null);
     }

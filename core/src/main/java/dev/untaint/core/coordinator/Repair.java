@@ -69,8 +69,13 @@ public record Repair(
     @Tag(1)
     public record Queued(long order, long maxTaintedRequests) implements State {}
 
+    /** If {@code isAdopted}, the commit was lost and taken over from a log group, and a count of 0 is unknown. */
     @Tag(2)
-    public record Committed(int epoch, Stamp attempt, TraceCounts counts) implements State {}
+    public record Committed(
+            int epoch,
+            Stamp attempt,
+            TraceCounts counts,
+            @Since(7) boolean isAdopted) implements State {}
 
     @Tag(3)
     public record Done(Committed commit, long changedFields, long longestHoldMillis, long doneMillis)

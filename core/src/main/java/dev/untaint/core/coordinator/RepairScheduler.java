@@ -213,7 +213,7 @@ final class RepairScheduler {
             keepPlanTraced(repair.id());
         } else if (attempt != null) {
             proposeCommand(new MetadataCommand.Commit(
-                    repair.id(), new Repair.Committed(run.getSetup().epoch(), attempt, counts)));
+                    repair.id(), new Repair.Committed(run.getSetup().epoch(), attempt, counts, false)));
         }
     }
 

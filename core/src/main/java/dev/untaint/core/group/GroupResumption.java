@@ -50,10 +50,11 @@ final class GroupResumption {
             var commit = state.getCommitsAfter(request.epoch() - 1).getFirst();
             PreparedRepair saved = state.findCommitted(request.epoch());
             repair = saved == null
-                    ? new CommittedRepair(commit, Stamp.ZERO, 0, null)
+                    ? new CommittedRepair(commit, Stamp.ZERO, 0, 0, null)
                     : new CommittedRepair(
                             commit,
                             saved.attempt(),
+                            request.firstBatch() == 0 ? saved.closure().countMarkedRequests() : 0,
                             saved.closure().batches().stream()
                                     .mapToLong(MemberBatch::size)
                                     .sum(),

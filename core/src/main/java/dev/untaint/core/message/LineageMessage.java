@@ -40,7 +40,15 @@ public sealed interface LineageMessage {
     @Tag(4)
     record MetadataStopped(LogReceipt receipt, String evidence) implements LineageMessage {}
 
-    /** {@code part} is absent if the sender does not hold the closure. */
+    /**
+     * {@code part} is absent if the sender does not hold the closure.
+     *
+     * @param markedCount 0 if it is unknown, or the request was not for the first batch
+     */
     record CommittedRepair(
-            StreamMessage.Commit commit, Stamp attempt, long memberCount, CopyPage.@Nullable ClosurePart part) {}
+            StreamMessage.Commit commit,
+            Stamp attempt,
+            long markedCount,
+            long memberCount,
+            CopyPage.@Nullable ClosurePart part) {}
 }

@@ -59,6 +59,10 @@ public record Closure(
                 .orElse(Long.MAX_VALUE));
     }
 
+    public long countMarkedRequests() {
+        return batches.stream().mapToLong(MemberBatch::countMarkedRequests).sum();
+    }
+
     /** Searches every batch, so bulk users build a hash set instead. */
     public boolean contains(long requestId) {
         for (MemberBatch batch : batches) {

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Members of a closure, immutable and sorted by id.
@@ -79,6 +80,12 @@ public final class MemberBatch {
 
     public int size() {
         return ids.size();
+    }
+
+    long countMarkedRequests() {
+        return IntStream.range(0, size())
+                .filter(index -> causes.get(index) == MARKED)
+                .count();
     }
 
     /** Returns a negative number if {@code id} is not in this batch. */

@@ -73,7 +73,8 @@ class MetadataStateTest {
     }
 
     private CommandResult commitRepair(long id) {
-        return state.apply(new MetadataCommand.Commit(id, new Repair.Committed(1, new Stamp(1, 1), TraceCounts.ZERO)));
+        return state.apply(
+                new MetadataCommand.Commit(id, new Repair.Committed(1, new Stamp(1, 1), TraceCounts.ZERO, false)));
     }
 
     @Test

@@ -17,6 +17,9 @@ import tools.jackson.databind.node.ObjectNode;
 public final class RepairStatusJson {
     private static final long EXPIRY_WARNING_MILLIS = Duration.ofDays(1).toMillis();
 
+    private static final List<String> COUNT_NAMES =
+            List.of("marked_requests", "tainted_requests", "changed_fields", "swept_fields", "effects");
+
     private RepairStatusJson() {}
 
     public static ObjectNode create(RepairStatus status, long nowMillis, List<String> activityWarnings) {
@@ -40,7 +43,15 @@ public final class RepairStatusJson {
         }
         List<String> warnings = new ArrayList<>(activityWarnings);
         SelectorResolver.describeDefaultStart(repair.selector()).ifPresent(warnings::add);
-        if (plan != null && status.counts().markedRequests() == 0 && status.phase() != RepairStatus.Phase.TRACING) {
+        if (commit != null && commit.isAdopted()) {
+            COUNT_NAMES.stream()
+                    .filter(name -> json.required(name).longValue() == 0)
+                    .forEach(json::putNull);
+            warnings.add("the repair was taken over from a log group after an accepted loss, so some counts are"
+                    + " unknown; its summary and lists count what the history still has");
+        } else if (plan != null
+                && status.counts().markedRequests() == 0
+                && status.phase() != RepairStatus.Phase.TRACING) {
             warnings.add("the selector matches no command, or only commands that are already undone");
         }
         switch (repair.state()) {

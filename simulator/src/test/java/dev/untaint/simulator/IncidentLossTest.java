@@ -1,0 +1,98 @@
+package dev.untaint.simulator;
+
+import static dev.untaint.simulator.Scenario.A;
+import static dev.untaint.simulator.Scenario.B;
+import static dev.untaint.simulator.Scenario.FORGER;
+import static dev.untaint.simulator.Scenario.GET;
+import static dev.untaint.simulator.Scenario.USER;
+import static dev.untaint.simulator.Scenario.call;
+import static dev.untaint.simulator.Scenario.set;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.core.coordinator.Repair;
+import dev.untaint.simulator.cluster.Cluster;
+import dev.untaint.simulator.cluster.GroupBackup;
+import dev.untaint.simulator.environment.SimulatedStore;
+import dev.untaint.simulator.workload.EffectSink;
+import dev.untaint.simulator.workload.EffectType;
+import dev.untaint.simulator.workload.Instruction;
+import dev.untaint.simulator.workload.Program;
+import dev.untaint.simulator.workload.Responder;
+import org.junit.jupiter.api.Test;
+
+/** A containment or a repair that survives an accepted loss. */
+class IncidentLossTest {
+    private final Scenario scenario = new Scenario();
+    private final Cluster cluster = scenario.getCluster();
+    private final Responder responder = scenario.getSimulation().getResponder();
+    private final EffectSink sink = scenario.getSimulation().getSink();
+
+    @Test
+    void effectStaysHeldIfItsTaintedReadIsLost() {
+        scenario.runCommand(FORGER, B, set(999));
+        containForger();
+        GroupBackup backup = GroupBackup.create(cluster, 1);
+        scenario.runCommand(USER, A, call(Program.createQuery(B, GET)), new Instruction.Emit(EffectType.PAYOUT, 0));
+        scenario.runFor(3_000);
+
+        restoreAndAcceptLoss(backup);
+        // A shard checks its held effects again after a restart.
+        scenario.getShard(A).getProcess().crash();
+        scenario.getShard(A).restart(SimulatedStore.Recovery.INTACT);
+        scenario.waitUntilServing(A);
+        scenario.runFor(15_000);
+
+        assertThat(sink.getDeliveries()).as("executed effects").isEmpty();
+        assertThat(responder.listContainmentStatuses().getFirst().heldEffects()).isOne();
+        assertThat(responder.listContainmentStatuses().getFirst().lossMillis()).isNotNull();
+        scenario.runCommand(USER, A, new Instruction.Emit(EffectType.PAYOUT, 0));
+        scenario.runFor(5_000);
+        assertThat(sink.getDeliveries()).as("effects of later requests").hasSize(1);
+    }
+
+    @Test
+    void laterContainmentHoldsNoCleanEffectFromBeforeTheLoss() {
+        GroupBackup backup = GroupBackup.create(cluster, 1);
+        scenario.runCommand(USER, B, set(1));
+        scenario.runCommand(USER, A, new Instruction.Emit(EffectType.PAYOUT, 70_000));
+        restoreAndAcceptLoss(backup);
+
+        containForger();
+
+        assertThat(sink.getDeliveries()).isEmpty();
+        scenario.waitUntil("the effect is executed", () -> !sink.getDeliveries().isEmpty());
+    }
+
+    @Test
+    void adoptedRepairKeepsItsRequestCounts() {
+        scenario.runCommand(FORGER, B, set(999));
+        scenario.runCommand(USER, B, GET, set(1));
+        scenario.runFor(2_000);
+        GroupBackup backup = GroupBackup.create(cluster, 0);
+        scenario.startRepair(20_000);
+        scenario.waitForDone();
+
+        restoreAndAcceptLoss(backup);
+
+        Repair repair = cluster.getDurableState().getRepairs().getFirst();
+        assertThat(repair.findCommit().counts().markedRequests())
+                .as("markedRequests")
+                .isOne();
+        assertThat(repair.findCommit().counts().taintedRequests()).isEqualTo(2);
+        assertThat(repair.findCommit().isAdopted()).isTrue();
+    }
+
+    private void containForger() {
+        responder.containPrincipal(FORGER, () -> {});
+        scenario.waitUntil("the containment is in force", () -> responder.isInForce(FORGER));
+    }
+
+    private void restoreAndAcceptLoss(GroupBackup backup) {
+        backup.restore();
+        scenario.runFor(20_000);
+        backup.acceptLoss();
+        scenario.waitUntilServing(A);
+        scenario.waitUntilServing(B);
+        scenario.runFor(15_000);
+    }
+}
