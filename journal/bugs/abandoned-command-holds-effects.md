@@ -14,4 +14,11 @@ A shard cannot tell them apart. So if it executes the effect in the first, it mu
 **Tests.** `DependencyCheckTest.effectIsExecutedAlthoughAClientHasAbandonedAKeyedCommand` and `unrelatedEffectIsExecutedWhileARunningRequestHasTooManyDependents` are expected failures.
 
 **A compromised service** can exceed the same limits by reporting requests that never end. Ignoring such a report would release tainted effects when an honest shard has that many.
-`effectIsExecutedWhileAnotherServiceReportsFalseRunningRequests` is an expected failure.
+`effectIsExecutedWhileAnotherServiceReportsFalseRunningRequests` is an expected failure. Two attempts made it pass in the simulator, and were reverted:
+
+| attempt | result |
+|---|---|
+| Ignore a report with over 16,384 ids | One id still held an unrelated effect: that of the service's own ended request, which had sent 16,385 children. |
+| Also hold only the known dependents when the search exceeds a limit | An effect was executed that depended on an honest running request with that many children. |
+
+No check of the report can help, since the service can really keep such a request running. Only the backward search could clear the unrelated effects.
