@@ -48,7 +48,7 @@ public record Containment(
     }
 
     /**
-     * Returns whether the loss that was accepted at {@code lossMillis}, or 0 for none, may include the reason of a hold.
+     * Returns whether the loss accepted at {@code lossMillis}, or 0 for none, may include the reason of a hold.
      * Of a replaced containment, only the search start is known.
      */
     public boolean mayPrecedeLoss(long lossMillis) {
