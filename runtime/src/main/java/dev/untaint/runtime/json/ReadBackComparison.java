@@ -18,7 +18,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,13 +45,31 @@ final class ReadBackComparison {
         }
     };
 
+    private static final ClassValue<Map<String, AnnotatedMember>> ACCESSORS = new ClassValue<>() {
+        @Override
+        protected Map<String, AnnotatedMember> computeValue(Class<?> type) {
+            return describeBean(type).findProperties().stream()
+                    .filter(BeanPropertyDefinition::couldSerialize)
+                    .collect(Collectors.toMap(
+                            BeanPropertyDefinition::getInternalName,
+                            BeanPropertyDefinition::getAccessor,
+                            (first, _) -> first));
+        }
+    };
+
     /** Back references form cycles. */
     private final Set<Object> visitedObjects = Collections.newSetFromMap(new IdentityHashMap<>());
 
+    /** Reading sets a back reference to one of these, even if the value has none. */
+    private final Set<Object> visitedCopies = Collections.newSetFromMap(new IdentityHashMap<>());
+
     /** Returns the member or class whose state the copy lacks, or null if it has all state. */
     @Nullable String findLostState(@Nullable Object value, @Nullable Object copy) {
-        if (value == null || copy instanceof JsonNode || Objects.deepEquals(value, copy)) {
+        if (copy instanceof JsonNode || Objects.deepEquals(value, copy)) {
             return null;
+        }
+        if (value == null) {
+            return copy == null || isEmpty(copy) || visitedCopies.contains(copy) ? null : "null";
         }
         List<?> elements = listElements(value, value instanceof Set);
         List<?> copiedElements = listElements(copy, value instanceof Set);
@@ -59,15 +80,15 @@ final class ReadBackComparison {
                     .findFirst()
                     .orElse(null);
         }
-        if (hasFewerElements(value, copiedElements)) {
+        if (hasOtherElementCount(value, copiedElements)) {
             return value.getClass().getSimpleName();
         }
         if (copy == null) {
             // @JsonInclude leaves these out.
-            boolean isEmpty = (elements != null && elements.isEmpty())
-                    || EMPTY_VALUES.contains(value)
-                    || (value.getClass().isArray() && Array.getLength(value) == 0);
-            return isEmpty ? null : value.getClass().getSimpleName();
+            return isEmpty(value) ? null : value.getClass().getSimpleName();
+        }
+        if (areDifferentNumbers(value, copy)) {
+            return value.getClass().getSimpleName();
         }
         if (value instanceof BigDecimal number && copy instanceof BigDecimal other && number.compareTo(other) == 0) {
             return null;
@@ -75,18 +96,38 @@ final class ReadBackComparison {
         if (value.getClass() != copy.getClass()) {
             return isUntyped(copy) ? null : value.getClass().getSimpleName();
         }
+        visitedCopies.add(copy);
         return visitedObjects.add(value) ? findLostField(value, copy) : null;
     }
 
-    /** Empty elements do not count, since {@code @JsonInclude} can omit them. */
-    private boolean hasFewerElements(Object value, @Nullable List<?> copiedElements) {
+    private static boolean isEmpty(Object value) {
+        return switch (value) {
+            case Optional<?> optional -> optional.isEmpty();
+            case Collection<?> collection -> collection.isEmpty();
+            case Map<?, ?> map -> map.isEmpty();
+            default -> EMPTY_VALUES.contains(value) || (value.getClass().isArray() && Array.getLength(value) == 0);
+        };
+    }
+
+    private static boolean areDifferentNumbers(Object value, Object copy) {
+        try {
+            return Stream.of(value, copy).allMatch(number -> number instanceof Number && isJdkClass(number.getClass()))
+                    && new BigDecimal(value.toString()).compareTo(new BigDecimal(copy.toString())) != 0;
+        } catch (NumberFormatException _) {
+            return true; // One is NaN or infinite.
+        }
+    }
+
+    /** Empty elements may be missing, since {@code @JsonInclude} can omit them. */
+    private boolean hasOtherElementCount(Object value, @Nullable List<?> copiedElements) {
         Object container = value instanceof Map<?, ?> map ? map.values() : value;
         return copiedElements != null
                 && container instanceof Collection<?> elements
-                && elements.stream()
-                                .filter(element -> findLostState(element, null) != null)
-                                .count()
-                        > copiedElements.size();
+                && (elements.size() < copiedElements.size()
+                        || elements.stream()
+                                        .filter(element -> findLostState(element, null) != null)
+                                        .count()
+                                > copiedElements.size());
     }
 
     /** A member of type {@code Object} reads back as one of these. */
@@ -138,6 +179,12 @@ final class ReadBackComparison {
         Class<?> valueType = value.getClass();
         try {
             if (isJdkClass(valueType)) {
+                if (value instanceof AtomicReference<?> reference) {
+                    return findLostState(reference.get(), ((AtomicReference<?>) copy).get());
+                }
+                if (value instanceof AtomicBoolean || value instanceof CharSequence) {
+                    return value.toString().equals(copy.toString()) ? null : valueType.getSimpleName();
+                }
                 boolean definesEquals =
                         valueType.getMethod("equals", Object.class).getDeclaringClass() != Object.class;
                 return definesEquals ? valueType.getSimpleName() : null;
@@ -148,7 +195,7 @@ final class ReadBackComparison {
                     if (isState(field)
                             && !ignoredNames.contains(field.getName())
                             && field.trySetAccessible()
-                            && findLostState(field.get(value), field.get(copy)) != null) {
+                            && isFieldLost(field, value, copy)) {
                         return type.getSimpleName() + "." + field.getName();
                     }
                 }
@@ -159,11 +206,26 @@ final class ReadBackComparison {
         }
     }
 
+    private boolean isFieldLost(Field field, Object owner, Object copiedOwner) throws IllegalAccessException {
+        Object value = field.get(owner);
+        Object copy = field.get(copiedOwner);
+        AnnotatedMember accessor = ACCESSORS.get(owner.getClass()).get(field.getName());
+        if (accessor != null && (value == null || isEmpty(value)) && !Objects.equals(value, copy)) {
+            // A getter may return a default instead.
+            accessor.fixAccess(true);
+            return findLostState(accessor.getValue(owner), accessor.getValue(copiedOwner)) != null;
+        }
+        return (copy == null && (value instanceof Number || value instanceof Boolean))
+                || findLostState(value, copy) != null;
+    }
+
+    private static BeanDescription describeBean(Class<?> type) {
+        return JsonCodec.MAPPER._serializationContext().introspectBeanDescription(JsonCodec.MAPPER.constructType(type));
+    }
+
     /** Returns the fields for which an annotation says that they are left out, or how they are written. */
     private static Set<String> listDeclaredNames(Class<?> type) {
-        BeanDescription bean = JsonCodec.MAPPER
-                ._serializationContext()
-                .introspectBeanDescription(JsonCodec.MAPPER.constructType(type));
+        BeanDescription bean = describeBean(type);
         Set<String> names = new HashSet<>(bean.getIgnoredPropertyNames());
         for (BeanPropertyDefinition property : bean.findProperties()) {
             AnnotatedMember member = property.getAccessor();

@@ -1,6 +1,7 @@
 package dev.untaint.runtime.json;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,6 +15,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -63,7 +65,7 @@ public final class UnknownMembers {
     private static final ObjectReader TREE_READER =
             JsonCodec.MAPPER.readerFor(JsonNode.class).without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES);
 
-    /** Reports each member that no annotation names, whatever {@code ignoreUnknown} says. */
+    /** Reports each member that no annotation names, whatever {@code ignoreUnknown} says. Writes each member, whatever {@code @JsonInclude} says. */
     private static final JsonMapper NAMING_MAPPER = JsonCodec.MAPPER
             .rebuild()
             .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
@@ -74,6 +76,11 @@ public final class UnknownMembers {
                 public JsonIgnoreProperties.Value findPropertyIgnoralByName(
                         MapperConfig<?> config, Annotated annotated) {
                     return super.findPropertyIgnoralByName(config, annotated).withoutIgnoreUnknown();
+                }
+
+                @Override
+                public JsonInclude.Value findPropertyInclusion(MapperConfig<?> config, Annotated annotated) {
+                    return JsonInclude.Value.empty();
                 }
             })
             .build();
@@ -125,7 +132,8 @@ public final class UnknownMembers {
             JsonNode target = readTree(json);
             UnknownMembers members = new UnknownMembers(storedJson, type);
             members.collect(readTree(storedJson), readTree(knownJson), target);
-            members.collectInDisplacedObjects();
+            members.collectInDisplacedObjects(
+                    members.removedObjectNames.isEmpty() ? Set.of() : listOmittedNames(List.of(knownJson, json), type));
             List<String> lostNames = members.retainUndeclared(members.lostNames);
             if (!lostNames.isEmpty()) {
                 onLoss.accept(new TreeSet<>(lostNames));
@@ -134,6 +142,22 @@ public final class UnknownMembers {
         } catch (JacksonException _) {
             return json; // The stored value has another type.
         }
+    }
+
+    /** Returns the names that {@code @JsonInclude} has omitted from some object of {@code documents}. */
+    private static Set<String> listOmittedNames(List<byte[]> documents, Class<?> type) {
+        Map<String, Integer> counts = new HashMap<>();
+        for (byte[] json : documents) {
+            countNames(NAMING_MAPPER.valueToTree(JsonCodec.decode(json, type)), 1, counts);
+            countNames(readTree(json), -1, counts);
+        }
+        counts.values().removeIf(count -> count <= 0);
+        return counts.keySet();
+    }
+
+    private static void countNames(JsonNode node, int increment, Map<String, Integer> counts) {
+        node.propertyNames().forEach(name -> counts.merge(name, increment, Integer::sum));
+        node.forEach(child -> countNames(child, increment, counts));
     }
 
     private static Set<String> listUndeclaredNames(byte[] json, Class<?> type) {
@@ -249,15 +273,21 @@ public final class UnknownMembers {
 
     /**
      * An equal object at another path may be the displaced one or a new one, so no member can follow it. Likewise, any
-     * changed object with the names of a removed one may be that object.
+     * changed object with the names of a removed one may be that object. Objects of one type can differ in {@code omittedNames}.
      */
-    private void collectInDisplacedObjects() {
+    private void collectInDisplacedObjects(Set<String> omittedNames) {
+        UnaryOperator<Set<String>> removeOmitted = names ->
+                names.stream().filter(name -> !omittedNames.contains(name)).collect(Collectors.toSet());
+        Set<Set<String>> removedNames =
+                removedObjectNames.stream().map(removeOmitted).collect(Collectors.toSet());
         Set<Set<String>> uncertainNames = changedObjects.stream()
                 .map(UnknownMembers::getNames)
-                .filter(removedObjectNames::contains)
+                .map(removeOmitted)
+                .filter(removedNames::contains)
                 .collect(Collectors.toSet());
         for (DisplacedObject displaced : displacedObjects) {
-            if (changedObjects.contains(displaced.known) || uncertainNames.contains(getNames(displaced.known))) {
+            if (changedObjects.contains(displaced.known)
+                    || uncertainNames.contains(removeOmitted.apply(getNames(displaced.known)))) {
                 lostNames.addAll(listUnknownNames(displaced.stored, displaced.known));
             }
         }

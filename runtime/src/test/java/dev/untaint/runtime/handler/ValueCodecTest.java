@@ -3,10 +3,12 @@ package dev.untaint.runtime.handler;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonBackReference;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonManagedReference;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
@@ -14,6 +16,7 @@ import dev.untaint.api.HandlerFailedException;
 import dev.untaint.api.UntaintException;
 import dev.untaint.api.ValueType;
 import dev.untaint.core.record.Value;
+import dev.untaint.runtime.json.StoredJson;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
@@ -34,8 +37,15 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
 
 class ValueCodecTest {
     record Name(@JsonValue String text) {
@@ -190,6 +200,86 @@ class ValueCodecTest {
     void refusesAContainerWithoutAGetterWhoseDefaultHasAnotherClass() {
         assertRefused(Cart.class, new Cart().fill(List.of("boots"), Map.of()), "Cart.items");
         assertRefused(Cart.class, new Cart().fill(List.of(), Map.of("boots", 2)), "Cart.counts");
+    }
+
+    @TestFactory
+    Stream<DynamicTest> refusesAChangeOfAFieldWithoutAGetter() {
+        Map<String, Consumer<Profile>> changes = Map.of(
+                "cents", profile -> profile.cents.set(500),
+                "isLocked", profile -> profile.isLocked.set(true),
+                "country", profile -> profile.country.set("NO"),
+                "notes", profile -> profile.notes.append("late"),
+                "coupon", profile -> profile.coupon = null,
+                "roles", profile -> profile.roles = List.of(),
+                "limit", profile -> profile.limit = 0L,
+                "ratio", profile -> profile.ratio = Double.NaN);
+        assertThat(readBack(ValueType.json(Profile.class), new Profile()).owner).isEqualTo("ada");
+        return DynamicTest.stream(changes.keySet().stream(), name -> name, name -> {
+            Profile profile = new Profile();
+            changes.get(name).accept(profile);
+            assertRefused(Profile.class, profile, "Profile." + name);
+        });
+    }
+
+    @TestFactory
+    Stream<DynamicTest> refusesACallInputThatWouldChange() {
+        Preferences withoutChannels = new Preferences();
+        withoutChannels.channels = List.of();
+        Preferences withoutCoupon = new Preferences();
+        withoutCoupon.coupon = null;
+        Preferences withDecimal = new Preferences();
+        withDecimal.details = Map.of("rate", new BigDecimal("1234.123456789012345678"));
+        var inputs = Map.of("channels", withoutChannels, "coupon", withoutCoupon, "details", withDecimal);
+        return DynamicTest.stream(
+                inputs.keySet().stream(),
+                name -> name,
+                name -> assertThatThrownBy(() -> StoredJson.encodeCallInput(inputs.get(name), Preferences.class))
+                        .hasMessageContaining("Preferences." + name));
+    }
+
+    @Test
+    void storesUntypedNumbersAGettersDefaultAndAnUnsetBackReference() {
+        Preferences preferences = new Preferences();
+        preferences.details = Map.of("decimal", new BigDecimal("19.90"), "float", 0.1f, "long", 5L);
+        preferences.override = new Preferences();
+
+        Preferences copy = readBack(ValueType.json(Preferences.class), preferences);
+
+        assertThat(copy.details).isEqualTo(Map.of("decimal", 19.9, "float", 0.1, "long", 5));
+        assertThat(copy.override.parent).isSameAs(copy);
+        assertThat(copy.language).isEqualTo("en");
+    }
+
+    /** Only {@code owner} is in its JSON. */
+    static final class Profile {
+        public String owner = "ada";
+        final AtomicLong cents = new AtomicLong();
+        final AtomicBoolean isLocked = new AtomicBoolean();
+        final AtomicReference<String> country = new AtomicReference<>();
+        final StringBuilder notes = new StringBuilder();
+        String coupon = "WELCOME";
+        List<String> roles = List.of("buyer");
+        Long limit;
+        double ratio;
+    }
+
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    static final class Preferences {
+        public List<String> channels = List.of("email", "sms");
+        public String coupon = "WELCOME";
+        public Map<String, Object> details = Map.of();
+
+        @JsonManagedReference
+        public Preferences override;
+
+        @JsonBackReference
+        public Preferences parent;
+
+        String language;
+
+        public String getLanguage() {
+            return language == null ? "en" : language;
+        }
     }
 
     @Test

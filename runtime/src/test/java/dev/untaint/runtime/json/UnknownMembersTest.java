@@ -35,6 +35,33 @@ class UnknownMembersTest {
 
     record Batch(List<Payout> payouts) {}
 
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record Parcel(long id, String pickupCode, String trackingCode) {}
+
+    record Event(long id, String text) {}
+
+    record Depot(long id, List<Parcel> open, List<Parcel> shipped, List<Event> events) {}
+
+    @Test
+    void reportsAMemberOfAMovedObjectWhoseTypeOmitsNulls() {
+        assertThat(listLostNames(new Depot(1, List.of(), List.of(new Parcel(7, null, "T")), List.of())))
+                .containsExactly("tax");
+    }
+
+    @Test
+    void acceptsARemovalBesideANewObjectOfAnotherTypeWithACommonName() {
+        assertThat(listLostNames(new Depot(1, List.of(), List.of(), List.of(new Event(7, "cancelled")))))
+                .isEmpty();
+    }
+
+    private static List<String> listLostNames(Depot written) {
+        byte[] stored = """
+                {"id":1,"open":[{"id":7,"pickupCode":"P","tax":19}],"shipped":[],"events":[]}""".getBytes(UTF_8);
+        List<String> names = new ArrayList<>();
+        UnknownMembers.copy(stored, StoredJson.encode(written, Depot.class), Depot.class, names::addAll);
+        return names;
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             {'owner':'a','tip':1.10}                  | {'owner':'b'}            | {'owner':'b','tip':1.10}
