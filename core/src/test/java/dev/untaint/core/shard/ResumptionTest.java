@@ -236,6 +236,40 @@ class ResumptionTest extends ShardFixture {
     }
 
     @Test
+    void calleeResumesWithItsFirstInputIfAnAddedMemberHasReorderedASet() {
+        assertThat(resumeCallee("[{'id':10},{'id':1}]", "[{'id':1,'note':null},{'id':10,'note':null}]"))
+                .isEqualTo("[{'id':10},{'id':1}]");
+    }
+
+    @Test
+    void calleeResumesWithTheAddedMembersOfAnInputInTheSameOrder() {
+        assertThat(resumeCallee("{'id':1}", "{'id':1,'tags':[]}")).isEqualTo("{'id':1,'tags':[]}");
+    }
+
+    /** Returns the input that the callee's handler gets in the second attempt. */
+    private String resumeCallee(String firstInput, String secondInput) {
+        service.define("callee", createAdd(1, SLEEP), createAdd(10, DONE));
+        receiveFromRemote(createCalleeAttempt(firstInput));
+        crashAfterNextAppend();
+        receiveFromRemote(createCalleeAttempt(secondInput));
+        advance(500);
+
+        assertValue("k", 11);
+        byte[] input = service.invocations.stream()
+                .filter(invocation -> invocation.handler().equals("callee"))
+                .toList()
+                .get(1)
+                .input();
+        return new String(input, StandardCharsets.UTF_8).replace('"', '\'');
+    }
+
+    private CallMessage.ResumableInvoke createCalleeAttempt(String input) {
+        byte[] json = input.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
+        var invoke = new CallMessage.Invoke(1, delivery.request(), 0, "0", "k", "callee", false, true, json, 1, 0);
+        return new CallMessage.ResumableInvoke(invoke, 0, 50, null);
+    }
+
+    @Test
     void calleeWithoutOpsKeepsItsOutputAfterADeployment() {
         service.define("callee", _ -> createReturn("disabled"));
         var invoke = new CallMessage.Invoke(1, delivery.request(), 0, "0", "k", "callee", false, true, NO_INPUT, 1, 0);

@@ -35,6 +35,9 @@ final class Attempt {
     /** The seed of the call's randomness, or 0 before its first step. */
     long randomSeed;
 
+    /** The input of the first attempt, if the handler must get it in place of this attempt's. */
+    byte @Nullable [] firstInput;
+
     long lastStepMillis;
 
     /** The cluster has repeated this attempt of a client's command. The client has not. */

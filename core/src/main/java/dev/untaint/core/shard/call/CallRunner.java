@@ -103,8 +103,9 @@ public final class CallRunner {
             if (attempt != null) {
                 attempt.randomSeed = seed;
             }
-            call.execution = context.code.createExecution(new Invocation(
-                    call.request, call.path, call.key, call.handler, call.input, seed, call.attempt != null));
+            byte[] input = attempt != null && attempt.firstInput != null ? attempt.firstInput : call.input;
+            call.execution = context.code.createExecution(
+                    new Invocation(call.request, call.path, call.key, call.handler, input, seed, call.attempt != null));
         }
         return call.execution;
     }

@@ -18,6 +18,7 @@ import dev.untaint.core.step.StepResult;
 import dev.untaint.core.step.StepSink;
 import dev.untaint.core.store.JournalLayout;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -117,8 +118,20 @@ final class Reexecution {
                 long seed =
                         Objects.requireNonNull(first.details().resumePoint()).randomSeed();
                 attempt.randomSeed = seed != 0 ? seed : Digests.deriveSeed(call.request.id(), call.path);
+                restoreReorderedInput(first.details().calleeInput());
                 runStep(new Step(first, 0, List.of()));
             }
+        }
+    }
+
+    /**
+     * A resumed caller encodes the input again, and an added member can reorder its sets. An input in the same order
+     * stays, since the handler may expect an added member to be empty and not null.
+     */
+    private void restoreReorderedInput(byte @Nullable [] firstInput) {
+        if (firstInput != null
+                && !Arrays.equals(DefaultMembers.removeFrom(firstInput), DefaultMembers.removeFrom(call.input))) {
+            attempt.firstInput = firstInput;
         }
     }
 

@@ -257,10 +257,11 @@ final class StepRecorder {
                         digest,
                         incomplete ? List.of() : fields,
                         recordIndex == 0 && output == null ? attempt.randomSeed : 0);
+        boolean needsInput = trackingEnabled || (attempt != null && output == null);
         boolean hasEmits = output == null || output.outcome() == Outcome.OK;
         return new StepDetails(
                 call.transcript.stepIndex,
-                recordIndex == 0 && !call.isRoot() && trackingEnabled ? call.input : null,
+                recordIndex == 0 && !call.isRoot() && needsInput ? call.input : null,
                 incomplete ? List.of() : suspensions,
                 incomplete,
                 output == null ? null : output.outcome(),
