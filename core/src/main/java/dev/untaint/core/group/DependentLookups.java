@@ -4,12 +4,15 @@ import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.message.BoundedIds;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.repair.Closure;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -20,7 +23,13 @@ final class DependentLookups {
     /** Further lookups are dropped, and their requesters repeat them. */
     private static final int MAX_RUNNING_LOOKUPS = 16;
 
-    private record Lookup(int hostNodeId, int shardId, long lookupId, int epoch, DependentSearch search) {}
+    /** The requester has abandoned its lookup by then. */
+    private static final long SEARCH_TIMEOUT_MILLIS = 3_000;
+
+    private record Lookup(
+            int hostNodeId, int shardId, long lookupId, int epoch, BooleanSupplier isExpired, DependentSearch search) {}
+
+    private record QueuedSearch(Lookup lookup, Supplier<BoundedIds> task) {}
 
     /** {@code dependents} is complete unless the search has stopped at a member's put. */
     private record PartialResult(Lookup lookup, BoundedIds dependents, Set<Stamp> checkedRunIds) {}
@@ -29,6 +38,8 @@ final class DependentLookups {
     private final Collection<TraceRun> runs;
     private final Set<Integer> runningRequesterIds = new HashSet<>();
     private final List<PartialResult> partialResults = new ArrayList<>();
+    private final Queue<QueuedSearch> queuedSearches = new ArrayDeque<>();
+    private final List<Lookup> searchingLookups = new ArrayList<>();
 
     DependentLookups(GroupTerm term, Collection<TraceRun> runs) {
         this.term = term;
@@ -36,6 +47,9 @@ final class DependentLookups {
     }
 
     void onLookup(int shardId, StreamMessage.DependentLookup lookup) {
+        // A search that fails to read the history has no callback.
+        searchingLookups.removeIf(searching -> searching.isExpired.getAsBoolean());
+        submitQueuedSearches();
         if (term.state.getPolicy().containments().isEmpty()
                 || lookup.requestIds().length > BoundedIds.MAX_COUNT
                 || runningRequesterIds.size() >= MAX_RUNNING_LOOKUPS
@@ -53,21 +67,40 @@ final class DependentLookups {
             runningRequesterIds.remove(shardId);
             return;
         }
+        long deadlineMillis = term.node.getMonotonicMillis() + SEARCH_TIMEOUT_MILLIS;
+        BooleanSupplier isExpired = () -> term.node.getMonotonicMillis() >= deadlineMillis;
         var search = new DependentSearch(
-                state.getHistory(), state.getLayout().getTopology(), state.getEpoch(), lookup.maxIdMillis());
+                state.getHistory(), state.getLayout().getTopology(), state.getEpoch(), lookup.maxIdMillis(), isExpired);
         List<Closure> closures = state.getClosures();
-        submitSearch(
-                new Lookup(hostNodeId, shardId, lookup.lookupId(), state.getEpoch(), search),
+        enqueueSearch(
+                new Lookup(hostNodeId, shardId, lookup.lookupId(), state.getEpoch(), isExpired, search),
                 // An undone request cannot resume, although its shard may still have its journal.
                 () -> search.findDependents(Arrays.stream(lookup.requestIds())
                         .filter(id -> closures.stream().noneMatch(closure -> closure.contains(id)))
                         .toArray()));
     }
 
+    private void enqueueSearch(Lookup lookup, Supplier<BoundedIds> task) {
+        queuedSearches.add(new QueuedSearch(lookup, task));
+        submitQueuedSearches();
+    }
+
+    /** Leaves half of the background threads to tracers and fetches. */
+    private void submitQueuedSearches() {
+        int maxSearchCount = Math.max(1, term.node.environment().background().getParallelism() / 2);
+        while (searchingLookups.size() < maxSearchCount && !queuedSearches.isEmpty()) {
+            QueuedSearch next = queuedSearches.remove();
+            submitSearch(next.lookup, next.task);
+        }
+    }
+
     private void submitSearch(Lookup lookup, Supplier<BoundedIds> task) {
+        searchingLookups.add(lookup);
         term.submitRead(
                 task,
                 dependents -> {
+                    searchingLookups.remove(lookup);
+                    submitQueuedSearches();
                     if (dependents.exceedsLimit() || !lookup.search.hasOverwrites()) {
                         sendResult(lookup, dependents);
                     } else {
@@ -104,7 +137,7 @@ final class DependentLookups {
             isChecked &= result.checkedRunIds.contains(runId);
         }
         if (isChecked && lookup.search.hasMemberOverwrites()) {
-            submitSearch(lookup, lookup.search::resumeSearch);
+            enqueueSearch(lookup, lookup.search::resumeSearch);
         } else if (isChecked) {
             sendResult(lookup, result.dependents);
         }

@@ -1,7 +1,8 @@
 package dev.untaint.core.group;
 
 import dev.untaint.core.cluster.Topology;
-import dev.untaint.core.history.FieldVersions;
+import dev.untaint.core.group.FieldAccessReader.Access;
+import dev.untaint.core.group.FieldAccessReader.StepAccesses;
 import dev.untaint.core.history.History;
 import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.history.Index;
@@ -20,7 +21,8 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 
 /**
@@ -50,6 +52,9 @@ final class DependentSearch {
     private record Overwrite(FieldId id, long offset, long requestId, int skipCount) {}
 
     private final History history;
+    private final HistoryReader reader;
+    private final FieldAccessReader accessReader;
+    private final BooleanSupplier isExpired;
     private final Topology topology;
     private final int epoch;
     private final long maxIdMillis;
@@ -66,8 +71,12 @@ final class DependentSearch {
     private int readRecordCount;
     private int readAddCount;
 
-    DependentSearch(History history, Topology topology, int epoch, long maxIdMillis) {
+    /** Once {@code isExpired} returns true, the search ends as if it had exceeded a limit. */
+    DependentSearch(History history, Topology topology, int epoch, long maxIdMillis, BooleanSupplier isExpired) {
         this.history = history;
+        reader = history.createReader();
+        accessReader = new FieldAccessReader(reader, topology);
+        this.isExpired = isExpired;
         this.topology = topology;
         this.epoch = epoch;
         this.maxIdMillis = maxIdMillis;
@@ -117,38 +126,42 @@ final class DependentSearch {
 
     private void followRequest(long requestId) {
         long fromOffset = history.findFirstOffset(Ids.getTimeMillis(requestId));
-        visitSteps(Index.REQUEST, Terms.ofRequest(requestId), fromOffset, endOffset, (stored, step) -> {
-            if (step.request().id() == requestId) {
-                for (Op op : step.ops()) {
-                    if (op instanceof Op.Send send) {
-                        addRequest(send.childId());
-                    } else if (op instanceof Op.Write write) {
-                        long keyTerm =
-                                Terms.ofKey(topology.getShard(stored.shardId()).service(), step.key());
-                        FieldId id = new FieldId(keyTerm, step.key(), write.field(), affectsAdds(write));
-                        followWrite(id, stored.offset(), 0);
-                        if (write instanceof Op.Put && !id.includesAdds && !(write.after() instanceof Value.Bytes)) {
-                            checkPreviousWrite(id, stored);
-                        }
-                    }
-                }
+        visitOffsets(Index.REQUEST, Terms.ofRequest(requestId), fromOffset, endOffset, offset -> {
+            StoredRecord stored = reader.readRecord(offset);
+            if (stored != null
+                    && stored.record() instanceof StreamRecord.Step step
+                    && step.request().id() == requestId) {
+                followStep(topology.getShard(stored.shardId()).service(), offset, step);
             }
-            return true;
         });
     }
 
-    /** Undoing {@code put} can restore a tainted value to which no add applies. */
-    private void checkPreviousWrite(FieldId id, StoredRecord put) {
-        HistoryReader reader = history.createReader();
-        String service = topology.getShard(put.shardId()).service();
-        FieldVersions.FieldVersion version =
-                new FieldVersions(reader, topology, service, id.key, id.field).findVersionBefore(put.offset());
-        StoredRecord previous = version == null ? null : reader.readRecord(version.offset());
-        if (previous != null && previous.record() instanceof StreamRecord.Step step && !hasOperation(id, step)) {
-            overwrites.add(
-                    new Overwrite(id.withAdds(), put.offset(), step.request().id(), 0));
-        } else if (previous != null) {
-            followWrite(id.withAdds(), put.offset(), 0);
+    private void followStep(String service, long offset, StreamRecord.Step step) {
+        long keyTerm = Terms.ofKey(service, step.key());
+        for (Op op : step.ops()) {
+            if (op instanceof Op.Send send) {
+                addRequest(send.childId());
+            } else if (op instanceof Op.Write write && !exceedsLimit()) {
+                FieldId id = new FieldId(keyTerm, step.key(), write.field(), affectsAdds(write));
+                followWrite(id, offset, 0);
+                if (write instanceof Op.Put && !id.includesAdds && !(write.after() instanceof Value.Bytes)) {
+                    checkPreviousWrite(service, id, offset);
+                }
+            }
+        }
+    }
+
+    /** Undoing the put at {@code putOffset} can restore a tainted value to which no add applies. */
+    private void checkPreviousWrite(String service, FieldId id, long putOffset) {
+        long offset = accessReader.findPreviousWrite(service, id.key, id.field, putOffset);
+        if (offset == HistoryReader.NONE) {
+            return;
+        }
+        StepAccesses step = accessReader.readStep(offset);
+        if (step != null && !hasOperation(id, step)) {
+            overwrites.add(new Overwrite(id.withAdds(), putOffset, step.requestId(), 0));
+        } else {
+            followWrite(id.withAdds(), putOffset, 0);
         }
     }
 
@@ -171,16 +184,17 @@ final class DependentSearch {
         Long nextOffset = ranges.higherKey(offset);
         long lastOffset = addReaders(id, offset + 1, nextOffset == null ? endOffset - 1 : nextOffset, skipCount);
         ranges.put(offset, Math.max(lastOffset, offset + 1));
-        visitSteps(Index.KEY_SCAN, id.keyTerm, offset + 1, lastOffset + 1, (_, step) -> {
-            addRequest(step.request().id());
-            return true;
+        visitOffsets(Index.KEY_SCAN, id.keyTerm, offset + 1, lastOffset + 1, scanOffset -> {
+            StepAccesses step = accessReader.readStep(scanOffset);
+            if (step != null) {
+                addRequest(step.requestId());
+            }
         });
     }
 
     /** Returns the offset of the step that ends the range, or else {@code lastOffset}. */
     private long addReaders(FieldId id, long firstOffset, long lastOffset, int skipCount) {
         int putCount = skipCount;
-        HistoryReader reader = history.createReader();
         long term = Terms.ofField(id.keyTerm, id.field);
         LongArrayList offsets = new LongArrayList();
         long fromOffset = firstOffset;
@@ -194,12 +208,15 @@ final class DependentSearch {
                     offsets,
                     (_, _, summary) -> !id.includesAdds && !summary.hasThresholds());
             for (long offset : offsets) {
-                StoredRecord stored = reader.readRecord(offset);
-                if (stored == null || !(stored.record() instanceof StreamRecord.Step step)) {
+                if (exceedsLimit()) {
+                    break;
+                }
+                StepAccesses step = accessReader.readStep(offset);
+                if (step == null) {
                     readRecordCount++;
                 } else if (visitAccesses(id, step)) {
                     if (++putCount >= 2 * skipCount) {
-                        overwrites.add(new Overwrite(id, offset, step.request().id(), putCount));
+                        overwrites.add(new Overwrite(id, offset, step.requestId(), putCount));
                         return offset;
                     }
                 } else if (!id.includesAdds && hasOperation(id, step)) {
@@ -212,30 +229,23 @@ final class DependentSearch {
         return lastOffset;
     }
 
-    private static boolean hasOperation(FieldId id, StreamRecord.Step step) {
-        return step.key().equals(id.key)
-                && step.ops().stream()
-                        .anyMatch(op ->
-                                op instanceof Op.Apply apply && apply.field().equals(id.field));
+    private static boolean hasOperation(FieldId id, StepAccesses step) {
+        return step.getAccesses(id.key, id.field).contains(Access.APPLY);
     }
 
     /** Adds the request of {@code step} if that observes the field. Returns whether it overwrites the field. */
-    private boolean visitAccesses(FieldId id, StreamRecord.Step step) {
+    private boolean visitAccesses(FieldId id, StepAccesses step) {
         boolean isOverwritten = false;
         boolean hasOnlyAdds = true;
         boolean hasOperation = hasOperation(id, step);
-        for (Op op : step.ops()) {
-            if (op instanceof Op.FieldOp access
-                    && !(op instanceof Op.Apply)
-                    && (id.includesAdds || !(op instanceof Op.Add) || hasOperation)
-                    && access.field().equals(id.field)
-                    && step.key().equals(id.key)) {
+        for (Access access : step.getAccesses(id.key, id.field)) {
+            if (access != Access.APPLY && (id.includesAdds || access != Access.ADD || hasOperation)) {
                 hasOnlyAdds = false;
-                if (op instanceof Op.Put) {
+                if (access == Access.PUT) {
                     // A repair may have undone a write of an earlier epoch.
                     isOverwritten |= step.epoch() >= epoch;
                 } else if (!isOverwritten) {
-                    addRequest(step.request().id());
+                    addRequest(step.requestId());
                 }
             }
         }
@@ -250,23 +260,17 @@ final class DependentSearch {
     private boolean exceedsLimit() {
         return readRecordCount > MAX_READ_RECORDS
                 || readAddCount > MAX_READ_ADDS
-                || foundIds.size() > BoundedIds.MAX_COUNT;
+                || foundIds.size() > BoundedIds.MAX_COUNT
+                || isExpired.getAsBoolean();
     }
 
-    private void visitSteps(
-            Index index,
-            long term,
-            long fromOffset,
-            long toOffset,
-            BiPredicate<StoredRecord, StreamRecord.Step> visitor) {
+    private void visitOffsets(Index index, long term, long fromOffset, long toOffset, LongConsumer visitor) {
         if (!exceedsLimit()) {
-            history.find(
-                    index,
-                    term,
-                    fromOffset,
-                    toOffset,
-                    stored -> ++readRecordCount <= MAX_READ_RECORDS
-                            && (!(stored.record() instanceof StreamRecord.Step step) || visitor.test(stored, step)));
+            reader.visitOffsets(index, term, false, fromOffset, toOffset, offset -> {
+                readRecordCount++;
+                visitor.accept(offset);
+                return !exceedsLimit();
+            });
         }
     }
 

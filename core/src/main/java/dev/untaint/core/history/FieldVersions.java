@@ -9,6 +9,7 @@ import dev.untaint.core.record.Value;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.charset.StandardCharsets;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,18 +79,28 @@ public final class FieldVersions {
 
     /** Implements {@link HistoryReader#findLastWrite} for a part of a history that has no timelines. */
     static long searchIndex(HistoryReader reader, long term, byte[] field, long fromOffset, long toOffset) {
+        return findLastOffset(reader, term, fromOffset, toOffset, offset -> {
+            RecordView record = reader.read(offset);
+            return record != null && findLastWrite(record, field) != null;
+        });
+    }
+
+    /** Returns the last offset in a range of a write record with {@code term} that passes {@code filter}, or NONE. */
+    public static long findLastOffset(
+            HistoryReader reader, long term, long fromOffset, long toOffset, LongPredicate filter) {
         LongArrayList offsets = new LongArrayList();
         reader.findOffsets(Index.FIELD, term, true, fromOffset, toOffset, PAGE_SIZE + 1, offsets);
         if (offsets.size() > PAGE_SIZE) {
             // The recursion halves the range, so it is at most 63 deep.
             long middleOffset = (offsets.getLong(0) + toOffset) >>> 1;
-            long offset = searchIndex(reader, term, field, middleOffset, toOffset);
-            return offset != HistoryReader.NONE ? offset : searchIndex(reader, term, field, fromOffset, middleOffset);
+            long offset = findLastOffset(reader, term, middleOffset, toOffset, filter);
+            return offset != HistoryReader.NONE
+                    ? offset
+                    : findLastOffset(reader, term, fromOffset, middleOffset, filter);
         }
         while (!offsets.isEmpty()) {
             long offset = offsets.popLong();
-            RecordView record = reader.read(offset);
-            if (record != null && findLastWrite(record, field) != null) {
+            if (filter.test(offset)) {
                 return offset;
             }
         }
