@@ -1,6 +1,5 @@
 package dev.untaint.cli;
 
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -15,13 +14,10 @@ abstract class MarketplaceTestBase {
     MarketplaceCluster cluster;
 
     @BeforeAll
-    void startCluster(@TempDir Path temporaryDirectory) throws IOException, InterruptedException {
+    void startCluster(@TempDir Path temporaryDirectory) throws InterruptedException {
         directory = temporaryDirectory;
-        prepareClusterDirectory(directory.resolve("cluster"));
         cluster = new MarketplaceCluster(directory.resolve("cluster"), Map.of());
     }
-
-    void prepareClusterDirectory(Path clusterDirectory) throws IOException {}
 
     @AfterAll
     void stopCluster() {

@@ -1,17 +1,22 @@
 package dev.untaint.cli;
 
 import static dev.untaint.cli.MarketplaceCluster.ADJUST;
+import static dev.untaint.cli.MarketplaceCluster.GET_BALANCE;
 import static dev.untaint.cli.MarketplaceCluster.SETTLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.RepairStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tools.jackson.databind.JsonNode;
@@ -20,11 +25,28 @@ import tools.jackson.databind.JsonNode;
 class ReportGapsTest extends MarketplaceTestBase {
     private static final int KEY_COUNT = 12;
 
-    /** A file in place of the directory for other shards' stores keeps ledger-1 from taking over ledger-0. */
-    @Override
-    void prepareClusterDirectory(Path clusterDirectory) throws IOException {
-        Files.createFile(Files.createDirectories(clusterDirectory.resolve("data/ledger-1"))
-                .resolve("shards"));
+    /**
+     * A file in place of the directory for other shards' stores keeps each process from taking over the other's shard.
+     * Such a process serves its own shard, but is no longer ready after 3 s, so this test must not wait for readiness.
+     */
+    @BeforeAll
+    void preventTakeovers() throws IOException {
+        List<String> names = List.of("ledger-0", "ledger-1");
+        names.forEach(cluster.nodes.getNodes()::stopNode);
+        for (String name : names) {
+            Path stores =
+                    cluster.nodes.getClusterFile().getNode(name).dataDirectory().resolve("shards");
+            Files.move(Files.createDirectories(stores), directory.resolve(name + "-stores"));
+            Files.createFile(stores);
+        }
+        names.forEach(cluster.nodes.getNodes()::startNode);
+        await().atMost(Duration.ofMinutes(2)).ignoreExceptions().untilAsserted(() -> {
+            for (int index = 0; index < KEY_COUNT; index++) {
+                assertThat(cluster.query("owner", GET_BALANCE, "shop-" + index)).isZero();
+            }
+            assertThat(cluster.nodes.getAdminClient().getPlacement().shards())
+                    .allMatch(shard -> shard.serving() && shard.name().equals(shard.owner()));
+        });
     }
 
     @Test
@@ -75,14 +97,14 @@ class ReportGapsTest extends MarketplaceTestBase {
                     .hasMessageContaining("incomplete until it is done");
         }
 
-        cluster.nodes.getNodes().up();
+        cluster.nodes.getNodes().startNode("ledger-0");
         admin.awaitRepair(id, RepairStatus::isDone);
         awaitSummary(path);
         cluster.nodes.getNodes().stopNode("ledger-0");
         admin.refreshSummary(id);
         assertThat(cluster.run("repair report", id).out())
                 .contains("Warning: broken rules may be missing: shard ledger-0 did not answer");
-        cluster.nodes.getNodes().up();
+        cluster.nodes.getNodes().startNode("ledger-0");
 
         summary = admin.pollUntil(
                 path + "/summary",
