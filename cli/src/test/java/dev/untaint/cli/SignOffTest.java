@@ -85,6 +85,30 @@ class SignOffTest {
         }
     }
 
+    @Test
+    void reopenedEffectNeedsAnotherReview() throws Exception {
+        try (TestCluster cluster = TestCluster.start(directory, createService())) {
+            cluster.call("attacker", SET_RATE, "shop", 90L);
+            // The payout for this price is the same at any rate, so the resubmission repeats it.
+            cluster.call("buyer", SETTLE, "shop", 0L);
+            cluster.awaitQuiescence();
+            cluster.repair(Selector.ofPrincipal("attacker"));
+            run("sign-off", "--all", "--note", "reversed").requireSuccess();
+
+            CommandResult resubmission = run("resubmit");
+
+            assertThat(resubmission.exitStatus()).as("%s", resubmission).isEqualTo(3);
+            assertThat(resubmission.err()).contains("open again: 1");
+            assertThat(run("sign-off", "--all", "--note", "stale", "--reviewed", 1, "--reviewed-open", 0)
+                            .requireFailure())
+                    .contains("of which 1 are open");
+            assertThat(run("worklist").err()).contains("--reviewed 1 --reviewed-open 1");
+            run("sign-off", "--all", "--note", "paid", "--reviewed", 1, "--reviewed-open", 1)
+                    .requireSuccess();
+            run("resubmit", "--status").requireSuccess();
+        }
+    }
+
     private Service createService() {
         return Service.named("shop")
                 .voidCommand(SET_RATE, (context, rate) -> context.set(RATE, rate), HandlerOption.PUBLIC)

@@ -26,10 +26,15 @@ final class EffectFilter {
                 .toList();
     }
 
-    /** Returns the number of chosen effects, open or not. A worklist only grows, so it identifies what was shown. */
-    long countEffects(JsonNode summary) {
+    /** Returns the options with which a sign-off fails if a chosen effect has since been added or reopened. */
+    String formatReviewOptions(JsonNode summary) {
+        return "--reviewed " + countEffects(summary, "total") + " --reviewed-open " + countEffects(summary, "open");
+    }
+
+    /** {@code member} is {@code total} or {@code open}. */
+    long countEffects(JsonNode summary, String member) {
         return selectCategories(summary).stream()
-                .mapToLong(category -> category.path("total").asLong())
+                .mapToLong(category -> category.path(member).asLong())
                 .sum();
     }
 

@@ -12,7 +12,7 @@ import tools.jackson.databind.JsonNode;
 
 /** The options of a command that prints the first rows of a list, or exports all of them. */
 final class ListOptions {
-    private static final int MAX_PAGE_ROWS = 1_000;
+    static final int MAX_PAGE_ROWS = 1_000;
 
     @Option(names = "--limit", paramLabel = "N", defaultValue = "50", description = "Rows to print. Default: 50.")
     int limit;

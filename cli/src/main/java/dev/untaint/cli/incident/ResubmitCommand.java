@@ -3,9 +3,12 @@ package dev.untaint.cli.incident;
 import dev.untaint.cli.terminal.Table;
 import dev.untaint.cli.terminal.TerminalText;
 import dev.untaint.client.AdminClient;
+import dev.untaint.client.ApiException;
+import dev.untaint.client.Query;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,7 +38,7 @@ import tools.jackson.databind.JsonNode;
         description = {
             "Runs the undone honest requests of resubmittable handlers again, once and in their original order.",
             "Repeating it runs the skipped requests that can run by then.",
-            "Exits with status 3 if an honest request was skipped or failed, or an effect went on the worklist."
+            "Exits with status 3 if an honest request was skipped or failed, or an effect was listed or reopened."
         })
 final class ResubmitCommand implements Callable<Integer> {
     private static final int MAX_ROWS_PER_RESULT = 20;
@@ -102,10 +105,46 @@ final class ResubmitCommand implements Callable<Integer> {
             if (!options.json) {
                 printSummary(out, status);
             }
-            return followUpCount > 0 || countUnlistedRequests(status) > 0
+            long reopenedCount =
+                    status.path("state").asString().equals("done") && counts.containsKey("withheld: unchanged_effect")
+                            ? countReopenedEffects(admin)
+                            : 0;
+            if (reopenedCount > 0) {
+                options.printNote("Effects that were signed off and are open again: %,d. To list them: %s"
+                        .formatted(reopenedCount, options.formatCommand("repair worklist", id)));
+            }
+            return followUpCount > 0 || reopenedCount > 0 || countUnlistedRequests(status) > 0
                     ? ConnectionOptions.EXIT_FOLLOW_UP
                     : ExitCode.OK;
         }
+    }
+
+    /** Reads pages, because a stream would be audited as an export. */
+    private long countReopenedEffects(AdminClient admin) throws InterruptedException {
+        long count = 0;
+        String cursor = null;
+        try {
+            do {
+                JsonNode page = admin.get(new Query(AdminClient.getRepairPath(id) + "/worklist")
+                        .add("open", true)
+                        .add("limit", ListOptions.MAX_PAGE_ROWS)
+                        .add("cursor", cursor)
+                        .toString());
+                count += page.path("items")
+                        .valueStream()
+                        .filter(row -> row.hasNonNull("sign_off"))
+                        .count();
+                cursor = page.hasNonNull("next_cursor")
+                        ? page.path("next_cursor").asString()
+                        : null;
+            } while (cursor != null);
+        } catch (ApiException e) {
+            // Only an empty worklist expires.
+            if (e.getStatus() != HttpURLConnection.HTTP_GONE) {
+                throw e;
+            }
+        }
+        return count;
     }
 
     private static long countUnlistedRequests(JsonNode status) {

@@ -22,7 +22,8 @@ final class SignOffCommand implements Callable<Integer> {
             @Nullable String type,
             @Nullable String status,
             boolean all,
-            @Nullable Long reviewedTotal) {}
+            @Nullable Long reviewedTotal,
+            @Nullable Long reviewedOpen) {}
 
     @Mixin
     ConnectionOptions options;
@@ -48,6 +49,12 @@ final class SignOffCommand implements Callable<Integer> {
                     + " Required for those of a resubmission, whose number can grow.")
     @Nullable Long reviewedTotal;
 
+    @Option(
+            names = "--reviewed-open",
+            paramLabel = "N",
+            description = "How many of them were open. A resubmission can open a signed effect again.")
+    @Nullable Long reviewedOpen;
+
     @Option(names = "--note", required = true, paramLabel = "TEXT", description = "What was done about them.")
     String note = "";
 
@@ -66,12 +73,23 @@ final class SignOffCommand implements Callable<Integer> {
                             .anyMatch(category -> category.path("can_grow").asBoolean())) {
                 return options.fail(
                         ("nothing is signed off: a resubmission has added to these effects, which now total %1$d."
-                                        + " Review them with `%2$s`, and confirm with --reviewed %1$d")
-                                .formatted(filter.countEffects(current), options.formatCommand("repair worklist", id)));
+                                        + " Review them with `%2$s`, and confirm with %3$s")
+                                .formatted(
+                                        filter.countEffects(current, "total"),
+                                        options.formatCommand("repair worklist", id),
+                                        filter.formatReviewOptions(current)));
             }
             JsonNode summary = admin.post(
                     AdminClient.getRepairPath(id) + "/worklist/sign-offs",
-                    new Request(note, effectIds, filter.service, filter.type, filter.status, all, reviewedTotal));
+                    new Request(
+                            note,
+                            effectIds,
+                            filter.service,
+                            filter.type,
+                            filter.status,
+                            all,
+                            reviewedTotal,
+                            reviewedOpen));
             if (options.json) {
                 options.printJson(summary);
             } else {

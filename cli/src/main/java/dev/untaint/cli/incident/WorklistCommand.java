@@ -69,7 +69,7 @@ final class WorklistCommand implements Callable<Integer> {
             }
             if (open && !options.json) {
                 options.printNote("To sign off exactly these effects, give `repair sign-off` the same filters"
-                        + " or --all, and --reviewed " + filter.countEffects(summary));
+                        + " or --all, and " + filter.formatReviewOptions(summary));
             }
             boolean complete = checkComplete(options, summary);
             return open || !complete ? ConnectionOptions.EXIT_FOLLOW_UP : ExitCode.OK;
