@@ -31,7 +31,7 @@ Rejected by reasoning, without measurement:
 - **`loop::execute` as the scheduler.** This was the first plan, and it can deadlock. A handler waits for a lock that a
   background thread holds, and the loop queues behind it. The release wakes only the handler, whose continuation waits
   for the loop. A shared logger is enough. Threads that a handler starts would also inherit the loop. So only the
-  shard's own wake-ups run on the loop, and all others go to the common pool. `ServiceHostTest` has this schedule.
+  shard's own wake-ups run on the loop, and all others go to a private pool. `ServiceHostTest` has this schedule.
 - **Pinning the handler during a step.** It avoids that deadlock, but any blocking stalls the shard, and it needs
   `jdk.internal.vm`.
 - **Bare continuations.** They save the `Thread` object, but all handlers would share their thread-locals.

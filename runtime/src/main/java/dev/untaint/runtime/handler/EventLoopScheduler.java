@@ -4,21 +4,26 @@ import java.lang.reflect.Constructor;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Mounts a handler's virtual thread on the event loop, so a step costs no thread hand-off.
  *
  * <p>Only the wake-ups of {@link #dispatch} run on the loop. A handler that blocked on anything else, and any thread
- * that it started, continues in the common pool. If such a thread waited for the loop instead, and the loop waited
+ * that it started, continues in a private pool. If such a thread waited for the loop instead, and the loop waited
  * behind it for a lock (a logger's, say), neither would ever run.
  */
 final class EventLoopScheduler implements HandlerScheduler {
-    /** The virtual threads that an effect starts inherit this pool. Its daemon threads end when they are idle. */
-    private final ForkJoinPool effectCarriers =
-            new ForkJoinPool(1, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
+    /** Not the common pool, which the application's parallel streams can fill. */
+    private final ForkJoinPool handlerCarriers =
+            createPool(Math.max(2, Runtime.getRuntime().availableProcessors()));
 
-    private final ThreadFactory effectThreads = createThreadFactory(effectCarriers);
+    private final ForkJoinPool effectCarriers = createPool(1);
+
+    /** For the virtual threads that effects start, which would otherwise take the carriers of other effects. */
+    private final ForkJoinPool subtaskCarriers = createPool(1);
+
     private final ThreadFactory threads = createThreadFactory(this::submit);
 
     /** Other threads may read a stale value, but never themselves. */
@@ -33,12 +38,20 @@ final class EventLoopScheduler implements HandlerScheduler {
 
     @Override
     public Thread createEffectThread(Runnable task) {
-        return effectThreads.newThread(task);
+        // A virtual thread always submits the same object. The effect's own is first, and its subtasks inherit this
+        // scheduler.
+        var ownContinuation = new AtomicReference<@Nullable Runnable>();
+        Executor scheduler = runnable -> {
+            ownContinuation.compareAndSet(null, runnable);
+            (runnable.equals(ownContinuation.get()) ? effectCarriers : subtaskCarriers).execute(runnable);
+        };
+        return createThreadFactory(scheduler).newThread(task);
     }
 
     @Override
     public synchronized void addEffectCarriers(int carrierCount) {
         effectCarriers.setParallelism(effectCarriers.getParallelism() + carrierCount);
+        subtaskCarriers.setParallelism(effectCarriers.getParallelism());
     }
 
     @Override
@@ -60,8 +73,13 @@ final class EventLoopScheduler implements HandlerScheduler {
         if (Thread.currentThread() == dispatchingThread) {
             continuation = runnable;
         } else {
-            ForkJoinPool.commonPool().execute(runnable);
+            handlerCarriers.execute(runnable);
         }
+    }
+
+    /** Its daemon threads end when they are idle. */
+    private static ForkJoinPool createPool(int parallelism) {
+        return new ForkJoinPool(parallelism, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
     }
 
     /** JDK 25 has no public way to choose a virtual thread's scheduler. */
