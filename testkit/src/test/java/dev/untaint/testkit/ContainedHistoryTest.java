@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.RepairStatus;
 import dev.untaint.client.Selector;
+import dev.untaint.core.history.History;
 import dev.untaint.examples.script.ScriptApplication;
 import dev.untaint.launcher.ClusterSpec;
 import java.nio.file.Path;
@@ -52,10 +53,15 @@ class ContainedHistoryTest {
     void resubmitsATaintedRequestThatIsPastRetention(@TempDir Path directory) throws InterruptedException {
         try (ScriptCluster cluster = startCluster(directory)) {
             AdminClient admin = cluster.cluster().getAdminClient();
+            cluster.runCommand("user", "buyer", Op.set("rate", 1));
+            Thread.sleep(2 * History.TIME_RESOLUTION_MILLIS); // Then that record can expire without the forgery.
             cluster.runCommand("attacker", "seller", Op.set("rate", 500));
             cluster.runCommand("user", "seller", Op.get("rate"), Op.add("sales", 1));
+            admin.post("/v1/containments", Map.of("principal", "attacker", "from", "2020-01-01T00:00:00Z"));
+            Thread.sleep(TimeUnit.SECONDS.toMillis(RETENTION_SECONDS + 1));
+            // Another from restarts the run, so that only its oldest member pins the history.
             admin.post("/v1/containments", Map.of("principal", "attacker"));
-            Thread.sleep(TimeUnit.SECONDS.toMillis(RETENTION_SECONDS + 3));
+            Thread.sleep(3_000); // Lets the log groups expire the history up to that pin.
             String id =
                     cluster.cluster().repair(Selector.ofPrincipal("attacker")).getId();
             Thread.sleep(5_000); // Lets the log groups expire the history that is no longer kept.
