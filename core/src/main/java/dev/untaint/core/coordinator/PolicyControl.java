@@ -136,11 +136,18 @@ public final class PolicyControl {
         return isTraced()
                 ? getOldestMemberMillis()
                 : containments.stream()
-                        .mapToLong(containment -> RetentionWindow.of(
-                                        containment.createdMillis(),
-                                        containment.getRetentionMillis(term.node.retentionMillis()))
-                                .defaultStartMillis())
+                        .mapToLong(this::getUntracedStartMillis)
                         .reduce(getOldestMemberMillis(), Math::min);
+    }
+
+    /** A change of {@code from} resets {@code createdMillis}, but keeps the earlier search start. */
+    private long getUntracedStartMillis(Containment containment) {
+        long retentionMillis = containment.getRetentionMillis(term.node.retentionMillis());
+        long startMillis =
+                RetentionWindow.of(containment.createdMillis(), retentionMillis).defaultStartMillis();
+        return containment.inheritedStartMillis() > 0
+                ? Math.min(startMillis, containment.getSearchStartMillis(retentionMillis))
+                : startMillis;
     }
 
     private boolean isTraced() {
