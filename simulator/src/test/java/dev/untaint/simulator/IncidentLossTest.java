@@ -10,14 +10,19 @@ import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.coordinator.Repair;
+import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.message.LineageMessage;
+import dev.untaint.core.record.Value;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.GroupBackup;
 import dev.untaint.simulator.environment.SimulatedStore;
+import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.EffectSink;
 import dev.untaint.simulator.workload.EffectType;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.Responder;
+import dev.untaint.simulator.workload.ServiceKey;
 import org.junit.jupiter.api.Test;
 
 /** A containment or a repair that survives an accepted loss. */
@@ -80,6 +85,35 @@ class IncidentLossTest {
                 .isOne();
         assertThat(repair.findCommit().counts().taintedRequests()).isEqualTo(2);
         assertThat(repair.findCommit().isAdopted()).isTrue();
+    }
+
+    @Test
+    void queryWaitsUntilAllLostRepairsAreAppliedAgain() {
+        scenario.runCommand(USER, B, set(80));
+        scenario.runCommand(FORGER, B, set(999));
+        scenario.runFor(5_000);
+        scenario.runCommand(FORGER, new ServiceKey(B.service(), "other"), set(1));
+        scenario.runFor(1_000);
+        GroupBackup backup = GroupBackup.create(cluster, 1);
+        scenario.startRepair(3_000);
+        scenario.waitForDone();
+        scenario.startRepair(20_000);
+        scenario.waitUntil(
+                "both repairs are done", () -> cluster.getDurableState().getDoneEpoch() == 2);
+        Scenario.Hold secondClosure =
+                scenario.holdMessages(envelope -> envelope.message() instanceof ControlMessage.LineageEnvelope lineage
+                        && lineage.body() instanceof LineageMessage.StateRequest request
+                        && request.epoch() == 2);
+        restoreAndAcceptLoss(backup);
+
+        ClientRequest query = scenario.startQuery(B, GET);
+        scenario.runFor(1_000);
+        secondClosure.release();
+
+        scenario.waitForOutcome(query);
+        assertThat(Scenario.getLastResult(query))
+                .isEqualTo(scenario.readField(B))
+                .isEqualTo(new Value.Int(80));
     }
 
     private void containForger() {

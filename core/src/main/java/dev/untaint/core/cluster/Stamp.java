@@ -4,6 +4,15 @@ package dev.untaint.core.cluster;
 public record Stamp(long term, long sequence) implements Comparable<Stamp> {
     public static final Stamp ZERO = new Stamp(0, 0);
 
+    /** Returns the fence of a group that resumes after an accepted loss. No attempt has the sequence 0. */
+    public static Stamp createResumptionFence(long term) {
+        return new Stamp(term, 0);
+    }
+
+    public boolean isResumptionFence() {
+        return sequence == 0;
+    }
+
     public Stamp next() {
         return new Stamp(term, sequence + 1);
     }

@@ -153,7 +153,7 @@ final class RepairParticipant {
                 ? undecided.attempt()
                 : staging != null ? staging.getDirective().attempt() : null;
         if (term.state.getLineage().isResuming()) {
-            fence = new Stamp(term.number, 0); // No command may run before the repairs that the group lacks.
+            fence = Stamp.createResumptionFence(term.number); // No call may precede the repairs that the group lacks.
         }
         ControlMessage.Decision commit = directive.commit();
         active = staging != null || fixed != null || (commit != null && !commit.done());

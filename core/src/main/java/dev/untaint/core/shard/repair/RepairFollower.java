@@ -146,7 +146,13 @@ public final class RepairFollower {
 
     /** Brings an unlocked key to the current epoch. Returns false if the caller must wait. */
     public boolean compensate(KeyState key) {
-        return work == null || work.compensations.compensate(key);
+        return !isGroupResuming() && (work == null || work.compensations.compensate(key));
+    }
+
+    /** After an accepted loss the group may lack repairs that are done, so not even a query may read a key. */
+    private boolean isGroupResuming() {
+        Stamp fence = directive == null ? null : directive.fence();
+        return fence != null && fence.isResumptionFence();
     }
 
     /** Returns the fields that the current repair has changed so far. */
