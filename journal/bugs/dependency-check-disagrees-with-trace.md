@@ -12,6 +12,4 @@
 
 **Cost.** A lookup waits until the tracers are idle, and reads the previous write of each put of a number. After n consecutive puts of members, it may pass up to n honest ones. None of that was measured.
 
-**Not covered.** An `add` that would overflow without an unfinished request's write. This was not reproduced.
-
 **Tests.** In `DependencyCheckTest`: `effectWaitsIf*`, `addDependsOn*` and `operationIsNoReadButPassesTheDependencyOn`.

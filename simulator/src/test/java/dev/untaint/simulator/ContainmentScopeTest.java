@@ -14,9 +14,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Value;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Responder;
+import dev.untaint.simulator.workload.ServiceOperation;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,6 +97,11 @@ class ContainmentScopeTest {
                 Arguments.of(add(-19), add(19), GET, false),
                 Arguments.of(add(-19), add(19), createAtLeast(90), false),
                 Arguments.of(add(-19), add(19), createAtLeast(80), true),
+                Arguments.of(new Instruction.Put(FIELD, new Value.Bytes(new byte[1])), set(99), add(-1), false),
+                Arguments.of(set(Long.MAX_VALUE), set(99), add(1), false),
+                Arguments.of(set(200), set(99), add(Long.MAX_VALUE - 199), false),
+                Arguments.of(set(200), set(99), add(Long.MAX_VALUE - 200), true),
+                Arguments.of(set(80), set(99), add(1), true),
                 Arguments.of(set(99), set(99), GET, true));
     }
 
@@ -108,6 +115,18 @@ class ContainmentScopeTest {
         containForger(0);
 
         assertThat(isEffectExecuted(read)).isEqualTo(isExecuted);
+    }
+
+    @Test
+    void atLeastIsTaintedIfAnOperationFollowsARevertedWrite() {
+        scenario.runCommand(USER, A, set(10));
+        scenario.runCommand(FORGER, A, set(1));
+        scenario.runCommand(FORGER, A, set(10));
+        // The result is 310, or 31 without the revert.
+        scenario.runCommand(USER, A, new Instruction.Apply(FIELD, ServiceOperation.MIX, 0));
+        containForger(0);
+
+        assertThat(isEffectExecuted(createAtLeast(100))).isFalse();
     }
 
     private static Instruction createAtLeast(long threshold) {

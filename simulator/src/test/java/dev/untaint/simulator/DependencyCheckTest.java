@@ -30,10 +30,13 @@ import dev.untaint.simulator.workload.Responder;
 import dev.untaint.simulator.workload.ServiceKey;
 import dev.untaint.simulator.workload.ServiceOperation;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -246,6 +249,41 @@ class DependencyCheckTest {
         scenario.startCommand(USER, A, APPLY, SLEEP, callKey(C, GET));
         scenario.runFor(500);
         scenario.runCommand(USER, A, Scenario.add(1), EMIT);
+
+        assertExecutedCount(0);
+    }
+
+    static List<Arguments> listOverflowCases() {
+        return List.of(
+                Arguments.of(Long.MAX_VALUE, set(5), 1, 0),
+                Arguments.of(Long.MAX_VALUE, Scenario.add(-1), 1, 0),
+                Arguments.of(Long.MIN_VALUE, Scenario.add(1), -1, 0),
+                Arguments.of(Long.MAX_VALUE, Scenario.add(-Long.MAX_VALUE), 1, 0),
+                Arguments.of(5, set(0), Long.MAX_VALUE, 0),
+                Arguments.of(Long.MAX_VALUE, Scenario.add(-1), -1, 1),
+                Arguments.of(100, set(5), 1, 1));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listOverflowCases")
+    void addDependsOnAWriteWithoutWhichItOverflows(long initialValue, Instruction write, long delta, int expected) {
+        scenario.runCommand(USER, A, set(initialValue));
+        scenario.startCommand(USER, A, write, SLEEP, callKey(C, GET));
+        scenario.runFor(500);
+        scenario.runCommand(USER, A, Scenario.add(delta), EMIT);
+
+        assertExecutedCount(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void addWaitsIfItOverflowsWithoutATaintedAndARunningRequest(boolean isPut) {
+        scenario.runCommand(USER, A, set(Long.MAX_VALUE));
+        scenario.runCommand(USER, A, callKey(C, GET), set(5));
+        scenario.runCommand(USER, A, Scenario.add(-1));
+        scenario.startCommand(USER, A, isPut ? set(3) : Scenario.add(-1), SLEEP, callKey(C, GET));
+        scenario.runFor(500);
+        scenario.runCommand(USER, A, Scenario.add(2), EMIT);
 
         assertExecutedCount(0);
     }

@@ -3,6 +3,7 @@ package dev.untaint.core.group;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.group.FieldAccessReader.Access;
 import dev.untaint.core.group.FieldAccessReader.StepAccesses;
+import dev.untaint.core.history.CounterSummary;
 import dev.untaint.core.history.History;
 import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.history.Index;
@@ -13,6 +14,7 @@ import dev.untaint.core.record.Op;
 import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
+import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -64,6 +66,9 @@ final class DependentSearch {
 
     /** By field: the end offset of each range whose writes have been followed, by its start offset. */
     private final Map<FieldId, TreeMap<Long, Long>> followedRanges = new HashMap<>();
+
+    /** By field: the sum of the magnitudes of the followed adds' deltas. */
+    private final Long2DoubleOpenHashMap deltaMagnitudesByTerm = new Long2DoubleOpenHashMap();
 
     private final Set<Overwrite> overwrites = new LinkedHashSet<>();
     private final Set<Overwrite> memberOverwrites = new LinkedHashSet<>();
@@ -142,7 +147,7 @@ final class DependentSearch {
             if (op instanceof Op.Send send) {
                 addRequest(send.childId());
             } else if (op instanceof Op.Write write && !exceedsLimit()) {
-                FieldId id = new FieldId(keyTerm, step.key(), write.field(), affectsAdds(write));
+                FieldId id = new FieldId(keyTerm, step.key(), write.field(), checkAffectsAdds(keyTerm, write));
                 followWrite(id, offset, 0);
                 if (write instanceof Op.Put && !id.includesAdds && !(write.after() instanceof Value.Bytes)) {
                     checkPreviousWrite(service, id, offset);
@@ -166,8 +171,21 @@ final class DependentSearch {
     }
 
     /** Returns whether undoing {@code write}, or running it on another value, can taint a later add. */
-    private static boolean affectsAdds(Op.Write write) {
-        return write instanceof Op.Apply || write.before() instanceof Value.Bytes;
+    private boolean checkAffectsAdds(long keyTerm, Op.Write write) {
+        if (write instanceof Op.Add add) {
+            double magnitude = Math.abs((double) add.delta());
+            double sum = deltaMagnitudesByTerm.addTo(Terms.ofField(keyTerm, add.field()), magnitude) + magnitude;
+            // The deltas of a check's other rounds count too, and it has at most MAX_COUNT rounds.
+            return !CounterSummary.isSmall((long) (sum * BoundedIds.MAX_COUNT));
+        }
+        return write instanceof Op.Apply
+                || write.before() instanceof Value.Bytes
+                || isLargeNumber(write.before())
+                || isLargeNumber(write.after());
+    }
+
+    private static boolean isLargeNumber(Value value) {
+        return value instanceof Value.Int(long number) && !CounterSummary.isSmall(number);
     }
 
     /**

@@ -1,12 +1,14 @@
 package dev.untaint.core.group;
 
 import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.history.CounterSummary;
 import dev.untaint.core.history.FieldVersions;
 import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.Value;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +28,8 @@ final class FieldAccessReader {
         READ,
         PUT,
         ADD,
+        /** An add that may overflow if small writes before it are undone. */
+        LARGE_ADD,
         APPLY
     }
 
@@ -105,9 +109,16 @@ final class FieldAccessReader {
     private static Access classifyAccess(Op.FieldOp op) {
         return switch (op) {
             case Op.Put _ -> Access.PUT;
-            case Op.Add _ -> Access.ADD;
+            case Op.Add add -> isLargeAdd(add) ? Access.LARGE_ADD : Access.ADD;
             case Op.Apply _ -> Access.APPLY;
             default -> Access.READ;
         };
+    }
+
+    private static boolean isLargeAdd(Op.Add add) {
+        return !CounterSummary.isSmall(add.delta())
+                || (add.after() instanceof Value.Int(long sum)
+                        && !CounterSummary.isSmall(sum)
+                        && Long.signum(sum) == Long.signum(add.delta()));
     }
 }

@@ -175,17 +175,27 @@ public final class FoldState {
     }
 
     public boolean changesAtLeast(long threshold) {
+        SubsetRange range = findCleanRange();
         // The content of bytes does not affect the comparison.
         Value value = hasDifferingBytes() ? new Value.Bytes(new byte[0]) : findCleanValue();
         return isTainted()
                 && (value == null
                         || value.isAtLeast(threshold) != real.isAtLeast(threshold)
-                        || (subsetRange != null && subsetRange.changesAtLeast(value, threshold)));
+                        || (range != null && range.changesAtLeast(value, threshold)));
     }
 
     boolean changesAdd(long delta) {
         Value value = findCleanValue();
-        return isTainted() && (value == null || value.add(delta) == null);
+        SubsetRange range = findCleanRange();
+        return isTainted()
+                && (value == null
+                        || value.add(delta) == null
+                        || (range != null && range.changesAdd(value, real, delta)));
+    }
+
+    /** Returns the range around {@link #findCleanValue}. An operation can map other inputs to any value. */
+    private @Nullable SubsetRange findCleanRange() {
+        return subsetRange != null && isSymbolic() ? SubsetRange.UNBOUNDED : subsetRange;
     }
 
     /** Returns whether the rest of a fold is the same from both states. Any member serves as the cause. */
@@ -237,6 +247,7 @@ public final class FoldState {
     void applyOperation(WritePosition position, Value after) {
         if (!isSymbolic() && clean.equals(real) && clean.equals(current)) {
             clean = after;
+            subsetRange = subsetRange != null && isTainted() ? SubsetRange.UNBOUNDED : subsetRange;
         } else {
             pending = isSymbolic() ? pending : PendingWrites.createEmpty(position);
             appendWrites(position, 1);

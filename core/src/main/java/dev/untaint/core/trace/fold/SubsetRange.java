@@ -1,5 +1,6 @@
 package dev.untaint.core.trace.fold;
 
+import dev.untaint.core.history.CounterSummary;
 import dev.untaint.core.record.Value;
 
 /** Bounds how far a field can be from its clean value if only some of the members' writes are left out. */
@@ -7,7 +8,10 @@ record SubsetRange(long minDelta, long maxDelta) {
     static final SubsetRange EMPTY = new SubsetRange(0, 0);
 
     /** The field can have any value. */
-    private static final SubsetRange UNBOUNDED = new SubsetRange(Long.MIN_VALUE, Long.MAX_VALUE);
+    static final SubsetRange UNBOUNDED = new SubsetRange(Long.MIN_VALUE, Long.MAX_VALUE);
+
+    /** Leaves a margin for the small writes of running requests, and for a small delta. */
+    private static final long MAX_SAFE_MAGNITUDE = 1L << 62;
 
     SubsetRange includeAdd(long delta) {
         return includeAdds(new SubsetRange(Math.min(0, delta), Math.max(0, delta)));
@@ -40,6 +44,18 @@ record SubsetRange(long minDelta, long maxDelta) {
                 && clean.add(maxDelta) instanceof Value.Int(long high)
                 && min <= low
                 && high <= max;
+    }
+
+    /**
+     * Returns whether the add may not apply. That includes a value near an overflow if {@code real} is not, since the
+     * search for a running request's dependents sees only real values.
+     */
+    boolean changesAdd(Value clean, Value real, long delta) {
+        long realValue = real instanceof Value.Int(long value) ? value : 0;
+        long min = CounterSummary.isSmall(Math.min(0, realValue)) ? -MAX_SAFE_MAGNITUDE : Long.MIN_VALUE;
+        long max = CounterSummary.isSmall(Math.max(0, realValue)) ? MAX_SAFE_MAGNITUDE : Long.MAX_VALUE;
+        return !isWithin(clean, min, max)
+                || !isWithin(clean, Long.MIN_VALUE - Math.min(0, delta), Long.MAX_VALUE - Math.max(0, delta));
     }
 
     boolean changesAtLeast(Value clean, long threshold) {
