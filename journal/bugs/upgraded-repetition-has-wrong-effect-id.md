@@ -1,12 +1,18 @@
-# An effect that an earlier release has repeated is open on two worklists
+# An effect that an earlier release had repeated was open on two worklists
 
-Found by the model-written report `operator4`, on real processes. It is open, and no fix has been attempted.
+Found by the model-written report `operator4`, on real processes. It is fixed, except where the records do not identify the effect.
 
-**Symptom.** Under schema version 4 or earlier, a request that has paid is undone and resubmitted. After an upgrade, the payment's row has `repeated: false`, although the restored request relies on it.
-If a second repair undoes that request, the payment is open on both worklists, the second time as `undone_effect` with an id that was never executed.
+**Symptom.** Under schema version 4 or earlier, a request that had paid was undone and resubmitted. After an upgrade, the payment's row had `repeated: false`, although the restored request relied on it.
+If a second repair undid that request, the payment was open on both worklists, the second time as `undone_effect` with an id that was never executed.
 
-**Cause.** Those releases recorded an `unchanged_effect` with the id of the new emit. `Repetitions` takes it for the id of the earlier effect.
+**Cause.** Those releases recorded an `unchanged_effect` with the id of the new emit, and so does a later resubmission of such a request. `Repetitions` took it for the id of the earlier effect.
 
-**Possible fix.** Map the id to the earlier effect by the original's tree, the type and the payload: in `WorklistParts`, for retained records too, and in the footprint of a later resubmission.
+**Fix.** When a worklist is built, `EffectAliases` maps such an id to an effect of the original or its descendants with the same service, type and payload, or else to the only such effect of any request. Sign-offs of the other id still count.
 
-**Test.** None.
+**Open.** A repetition's record names only the original, and an effect's record only the emitting request. The descendants are in the repeating step, from schema version 4 on and until it expires. If they are unknown and two requests have
+equal effects, the retained records are the same whichever of the two is the descendant. A guess could mark a forged payment as needed, so the id stays unmapped. For schema version 3 within the retention, the original's sends would tell; that was not attempted.
+A repair's list `effects` and `resubmission/withheld` still show the recorded id.
+
+**Cost.** Each build of a worklist reads the repetitions once more. If one has such an id, or repeats an effect within 1 s, it also reads the effects of all repairs up to that one. The time was not measured.
+
+**Tests.** `EffectAliasesTest` and `WorklistViewTest.signOffOfAnAliasCoversItsEffect`. `selectsAmongEqualEffectsWithoutTheDescendants` is expected to fail. Data of `346f68fe` was checked through three repairs on real processes.

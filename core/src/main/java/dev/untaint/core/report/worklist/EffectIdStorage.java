@@ -12,12 +12,14 @@ import java.util.stream.LongStream;
  * file. Calls may still read a worklist that has been replaced, so the file ends only once it is unreachable.
  */
 public final class EffectIdStorage {
+    private final ReportMemory memory;
     private final PageAllocator allocator;
     private final ReportMemory.Allocation allocation;
     private final long maxHeapBytes;
     private long totalBytes;
 
     public EffectIdStorage(ReportMemory memory) {
+        this.memory = memory;
         SpillFile file = memory.createSpillFile();
         allocator = new PageAllocator(file);
         allocation = memory.createAllocation();
@@ -28,6 +30,11 @@ public final class EffectIdStorage {
     /** Only a set that {@code isListed} supports {@link IdSet#streamIds}. */
     public IdSet createSet(boolean isListed) {
         return new IdSet(isListed);
+    }
+
+    /** For a structure that cannot spill. */
+    ReportMemory.Allocation createAllocation() {
+        return memory.createAllocation();
     }
 
     /** Returns an array with one element for each id of a set. */

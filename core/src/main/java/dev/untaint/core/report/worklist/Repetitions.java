@@ -1,7 +1,9 @@
 package dev.untaint.core.report.worklist;
 
+import dev.untaint.core.report.scan.ReportMemory;
 import dev.untaint.core.report.worklist.EffectIdStorage.IdSet;
 import dev.untaint.core.trace.collection.PagedLongs;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -11,6 +13,8 @@ import java.util.stream.LongStream;
 
 /** The effects of undone requests that surviving requests have repeated, and now rely on. */
 public final class Repetitions {
+    private static final long BYTES_PER_ALIAS = 48;
+
     /** Receives an effect, and the time of the emit that has repeated it. */
     interface Visitor {
         void visitRepetition(long effectId, long timeMillis);
@@ -35,11 +39,26 @@ public final class Repetitions {
     /** The undone effects that were withheld, by the epoch of their own worklist. */
     private final Map<Integer, IdSet> withheldIdsByEpoch = new TreeMap<>();
 
+    private final ReportMemory.Allocation aliasAllocation;
+    private final Long2LongOpenHashMap effectIdsByAlias = new Long2LongOpenHashMap();
+
     Repetitions(EffectIdStorage storage) {
+        aliasAllocation = storage.createAllocation();
         this.storage = storage;
         effectIds = storage.createSet(true);
         timesMillis = storage.createValues();
         undoneIds = storage.createSet(true);
+    }
+
+    /** A repetition of {@code effectId} is recorded under {@code aliasId}. */
+    public void addAlias(long aliasId, long effectId) {
+        effectIdsByAlias.put(aliasId, effectId);
+        aliasAllocation.growTo(BYTES_PER_ALIAS * effectIdsByAlias.size());
+    }
+
+    /** Returns {@code id} unless it is an alias. Earlier releases have also accepted sign-offs of aliases. */
+    public long resolveAlias(long id) {
+        return effectIdsByAlias.getOrDefault(id, id);
     }
 
     public void addRepetition(long effectId, long timeMillis) {

@@ -97,6 +97,7 @@ public final class WorklistView {
                             Stream.of(signOff.effectIds()),
                             signOff.categories().stream().map(SignOff.CategorySize::effectIds))
                     .flatMapToLong(Arrays::stream)
+                    .map(repetitions::resolveAlias)
                     .filter(effectFilter)
                     .forEach(effectId -> firstMillisById.mergeLong(effectId, signOff.timeMillis(), Math::min));
         }
@@ -164,7 +165,7 @@ public final class WorklistView {
         List<Entry> entries = List.of(entry);
         for (long effectId : effectIds) {
             entriesById.merge(
-                    effectId,
+                    repetitions.resolveAlias(effectId),
                     entries,
                     (earlier, _) ->
                             Stream.concat(earlier.stream(), Stream.of(entry)).toList());

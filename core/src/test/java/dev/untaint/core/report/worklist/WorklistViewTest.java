@@ -90,6 +90,19 @@ class WorklistViewTest {
         assertThat(view.createSummary().open()).isOne();
     }
 
+    @Test
+    void signOffOfAnAliasCoversItsEffect() {
+        Worklist worklist = createWorklist(new MemoryBudget(1 << 20));
+        var undone = new SignOff.Category("ledger", "payout", Worklist.UNDONE_STATUS);
+        worklist.addResubmissionEffect(undone, createId(1), false);
+        worklist.getRepetitions().addAlias(createId(2), createId(1));
+        var signOff = new SignOff(2, "alice", 10, "reversed", new long[] {createId(2)}, List.of());
+
+        WorklistView view = worklist.createView(List.of(signOff), List.of(), _ -> List.of());
+
+        assertThat(view.isOpen(createId(1), undone)).isFalse();
+    }
+
     private static Worklist createWorklist(MemoryBudget budget) {
         return new Worklist(new EffectIdStorage(new ReportMemory(budget)));
     }

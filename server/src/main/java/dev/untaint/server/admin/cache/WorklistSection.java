@@ -45,6 +45,9 @@ public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) 
     /** In a row of {@link #REPEATED_PART}: the time of the emit. */
     public static final String TIME_MEMBER = "time_millis";
 
+    /** In a row of {@link #REPEATED_PART} whose id may be an alias: the numeric ids of the earlier runs' requests. */
+    public static final String EARLIER_REQUESTS_MEMBER = "earlier_request_ids";
+
     /** Lists the effects of the repair of {@code epoch} after its records have begun to expire. */
     public static final String EXPIRED_PART = "worklist/expired";
 
@@ -67,7 +70,12 @@ public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) 
                 }
             });
         }
-        addWithheldEffects(groups, subject, worklist, rows, storage);
+        Lists.RowSource repeatedRows = EffectAliases.resolveRows(
+                (part, epoch) -> mergePart(groups, subject, part, epoch),
+                subject.epoch(),
+                worklist.getRepetitions(),
+                memory);
+        addWithheldEffects(groups, subject, worklist, rows, storage, repeatedRows);
         rows.finish();
         if (hasExpired && rows.getRowCount() == 0) {
             throw ReportException.createExpired(subject.repairId());
@@ -82,7 +90,12 @@ public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) 
      * that.
      */
     private static void addWithheldEffects(
-            GroupCalls groups, Report.Subject subject, Worklist worklist, RowFile rows, EffectIdStorage storage)
+            GroupCalls groups,
+            Report.Subject subject,
+            Worklist worklist,
+            RowFile rows,
+            EffectIdStorage storage,
+            Lists.RowSource repeatedRows)
             throws Exception {
         IdSet undoneIds = storage.createSet(false);
         Repetitions repetitions = worklist.getRepetitions();
@@ -100,7 +113,7 @@ public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) 
                 addWithheldEffect(worklist, rows, row, false);
             }
         });
-        mergePart(groups, subject, REPEATED_PART).forEachRow(row -> {
+        repeatedRows.forEachRow(row -> {
             addUndoingRepair.accept(row);
             if (!row.hasNonNull(RequestRows.UNDOING_REPAIR_COLUMN)) {
                 repetitions.addRepetition(
@@ -126,7 +139,7 @@ public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) 
                 addWithheldEffect(worklist, rows, row.put("status", Worklist.UNDONE_STATUS), isRepeated);
             }
         });
-        mergePart(groups, subject, REPEATED_PART).forEachRow(row -> {
+        repeatedRows.forEachRow(row -> {
             long effectId = getEffectId(row);
             if (isUndoneBySubject(row, subject) && worklist.findCategory(effectId) == null) {
                 boolean isRepeated = repetitions.isRepeated(effectId);
@@ -152,7 +165,11 @@ public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) 
     }
 
     private static Lists.RowSource mergePart(GroupCalls groups, Report.Subject subject, String part) {
-        return groups.merge(GroupReportEndpoints.getPath(subject.repairId(), part) + "?epoch=" + subject.epoch());
+        return mergePart(groups, subject, part, subject.epoch());
+    }
+
+    private static Lists.RowSource mergePart(GroupCalls groups, Report.Subject subject, String part, int epoch) {
+        return groups.merge(GroupReportEndpoints.getPath(subject.repairId(), part) + "?epoch=" + epoch);
     }
 
     private static void addWithheldEffect(Worklist worklist, RowFile rows, ObjectNode row, boolean isSuspended) {
@@ -223,7 +240,7 @@ public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) 
                 Json.getText(effect, "service"), Json.getText(effect, "type"), Json.getText(effect, "status"));
     }
 
-    private static long getEffectId(JsonNode effect) {
+    static long getEffectId(JsonNode effect) {
         return Ids.parseEffectId(Json.getText(effect, "effect_id"));
     }
 }

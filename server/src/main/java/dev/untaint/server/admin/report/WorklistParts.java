@@ -1,5 +1,6 @@
 package dev.untaint.server.admin.report;
 
+import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.group.LogGroup;
@@ -8,6 +9,8 @@ import dev.untaint.core.group.StepTimes;
 import dev.untaint.core.history.History;
 import dev.untaint.core.history.Index;
 import dev.untaint.core.history.Terms;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.repair.EffectBatch;
@@ -24,6 +27,7 @@ import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A group's parts of a worklist. They need no closure of the repair, and also have the records that have expired. */
@@ -75,6 +79,9 @@ final class WorklistParts {
                             .put("status", Json.formatConstant(withheld.kind()))
                             .put(WorklistSection.EPOCH_MEMBER, withheld.epoch())
                             .put(WorklistSection.TIME_MEMBER, timeMillis);
+                    if (listsRepetitions && mayHaveAlias(withheld)) {
+                        addEarlierRequests(row, withheld, retained == null ? times.getLastRerun() : null);
+                    }
                     long repairId = retained != null && retained.undoingRepairId() != 0
                             ? retained.undoingRepairId()
                             : repairs.findUndoingRepairId(withheld.requestId());
@@ -82,6 +89,20 @@ final class WorklistParts {
                 }
             });
         }));
+    }
+
+    /** An alias is an id that the repeating request has created. An earlier run's effect precedes that request. */
+    private static boolean mayHaveAlias(StreamRecord.Withheld withheld) {
+        return Ids.getTimeMillis(withheld.effectId()) + ClusterClock.MAX_SKEW_MILLIS
+                >= Ids.getTimeMillis(withheld.requestId());
+    }
+
+    private static void addEarlierRequests(ObjectNode row, StreamRecord.Withheld withheld, @Nullable Rerun rerun) {
+        ArrayNode ids = row.putArray(WorklistSection.EARLIER_REQUESTS_MEMBER).add(withheld.originalId());
+        if (rerun != null) {
+            rerun.earlierIds().forEach(ids::add);
+            rerun.descendantIds().forEach(ids::add);
+        }
     }
 
     /** A record is retained before it expires, so this order omits none. It may visit one twice. */
