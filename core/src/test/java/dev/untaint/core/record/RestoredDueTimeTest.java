@@ -48,6 +48,17 @@ class RestoredDueTimeTest {
                 .isEqualTo(FIRST_MILLIS + 16_000);
     }
 
+    /** This send equals that of {@link #countsFromAFixedTimeThatHasPassed}, so no rule passes both tests. */
+    @Test
+    void countsFromTheFirstSendIfOnlyAForgedValueCausedTheDelay() {
+        var send = new Op.Send(createId(20_000, 2), "lots", "lot", "close", new byte[] {1}, 0);
+
+        Rerun.ChildSite child =
+                Objects.requireNonNull(createRerun().describeChild(send, SITE, TARGET_DIGEST, 0, false));
+
+        assertThat(child.recordedDueMillis()).isEqualTo(FIRST_MILLIS);
+    }
+
     private static Rerun createRerun() {
         var timer = new Rerun.PriorDescendant(
                 createId(0, 1), SITE, TARGET_DIGEST, Rerun.PriorEffect.computeDigest(new byte[] {1}), false, 16_000);
