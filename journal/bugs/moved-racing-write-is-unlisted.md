@@ -1,6 +1,6 @@
 # A racing write that moved to another step could land out of order, unlisted
 
-Found by a model's reading of `RerunGuard`, and reproduced in the simulator.
+Found by a model's reading of `RerunGuard`, and reproduced in the simulator. The model-written report `fixes5` found on real processes that a moved write can also precede its predecessor, with no timeout at all.
 
 **Symptom.** Without the forged value, another call made a request's write, after its child's. The field kept the wrong one of the two values. Within 10 s of another request's timeout, no list showed that.
 

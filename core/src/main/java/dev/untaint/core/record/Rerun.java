@@ -126,6 +126,10 @@ public record Rerun(
             return new PriorEffect(typeDigest, payloadDigest, status, effectId, newSite, newScope, dueMillis);
         }
 
+        public PriorEffect withPayloadDigest(long newPayloadDigest) {
+            return new PriorEffect(typeDigest, newPayloadDigest, status, effectId, site, scope, dueMillis);
+        }
+
         public PriorEffect withDueMillis(long newDueMillis) {
             return new PriorEffect(typeDigest, payloadDigest, status, effectId, site, scope, newDueMillis);
         }

@@ -83,14 +83,14 @@ final class EffectFootprintBuilder {
             }
         }
         if (pairing.hasOtherAttempts()) {
-            addUnidentifiedEffect(typeDigest);
+            addUnidentifiedEffect(typeDigest, 0);
         }
     }
 
     private void addWithheld(String service, PairedEmit paired, EmitSites sites) {
         PairedEmit.Pairing pairing = paired.pairing();
         if (pairing == null) {
-            addUnidentifiedEffect(EffectRule.ANY_TYPE);
+            addUnidentifiedEffect(EffectRule.ANY_TYPE, sites.getScope());
         } else {
             emitted.add(createEffect(service, pairing.type(), pairing.payloadDigest(), paired.effectId(), sites));
         }
@@ -108,8 +108,8 @@ final class EffectFootprintBuilder {
     }
 
     /** No emit can be paired with this effect, so all changed payloads of its type go on the worklist. */
-    private void addUnidentifiedEffect(long typeDigest) {
-        emitted.add(new PriorEffect(typeDigest, 0, EffectStatus.UNKNOWN, Ids.NONE, 0, 0));
+    private void addUnidentifiedEffect(long typeDigest, long scope) {
+        emitted.add(new PriorEffect(typeDigest, 0, EffectStatus.UNKNOWN, Ids.NONE, 0, scope));
     }
 
     int getEffectCount() {

@@ -81,8 +81,7 @@ public final class EffectRule {
      * the scope 0 if the pairings of the request's earlier steps may have expired.
      */
     public Verdict classifyResubmittedEmit(PriorEffect emit) {
-        Predicate<PriorEffect> isCandidate =
-                effect -> effect.site() == emit.site() || (emit.scope() != 0 && effect.scope() == emit.scope());
+        Predicate<PriorEffect> isCandidate = effect -> isCandidate(effect, emit);
         PriorEffect cancelled =
                 findFirst(getEqualEffects(emit), isCandidate.and(effect -> effect.status() == EffectStatus.CANCELLED));
         if (cancelled != null && attemptedContents.contains(new Content(emit))) {
@@ -141,6 +140,16 @@ public final class EffectRule {
                         findFirst(
                                 getSet(unpairedByType, emit.typeDigest()),
                                 effect -> effect.status() != EffectStatus.CANCELLED));
+    }
+
+    /** Returns whether a resubmitted request's {@code emit} can consume an equal effect that is not cancelled. */
+    public boolean hasEqualAttempt(PriorEffect emit) {
+        return getEqualEffects(emit).stream()
+                .anyMatch(effect -> effect.status() != EffectStatus.CANCELLED && isCandidate(effect, emit));
+    }
+
+    private static boolean isCandidate(PriorEffect effect, PriorEffect emit) {
+        return effect.site() == emit.site() || (emit.scope() != 0 && effect.scope() == emit.scope());
     }
 
     /** A handler may compute a delay from its own clock, to reach a fixed time. */

@@ -63,21 +63,22 @@ final class EmitPairing {
             rule = loadRule();
         }
         long payloadDigest = PriorEffect.computeDigest(emit.payload());
+        RerunGuard guard = call.guard;
         PriorEffect effect = new PriorEffect(
                 getTypeDigest(emit.type()),
-                storedDigests.contains(KeyedEffect.computeOldDigest(emit))
-                        ? KeyedEffect.computeOldDigest(emit)
-                        : payloadDigest,
+                payloadDigest,
                 EffectStatus.UNKNOWN,
                 emit.effectId(),
-                0,
-                0,
+                guard == null ? 0 : guard.createNextSite(emit.type()),
+                guard == null || mayLackPairings() ? 0 : guard.getScope(),
                 emit.getDueMillis());
-        RerunGuard guard = call.guard;
-        EffectRule.Verdict verdict = guard == null
-                ? rule.classifyNewRunEmit(effect)
-                : rule.classifyResubmittedEmit(
-                        effect.withSite(guard.createNextSite(emit.type()), mayLackPairings() ? 0 : guard.getScope()));
+        long oldDigest = KeyedEffect.computeOldDigest(emit);
+        // An equal effect in the footprint has the current digest, even if one in the store has the old one.
+        if (storedDigests.contains(oldDigest) && (guard == null || !rule.hasEqualAttempt(effect))) {
+            effect = effect.withPayloadDigest(oldDigest);
+        }
+        EffectRule.Verdict verdict =
+                guard == null ? rule.classifyNewRunEmit(effect) : rule.classifyResubmittedEmit(effect);
         WithheldKind kind = verdict.kind() == WithheldKind.NEW_EFFECT && mayLackAbortedEffects()
                 ? WithheldKind.CHANGED_EFFECT
                 : verdict.kind();
@@ -171,14 +172,20 @@ final class EmitPairing {
         effects.forEach(effect -> entriesById.remove(effect.effectId()));
         long scope = Objects.requireNonNull(call.guard).getScope();
         // A step of schema version 4 does not describe the effects that it has repeated.
-        boolean lacksRepeated = effects.stream().anyMatch(effect -> effect.typeDigest() == EffectRule.ANY_TYPE);
+        List<Long> repeatingScopes = effects.stream()
+                .filter(effect -> effect.typeDigest() == EffectRule.ANY_TYPE)
+                .map(PriorEffect::scope)
+                .toList();
+        boolean lacksRepeated = !repeatingScopes.isEmpty();
+        boolean mayHaveRepeated = repeatingScopes.contains(scope) || repeatingScopes.contains(0L);
         entriesById.values().removeIf(entry -> lacksRepeated ? !entry.attempted() : !stored.isUnrepeated(entry));
         entriesById.values().forEach(entry -> storedDigests.add(entry.effect().payloadDigest()));
         // The rule prefers later attempted effects, and only this request can consume those with its scope.
         effects.addAll(
                 0,
                 entriesById.values().stream()
-                        .map(entry -> convertEntry(entry).withSite(0, scope))
+                        .map(entry -> convertEntry(entry)
+                                .withSite(0, mayHaveRepeated || stored.isUnrepeated(entry) ? scope : 0))
                         .toList());
         return effects;
     }
