@@ -11,9 +11,9 @@ A child whose first step has expired is still resumed.
 
 **Cost.** One component each in `LookupItem` and `ChildWaiting`.
 
-**Limits.** The child is no member, so the plan and the lists omit it. Its sender lists it with the interrupted children. A selector that names its id is refused as past the retention, and one that is resolved to ids misses it.
+**Limits.** The child is no member, so the plan and the lists omit it. Its sender lists it with the interrupted children. A selector that names its id is refused as past the retention.
 The receiver's answer is not durable: after a restart of the sender, a child that has been due for longer than the retention is dropped only once the receiver has answered again.
 
-A selector with `service`, `handler` or `exclude` cannot use this rule: a child that has steps and that those members have left out also matches by its due time, and would be dropped in part.
+A plan is computed from the history, which has no record of the child. Listing it needs a scan of every shard's outbox, which was not attempted.
 
-**Tests.** `ExpiredSenderTest`. `repairThatIsResolvedToIdsDropsAHeldChild` and `planHasADroppedChild` are expected failures.
+**Tests.** `ExpiredSenderTest`. `planHasADroppedChild` is an expected failure.

@@ -7,6 +7,7 @@ import static dev.untaint.simulator.Scenario.B;
 import static dev.untaint.simulator.Scenario.FORGER;
 import static dev.untaint.simulator.Scenario.USER;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
@@ -14,10 +15,21 @@ import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.TraceId;
 import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.repair.Selector;
+import dev.untaint.core.selection.FoundRequest;
+import dev.untaint.core.selection.GroupHistory;
+import dev.untaint.core.selection.RequestSource;
+import dev.untaint.core.selection.RetentionWindow;
+import dev.untaint.core.selection.RootCallFilter;
+import dev.untaint.core.selection.Selection;
+import dev.untaint.core.selection.SelectorResolver;
 import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.cluster.DurableRecord;
 import dev.untaint.simulator.cluster.ShardNode;
@@ -27,6 +39,8 @@ import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Responder;
 import dev.untaint.simulator.workload.ServiceKey;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +61,29 @@ class ExpiredSenderTest {
         SPLIT
     }
 
+    /** A history in which all requests of the selected principal but {@code retained} have expired. */
+    private record ExpiredSource(List<FoundRequest> retained) implements RequestSource {
+        @Override
+        public void forEachMatch(Selector selector, GroupHistory.MatchVisitor visitor) {
+            retained.forEach(found -> visitor.visit(found, GroupHistory.NO_REPAIR));
+        }
+
+        @Override
+        public long[] selectWriterIds(long[] sortedIds) {
+            return sortedIds;
+        }
+
+        @Override
+        public long findCoveredFromMillis(long retainedFromMillis) {
+            return retainedFromMillis;
+        }
+
+        @Override
+        public void awaitRecords(long toMillis) {}
+    }
+
     private final Scenario scenario = new Scenario(RETENTION_MILLIS);
+    private final List<FoundRequest> retainedRequests = new ArrayList<>();
     private final Responder responder = scenario.getSimulation().getResponder();
 
     /** At the repair, the child is not yet due, due, or due for longer than the retention. */
@@ -277,13 +313,103 @@ class ExpiredSenderTest {
     }
 
     @Test
-    @ExpectedFailure(message = "the effects of the child")
     void repairThatIsResolvedToIdsDropsAHeldChild() {
         scenario.runCommand(FORGER, A, sendChild(B, DELAY_MILLIS, EMIT));
+        containForgerAfterTheRetention();
 
-        assertThat(countDeliveriesAfterResolvedRepair())
-                .as("the effects of the child")
-                .isZero();
+        runRepair(resolveSelector(new RootCallFilter(B.service(), null), null));
+
+        assertThat(liftAndCountDeliveries()).as("the effects of the child").isZero();
+        assertThat(streamRecords(StreamRecord.RequestInterrupted.class)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "none, 0",
+        "service, 1",
+        "handler, 1",
+        "exclude.handlers, 1",
+        "exclude.trace_ids, 1",
+        "exclude.request_ids, 1"
+    })
+    void repairThatIsResolvedToIdsKeepsAChildThatFailsOneMember(String member, int deliveryCount) {
+        scenario.runCommand(FORGER, A, sendChild(B, DELAY_MILLIS, EMIT));
+        StreamRecord.Step sender = getFirstStep();
+        var send = (Op.Send) sender.ops().getLast();
+        String handler = B.service() + "/" + send.handler();
+        if (member.startsWith("exclude")) {
+            // An exclusion must match a command.
+            long id = member.equals("exclude.request_ids") ? sender.request().id() : send.childId() + 1;
+            retainedRequests.add(new FoundRequest(
+                    new RequestInfo(id, Ids.NONE, FORGER, sender.request().traceId()),
+                    FoundRequest.ofChild(sender.request(), send).rootCall()));
+        }
+        containForgerAfterTheRetention();
+
+        runRepair(resolveSelector(
+                new RootCallFilter(
+                        member.equals("service") ? A.service() : B.service(),
+                        member.equals("handler") ? "other" : handler),
+                new Selection.Exclusions(
+                        member.equals("exclude.request_ids")
+                                ? new long[] {sender.request().id()}
+                                : new long[0],
+                        member.equals("exclude.trace_ids")
+                                ? List.of(sender.request().traceId())
+                                : List.of(),
+                        member.equals("exclude.handlers") ? List.of(handler) : List.of())));
+
+        assertThat(liftAndCountDeliveries()).isEqualTo(deliveryCount);
+    }
+
+    /** Dropping it instead would leave its first write. */
+    @Test
+    void childThatStartsAfterTheResolutionIsAMember() {
+        scenario.runCommand(USER, B, Scenario.set(1));
+        Object cleanValue = scenario.readField(B);
+        scenario.runCommand(
+                FORGER,
+                A,
+                sendChild(
+                        B,
+                        DELAY_MILLIS,
+                        Scenario.set(2),
+                        EffectScenario.callKey(A),
+                        new Instruction.Sleep(3_000),
+                        EMIT));
+        scenario.runFor(DELAY_MILLIS - 100);
+        Selector selector = resolveSelector(new RootCallFilter(B.service(), null), null);
+        scenario.runFor(1_000);
+
+        runRepair(selector);
+
+        assertThat(countMembers()).isOne();
+        assertThat(scenario.readField(B)).isEqualTo(cleanValue);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the effects of the child")
+    void repairByTheServiceOfAnExpiredSenderDropsItsChild() {
+        scenario.runCommand(FORGER, A, sendChild(B, DELAY_MILLIS, EMIT));
+        containForgerAfterTheRetention();
+
+        runRepair(resolveSelector(new RootCallFilter(A.service(), null), null));
+
+        assertThat(liftAndCountDeliveries()).as("the effects of the child").isZero();
+    }
+
+    @Test
+    @ExpectedFailure(message = "the executed effects")
+    void repairByTraceIdCancelsADelayedEffect() {
+        scenario.runCommand(FORGER, A, emitPayout("receipt", DELAY_MILLIS));
+        List<TraceId> traceIds = List.of(getFirstStep().request().traceId());
+        containForgerAfterTheRetention();
+        Selector base = resolveSelector(RootCallFilter.NONE, null);
+
+        runRepair(new Selector(
+                FORGER, base.fromMillis(), base.toMillis(), null, traceIds, null, null, base.fromMillis()));
+
+        assertThat(liftAndCountDeliveries()).as("the executed effects").isZero();
     }
 
     @Test
@@ -295,6 +421,29 @@ class ExpiredSenderTest {
         repairForger(true);
 
         assertThat(countMembers()).as("the members").isOne();
+    }
+
+    private StreamRecord.Step getFirstStep() {
+        return streamRecords(StreamRecord.Step.class).findFirst().orElseThrow();
+    }
+
+    private Selector resolveSelector(RootCallFilter rootCall, Selection.@Nullable Exclusions exclusions) {
+        scenario.runCommand(USER, A, Scenario.set(1));
+        long nowMillis = streamRecords(StreamRecord.Step.class)
+                .mapToLong(StreamRecord.Step::timeMillis)
+                .max()
+                .orElseThrow();
+        long retainedFromMillis = nowMillis - RETENTION_MILLIS;
+        var resolver = new SelectorResolver(
+                new ExpiredSource(retainedRequests),
+                new RetentionWindow(retainedFromMillis, retainedFromMillis + 3_000));
+        return assertDoesNotThrow(() -> resolver.createSelector(
+                new Selection(new Selector(FORGER, 0, nowMillis, null, null), rootCall, exclusions)));
+    }
+
+    private void runRepair(Selector selector) {
+        scenario.getSimulation().getAdministrator().createRepair(_ -> selector, true, _ -> {});
+        scenario.waitForDone();
     }
 
     private long countMembers() {

@@ -65,6 +65,6 @@ class LookupTest {
         scenario.getCluster()
                 .getNetwork()
                 .inject(append.withMessage(
-                        new StreamMessage.Lookup(lookupId, 1, List.of(new StreamMessage.LookupItem(request, 0, 0)))));
+                        new StreamMessage.Lookup(lookupId, 1, List.of(new StreamMessage.LookupItem(request, 0)))));
     }
 }

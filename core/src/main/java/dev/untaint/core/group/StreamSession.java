@@ -324,6 +324,10 @@ final class StreamSession {
      */
     private static boolean isDropped(Closure closure, StreamMessage.LookupItem item) {
         return closure.selector()
-                .matchesDelayedChild(item.request(), item.earliestStartMillis() - ClusterClock.MAX_SKEW_MILLIS);
+                .matchesDelayedChild(
+                        item.request(),
+                        item.earliestStartMillis() - ClusterClock.MAX_SKEW_MILLIS,
+                        item.service(),
+                        item.handler());
     }
 }

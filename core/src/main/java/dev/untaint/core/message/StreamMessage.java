@@ -270,8 +270,14 @@ public sealed interface StreamMessage extends ShardMessage {
     /**
      * @param epoch the command's own: only later repairs are searched
      * @param earliestStartMillis for a child request, a time before which it has no step; else 0
+     * @param service with {@code handler}, the child's root call; it is ignored without an earliest start
      */
-    record LookupItem(RequestInfo request, int epoch, long earliestStartMillis) {}
+    record LookupItem(RequestInfo request, int epoch, long earliestStartMillis, String service, String handler) {
+        /** Creates the item of a request that is no child, or has a step. */
+        public LookupItem(RequestInfo request, int epoch) {
+            this(request, epoch, 0, "", "");
+        }
+    }
 
     /**
      * The closures up to {@code expiredEpoch} may be past retention, so their members may be missing.

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  *     them, and what replaces one does not match. Once the repair commits, no containment marks them.
  * @param defaultFromMillis the start of the retained history, if the selector starts there because the administrator
  *     gave no start; else 0. Included traces have no other start.
+ * @param childFilter present if the selector has a default start, and was resolved to {@code requestIds}
  */
 public record Selector(
         @Nullable String principal,
@@ -35,7 +36,20 @@ public record Selector(
         @Nullable List<TraceId> traceIds,
         @Since(4) long @Nullable [] excludedIds,
         @Since(4) @Nullable Inclusion include,
-        @Since(4) long defaultFromMillis) {
+        @Since(4) long defaultFromMillis,
+        @Since(7) @Nullable ChildFilter childFilter) {
+    public Selector(
+            @Nullable String principal,
+            long fromMillis,
+            long toMillis,
+            long @Nullable [] requestIds,
+            @Nullable List<TraceId> traceIds,
+            long @Nullable [] excludedIds,
+            @Nullable Inclusion include,
+            long defaultFromMillis) {
+        this(principal, fromMillis, toMillis, requestIds, traceIds, excludedIds, include, defaultFromMillis, null);
+    }
+
     public Selector(
             @Nullable String principal,
             long fromMillis,
@@ -57,7 +71,15 @@ public record Selector(
 
     public Selector withInclusion(@Nullable Inclusion other) {
         return new Selector(
-                principal, fromMillis, toMillis, requestIds, traceIds, excludedIds, other, defaultFromMillis);
+                principal,
+                fromMillis,
+                toMillis,
+                requestIds,
+                traceIds,
+                excludedIds,
+                other,
+                defaultFromMillis,
+                childFilter);
     }
 
     /** Returns whether the retention limits the search, so that a repair can also stop older requests' pending work. */
@@ -86,6 +108,18 @@ public record Selector(
                                 include,
                                 0)
                         .matches(child);
+    }
+
+    /** Also matches a child that {@code requestIds} may lack, by its root call: {@code service} and {@code handler}. */
+    public boolean matchesDelayedChild(RequestInfo child, long startMillis, String service, String handler) {
+        boolean passesFilter = childFilter != null
+                && childFilter.matchesChild(child.traceId(), service, handler)
+                && !isExcluded(child.id())
+                && !isExcluded(child.parentId());
+        Selector selector = passesFilter
+                ? new Selector(principal, fromMillis, toMillis, null, traceIds, excludedIds, include, defaultFromMillis)
+                : this;
+        return selector.matchesDelayedChild(child, startMillis);
     }
 
     public boolean includes(RequestInfo request) {

@@ -2,6 +2,7 @@ package dev.untaint.core.selection;
 
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.TraceId;
+import dev.untaint.core.repair.ChildFilter;
 import dev.untaint.core.repair.Inclusion;
 import dev.untaint.core.repair.Selector;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -118,7 +119,9 @@ public final class SelectorResolver {
                                 .filter(id -> !unknownTraceSet.contains(id))
                                 .map(TraceId::toString)));
         return new Resolution(
-                selection.needsResolution() ? replaceIds(base, matchedIds, unknownIds, excludedIds) : base,
+                selection.needsResolution()
+                        ? replaceIds(base, matchedIds, unknownIds, excludedIds, createChildFilter(base, selection))
+                        : base,
                 markedIds,
                 selectedIds.length - (long) markedIds.length,
                 excludedCount,
@@ -185,7 +188,12 @@ public final class SelectorResolver {
     }
 
     /** The tracer refuses an id that has expired, so those must not vanish from the selector. */
-    private Selector replaceIds(Selector base, long[] matchedIds, long[] unknownIds, LongSet excludedIds) {
+    private Selector replaceIds(
+            Selector base,
+            long[] matchedIds,
+            long[] unknownIds,
+            LongSet excludedIds,
+            @Nullable ChildFilter childFilter) {
         LongStream expiredIds = Arrays.stream(unknownIds).filter(id -> Ids.getTimeMillis(id) < retainedFromMillis);
         return new Selector(
                 base.principal(),
@@ -197,7 +205,18 @@ public final class SelectorResolver {
                 base.traceIds(),
                 excludedIds.longStream().sorted().toArray(),
                 base.include(),
-                base.defaultFromMillis());
+                base.defaultFromMillis(),
+                childFilter);
+    }
+
+    private static @Nullable ChildFilter createChildFilter(Selector base, Selection selection) {
+        if (base.requestIds() != null || !base.hasDefaultStart() || base.fromMillis() != base.defaultFromMillis()) {
+            return null;
+        }
+        Selection.Exclusions exclusions = selection.exclusions();
+        return exclusions == null
+                ? new ChildFilter(selection.rootCall(), List.of(), List.of())
+                : new ChildFilter(selection.rootCall(), exclusions.traceIds(), exclusions.handlers());
     }
 
     /** A search without a start covers the retention. A named request id has no such limit. */

@@ -23,8 +23,8 @@ final class SessionUpcalls implements OutboxHost, RepairHost {
     }
 
     @Override
-    public void lookUpRequest(RequestInfo request, int epoch, long earliestStartMillis, VerdictListener listener) {
-        session.repair.lookups.add(request, epoch, earliestStartMillis, listener);
+    public void lookUpRequest(StreamMessage.LookupItem item, VerdictListener listener) {
+        session.repair.lookups.add(item, listener);
     }
 
     @Override

@@ -156,8 +156,7 @@ class CutoverTest extends ShardFixture {
 
         fenceAndCommit();
         assertThat(getOutcome(response)).isEqualTo(Outcome.REQUEST_UNDONE);
-        assertThat(group.lookups.getLast().items())
-                .containsExactly(new StreamMessage.LookupItem(invoke.request(), 0, 0));
+        assertThat(group.lookups.getLast().items()).containsExactly(new StreamMessage.LookupItem(invoke.request(), 0));
     }
 
     /** An id from after the activation is outside the selector, even in the same millisecond. */

@@ -1,6 +1,7 @@
 package dev.untaint.core.shard.call;
 
 import dev.untaint.core.cluster.ClusterClock;
+import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.Outcome;
@@ -209,10 +210,12 @@ public final class Admission {
 
     /** Separate from {@link #tryStep}, which the JVM would deoptimize when it first links this lambda. */
     private void startLookup(Call call) {
+        long startMillis = parts.inbox.getEarliestStartMillis(call);
         parts.repair.lookups.add(
-                call.request,
-                call.epoch,
-                parts.inbox.getEarliestStartMillis(call),
+                startMillis == 0
+                        ? new StreamMessage.LookupItem(call.request, call.epoch)
+                        : new StreamMessage.LookupItem(
+                                call.request, call.epoch, startMillis, context.info.service(), call.handler),
                 (verdict, lookupEpoch) -> onLookedUp(call, verdict, lookupEpoch));
     }
 

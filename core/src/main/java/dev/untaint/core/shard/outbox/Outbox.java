@@ -5,6 +5,7 @@ import dev.untaint.core.codec.MalformedDataException;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.CallMessage.WaitCause;
 import dev.untaint.core.message.MessagePolicy;
+import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.ChildSummary;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
@@ -304,7 +305,9 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
         pendingLookupCount++;
         pendingLookupBytes += entry.heapBytes;
         entry.spillPosition = Long.MAX_VALUE;
-        host.lookUpRequest(entry.child, entry.epoch, entry.getEarliestStartMillis(), (verdict, resultEpoch) -> {
+        var item = new StreamMessage.LookupItem(
+                entry.child, entry.epoch, entry.getEarliestStartMillis(), entry.send.service(), entry.send.handler());
+        host.lookUpRequest(item, (verdict, resultEpoch) -> {
             pendingLookupCount--;
             pendingLookupBytes -= entry.heapBytes;
             entry.spillPosition = 0;

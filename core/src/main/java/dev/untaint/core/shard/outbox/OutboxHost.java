@@ -1,5 +1,6 @@
 package dev.untaint.core.shard.outbox;
 
+import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
@@ -27,11 +28,8 @@ public interface OutboxHost {
         void onResult(Verdict verdict, int epoch);
     }
 
-    /**
-     * Determines whether a repair after {@code epoch} has undone the child {@code request}, which has no step before
-     * {@code earliestStartMillis}.
-     */
-    void lookUpRequest(RequestInfo request, int epoch, long earliestStartMillis, VerdictListener listener);
+    /** Determines whether a repair after the epoch of {@code item} has undone or dropped its child request. */
+    void lookUpRequest(StreamMessage.LookupItem item, VerdictListener listener);
 
     /** Returns whether a repair holds commands, and therefore effects. */
     boolean isHoldingCommands();

@@ -57,20 +57,23 @@ public final class Lookups {
 
     /** Calls {@code listener} after the current task at the earliest. {@code epoch} is that of the command. */
     public void add(RequestInfo request, int epoch, OutboxHost.LookupListener listener) {
-        add(request, epoch, 0, (verdict, resultEpoch) -> listener.onResult(verdict != Verdict.SURVIVING, resultEpoch));
+        add(
+                new StreamMessage.LookupItem(request, epoch),
+                (verdict, resultEpoch) -> listener.onResult(verdict != Verdict.SURVIVING, resultEpoch));
     }
 
-    /** {@code earliestStartMillis} is that of {@link StreamMessage.LookupItem}. */
-    public void add(RequestInfo request, int epoch, long earliestStartMillis, OutboxHost.VerdictListener listener) {
+    /** Also tells a member from a dropped child. */
+    public void add(StreamMessage.LookupItem item, OutboxHost.VerdictListener listener) {
         int shardEpoch = repair.getEpoch();
         if (recent.epoch() == shardEpoch
-                && epoch == shardEpoch - 1
-                && Ids.getTimeMillis(request.id()) >= recent.fromMillis()) {
-            boolean undone = Arrays.binarySearch(recent.memberIds(), request.id()) >= 0;
+                && item.epoch() == shardEpoch - 1
+                && Ids.getTimeMillis(item.request().id()) >= recent.fromMillis()) {
+            boolean undone =
+                    Arrays.binarySearch(recent.memberIds(), item.request().id()) >= 0;
             session.execute(() -> listener.onResult(undone ? Verdict.UNDONE : Verdict.SURVIVING, shardEpoch));
             return;
         }
-        unsent.add(new Item(new StreamMessage.LookupItem(request, epoch, earliestStartMillis), listener));
+        unsent.add(new Item(item, listener));
         if (unsent.size() == 1) {
             session.schedule(0, this::sendBatches);
         }

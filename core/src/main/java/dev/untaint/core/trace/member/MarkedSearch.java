@@ -68,9 +68,12 @@ public final class MarkedSearch {
                         .toArray(byte[][]::new);
         if (selector.requestIds() != null) {
             addRequestTerms(selector.requestIds(), selector.fromMillis());
-        } else if (selector.traceIds() != null) {
+        }
+        // A delayed child may have started since the selector was resolved to ids.
+        boolean matchesUnnamedIds = selector.requestIds() == null || selector.childFilter() != null;
+        if (matchesUnnamedIds && selector.traceIds() != null) {
             addTraceTerms(selector.traceIds(), selector.fromMillis());
-        } else {
+        } else if (matchesUnnamedIds) {
             addTerms(
                     new Lookup(Index.PRINCIPAL, selector.fromMillis()),
                     names.stream().mapToLong(Terms::ofPrincipal));
@@ -111,7 +114,7 @@ public final class MarkedSearch {
                 reader.prefetchFrom(offsets, element);
                 RecordView record = reader.read(offsets.getLong(element));
                 if (record != null && record.isStep()) {
-                    checkStep(record, offsets.getLong(element));
+                    checkStep(reader.getShardId(), record, offsets.getLong(element));
                 }
             }
             boolean hasMore = offsets.size() == MAX_PAGE_RECORDS;
@@ -124,13 +127,13 @@ public final class MarkedSearch {
     }
 
     /** Notes the step's request and its children, if they match. It may move the step's cursor. */
-    void checkStep(RecordView step, long offset) {
+    void checkStep(int shardId, RecordView step, long offset) {
         // Children have their sender's principal.
         if (context.job.frozen() || !hasSelectedPrincipal(step)) {
             return;
         }
         RequestInfo request = step.decodeRequest();
-        if (context.job.marks(request) || isDelayedChild(step, request)) {
+        if (context.job.marks(request) || isDelayedChild(shardId, step, request)) {
             mark(request.id(), request.principal(), offset);
         }
         for (OpCursor op = step.rewindOps(); op.next(); ) {
@@ -145,11 +148,16 @@ public final class MarkedSearch {
         context.members.addFound(marked);
     }
 
-    private boolean isDelayedChild(RecordView step, RequestInfo request) {
+    private boolean isDelayedChild(int shardId, RecordView record, RequestInfo request) {
         Selector selector = context.job.selector();
-        return step.isChildMarker()
+        return record.isChildMarker()
                 && Ids.getTimeMillis(request.id()) < selector.defaultFromMillis()
-                && selector.matchesDelayedChild(request, ((StreamRecord.Step) step.decode()).timeMillis());
+                && record.decode() instanceof StreamRecord.Step step
+                && selector.matchesDelayedChild(
+                        request,
+                        step.timeMillis(),
+                        context.topology.getShard(shardId).service(),
+                        step.handler());
     }
 
     private boolean hasSelectedPrincipal(RecordView step) {

@@ -63,7 +63,7 @@ public final class TailScan {
             return 0;
         }
         if (record.isStep()) {
-            markedSearch.checkStep(record, offset);
+            markedSearch.checkStep(reader.getShardId(), record, offset);
             if (context.members.contains(record.getRequestId())) {
                 memberStepOffsets.add(offset);
             }
