@@ -13,6 +13,6 @@ it from the first worklist. For a resubmission, that status overrides `cancelled
 
 **Cost.** A store entry with a key of 9 bytes for each such effect, which stays unless a repair undoes its request. One scan of the attempt records at each start, and a read of the store for each member's effect that is older than the newest tombstone.
 
-**Limits.** An effect that an earlier release has cancelled in this way has no tombstone.
+**Limits.** An effect that was cancelled in this way before the fix has no tombstone. No release with schema version 6 or lower cancels one.
 
 **Tests.** `ExpiredSenderTest.secondRepairReportsACancelledEffectAsUnknown`, `TreeEffectsTest`.
