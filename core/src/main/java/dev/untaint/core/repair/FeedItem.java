@@ -61,13 +61,18 @@ public sealed interface FeedItem {
         }
     }
 
-    /** A service-defined operation, or an add that follows one. {@code usesStoredOrder} is that of its record. */
-    record OperationCall(String operation, Value argument, boolean usesStoredOrder) {
+    /**
+     * A service-defined operation, or an add that follows one.
+     *
+     * @param usesStoredOrder that of its record
+     * @param resultShapes the {@link ObjectShapes} of its recorded result
+     */
+    record OperationCall(String operation, Value argument, boolean usesStoredOrder, List<Long> resultShapes) {
         /** No service can give an operation this name. */
         private static final String ADD = "";
 
         public OperationCall(String operation, Value argument) {
-            this(operation, argument, true);
+            this(operation, argument, true, List.of());
         }
 
         public static OperationCall createAdd(long delta) {

@@ -39,6 +39,16 @@ public interface ServiceCode extends Operations {
         return applyOperation(name, current, argument);
     }
 
+    /**
+     * Returns {@code result} of {@link #reapplyOperation} without the members that its types have gained since the
+     * operation was recorded, provided that it reads back the same.
+     *
+     * @param recordedShapes the shapes of the JSON objects in the operation's recorded result
+     */
+    default Value omitAddedMembers(String name, Value current, Value result, List<Long> recordedShapes) {
+        return result;
+    }
+
     /** Also called from background threads. */
     default boolean hasRules() {
         return false;

@@ -15,12 +15,14 @@ import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.repair.ObjectShapes;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.repair.TraceCounts;
 import dev.untaint.core.report.scan.MemoryBudgetException;
 import dev.untaint.core.report.scan.ReportMemory;
 import dev.untaint.core.trace.closure.TraceOutput;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -186,6 +188,24 @@ class TracerTest {
                         .operations())
                 .extracting("usesStoredOrder")
                 .containsExactly(false, true);
+    }
+
+    @Test
+    void feedHasTheShapesOfEachOperationsResult() {
+        Value result =
+                new Value.Bytes("{\"seats\":[{\"id\":1},{\"id\":2}],\"title\":\"}\"}".getBytes(StandardCharsets.UTF_8));
+        runAttack(step -> step.set("field", 1));
+        runUser(step -> step.apply("field", new Value.Int(0), (_, _) -> result));
+
+        assertThat(TestRun.traceAttacker(cluster)
+                        .getFeed(0)
+                        .getCompensations()
+                        .getFirst()
+                        .operations()
+                        .getFirst()
+                        .resultShapes())
+                .containsExactly(
+                        ObjectShapes.computeShape(List.of("id")), ObjectShapes.computeShape(List.of("seats", "title")));
     }
 
     @Test

@@ -15,6 +15,7 @@ import dev.untaint.core.step.LaterVersionException;
 import dev.untaint.core.step.ServiceCode;
 import dev.untaint.core.step.StepResult;
 import dev.untaint.metrics.MetricsPage;
+import dev.untaint.runtime.json.AddedMembers;
 import dev.untaint.runtime.json.EarlierMapping;
 import dev.untaint.runtime.json.InputJson;
 import dev.untaint.runtime.json.JsonCodec;
@@ -175,7 +176,19 @@ public final class ServiceHost implements ServiceCode {
         return ScopedValue.where(ValueCodec.ON_LATER_VERSION, reason -> {
                     throw new LaterVersionException(reason);
                 })
-                .call(() -> evaluate(operation, current, argument, usesStoredOrder, false));
+                .call(() -> {
+                    ValueCodec.refuseUnknownMembers(operation.argumentType(), argument);
+                    return evaluate(operation, current, argument, usesStoredOrder, false);
+                });
+    }
+
+    @Override
+    public Value omitAddedMembers(String name, Value current, Value result, List<Long> recordedShapes) {
+        ValueType<?> type =
+                Objects.requireNonNull(service.operations().get(name)).valueType();
+        return type.encoding() == ValueType.Encoding.JSON && result instanceof Value.Bytes json
+                ? AddedMembers.omitFrom(json, current, recordedShapes, type.javaType())
+                : result;
     }
 
     @Override

@@ -61,6 +61,16 @@ final class ValueCodec {
                 : value;
     }
 
+    /** Throws {@link HandlerFailedException} if {@code value} has a member that this version of {@code type} lacks. */
+    static void refuseUnknownMembers(ValueType<?> type, Value value) {
+        if (type.encoding() == ValueType.Encoding.JSON && value instanceof Value.Bytes(byte[] json)) {
+            Set<String> names = UnknownMembers.listDroppedNames(json, type.javaType());
+            if (!names.isEmpty()) {
+                refuseLoss(names);
+            }
+        }
+    }
+
     private static void refuseLoss(Set<String> names) {
         String reason = "the write would drop the members " + names + ", which this version lacks;"
                 + " deploy a version that has them, or declare them with @JsonIgnoreProperties";

@@ -27,7 +27,7 @@ import tools.jackson.databind.type.MapType;
  * same bytes in every JVM, because the tracer compares bytes. Thread-safe.
  */
 public final class StoredJson {
-    private static final JsonMapper MAPPER = JsonCodec.MAPPER
+    static final JsonMapper MAPPER = JsonCodec.MAPPER
             .rebuild()
             .enable(JsonNodeFeature.WRITE_PROPERTIES_SORTED)
             .addModule(new SimpleModule().setSerializerModifier(new Modifier()))

@@ -65,7 +65,10 @@ public final class UnknownMembers {
     private static final ObjectReader TREE_READER =
             JsonCodec.MAPPER.readerFor(JsonNode.class).without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES);
 
-    /** Reports each member that no annotation names, whatever {@code ignoreUnknown} says. Writes each member, whatever {@code @JsonInclude} says. */
+    /**
+     * Reports each member that no annotation names, whatever {@code ignoreUnknown} says. Writes each member, whatever
+     * {@code @JsonInclude} says.
+     */
     private static final JsonMapper NAMING_MAPPER = JsonCodec.MAPPER
             .rebuild()
             .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
@@ -158,6 +161,22 @@ public final class UnknownMembers {
     private static void countNames(JsonNode node, int increment, Map<String, Integer> counts) {
         node.propertyNames().forEach(name -> counts.merge(name, increment, Integer::sum));
         node.forEach(child -> countNames(child, increment, counts));
+    }
+
+    /**
+     * Returns the members of {@code json} that decoding drops, unless they are null or {@code type} ignores them by
+     * name.
+     */
+    public static Set<String> listDroppedNames(byte[] json, Class<?> type) {
+        try {
+            Set<String> names = new TreeSet<>(listUndeclaredNames(json, type));
+            if (!names.isEmpty()) {
+                names.retainAll(listUnknownNames(readTree(json), readTree(encodeAgain(json, type))));
+            }
+            return names;
+        } catch (JacksonException _) {
+            return Set.of(); // Decoding reports the failure.
+        }
     }
 
     private static Set<String> listUndeclaredNames(byte[] json, Class<?> type) {
@@ -273,7 +292,8 @@ public final class UnknownMembers {
 
     /**
      * An equal object at another path may be the displaced one or a new one, so no member can follow it. Likewise, any
-     * changed object with the names of a removed one may be that object. Objects of one type can differ in {@code omittedNames}.
+     * changed object with the names of a removed one may be that object. Objects of one type can differ in
+     * {@code omittedNames}.
      */
     private void collectInDisplacedObjects(Set<String> omittedNames) {
         UnaryOperator<Set<String>> removeOmitted = names ->
@@ -337,7 +357,7 @@ public final class UnknownMembers {
         return result;
     }
 
-    private static boolean readsAs(byte[] json, byte[] expectedJson, Class<?> type) {
+    static boolean readsAs(byte[] json, byte[] expectedJson, Class<?> type) {
         try {
             return Arrays.equals(encodeAgain(json, type), expectedJson);
         } catch (JacksonException _) {
@@ -345,7 +365,7 @@ public final class UnknownMembers {
         }
     }
 
-    private static byte[] encodeAgain(byte[] json, Class<?> type) {
+    static byte[] encodeAgain(byte[] json, Class<?> type) {
         return StoredJson.encode(JsonCodec.decode(json, type), type);
     }
 

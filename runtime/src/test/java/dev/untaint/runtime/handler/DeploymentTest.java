@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.untaint.api.CommandHandler;
 import dev.untaint.api.CommandRef;
 import dev.untaint.api.Field;
@@ -73,6 +75,14 @@ class DeploymentTest {
     record DatedVouchers(Set<DatedVoucher> values) {}
 
     record Seller(Tier tier, long rate) {}
+
+    @JsonIgnoreProperties("removed")
+    record Price(long net) {
+        @JsonProperty
+        long getGross() {
+            return 2 * net;
+        }
+    }
 
     private static final CommandRef<Void, Object> RUN = CommandRef.of("shop", "run", Void.class, Object.class);
     private static final QueryRef<Void, Seller> GET_SELLER = QueryRef.of("sellers", "get", Seller.class);
@@ -253,6 +263,29 @@ class DeploymentTest {
                 .contains("operation raise", "enum constant");
     }
 
+    @Test
+    void repairWaitsWithAnOperationWhoseArgumentHasAnUnknownMember() {
+        assertThat(evaluateReplace(Seller.class, LATER_SELLER).missingOperation())
+                .contains("operation replace", "[iban]");
+        assertThat(evaluateReplace(Vouchers.class, createJson("{'values':[{'code':1,'year':0}]}"))
+                        .missingOperation())
+                .contains("[year]");
+    }
+
+    @Test
+    void repairRunsAnOperationWhoseArgumentHasOnlyNullRemovedOrDerivedMembers() {
+        assertThat(evaluateReplace(Price.class, createJson("{'net':2,'gross':4,'removed':1,'note':null}"))
+                        .values())
+                .containsExactly(createJson("{'net':2,'gross':4}"));
+    }
+
+    private <T> Evaluation.Result evaluateReplace(Class<T> type, Value argument) {
+        ServiceHost host = createHost(Service.named("shop")
+                .operation(new Operation<>("replace", ValueType.json(type), ValueType.json(type), (_, next) -> next)));
+        var evaluation = new Evaluation(Value.ABSENT, List.of(new FeedItem.OperationCall("replace", argument)), 0);
+        return CleanValues.evaluateAll(host, List.of(evaluation)).getFirst();
+    }
+
     private static Evaluation.Result evaluateRaise(ServiceHost host, Value base) {
         var evaluation = new Evaluation(base, List.of(new FeedItem.OperationCall("raise", new Value.Int(0))), 0);
         return CleanValues.evaluateAll(host, List.of(evaluation)).getFirst();
@@ -273,7 +306,7 @@ class DeploymentTest {
                 .isEqualTo(createJson("{'values':[2]}"))
                 .isEqualTo(EarlierMapping.runWith(() -> host.applyOperation("first", sizes, argument)))
                 .isEqualTo(host.reapplyOperation("first", sizes, argument, true));
-        var earlierCall = new FeedItem.OperationCall("first", argument, false);
+        var earlierCall = new FeedItem.OperationCall("first", argument, false, List.of());
         assertThat(CleanValues.evaluateAll(host, List.of(new Evaluation(sizes, List.of(earlierCall), 0)))
                         .getFirst()
                         .values())
@@ -302,7 +335,7 @@ class DeploymentTest {
                         ValueType.INT64,
                         ValueType.json(type),
                         (_, vouchers) -> getCode.applyAsLong(vouchers))));
-        var call = new FeedItem.OperationCall("first", argument, false);
+        var call = new FeedItem.OperationCall("first", argument, false, List.of());
         return CleanValues.evaluateAll(host, List.of(new Evaluation(new Value.Int(0), List.of(call), 0)))
                 .getFirst()
                 .values();

@@ -271,7 +271,7 @@ public final class ClosurePreview {
             if (after.isSymbolic()) {
                 record.visitSurvivingUpdates(after.getPendingWrites().start(), (_, call) -> {
                     operations.add(call);
-                    long byteCount = (long) OBJECT_BYTES + EventBlock.getValueBytes(call.argument());
+                    long byteCount = (long) OBJECT_BYTES + EventBlock.getCallBytes(call);
                     operationBytes += byteCount;
                     key.addBytes(byteCount);
                     return true;

@@ -141,6 +141,7 @@ public final class CleanValues {
         }
         try {
             result = code.reapplyOperation(call.operation(), value, call.argument(), call.usesStoredOrder());
+            result = code.omitAddedMembers(call.operation(), value, result, call.resultShapes());
         } catch (LaterVersionException error) {
             throw new EvaluationException(
                     compensation,

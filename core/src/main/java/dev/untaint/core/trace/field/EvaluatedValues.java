@@ -140,7 +140,7 @@ final class EvaluatedValues {
         timeline.visitSurvivingUpdates(start.writes().end(), timeline.resumeIndex + 1, (position, call) -> {
             operations.add(call);
             results.add(start.writes().withWrites(position, operations.size()));
-            operationBytes[0] += EventBlock.getValueBytes(call.argument());
+            operationBytes[0] += EventBlock.getCallBytes(call);
             return operationBytes[0] < PendingEvaluation.MAX_OPERATION_BYTES;
         });
         int firstIndex = (int) Math.min(target.count() - start.writes().count(), operations.size()) - 1;

@@ -23,7 +23,7 @@ public final class PendingEvaluation {
         this.evaluation = evaluation;
         byteCount = EventBlock.getValueBytes(evaluation.base())
                 + evaluation.operations().stream()
-                        .mapToLong(call -> EventBlock.getValueBytes(call.argument()))
+                        .mapToLong(EventBlock::getCallBytes)
                         .sum();
     }
 

@@ -263,7 +263,7 @@ final class Timeline {
                 return false;
             }
             operations.add(call);
-            byteCount[0] += EventBlock.getValueBytes(call.argument());
+            byteCount[0] += EventBlock.getCallBytes(call);
             return true;
         });
         return nextOffset[0];

@@ -9,6 +9,7 @@ import dev.untaint.core.record.Op;
 import dev.untaint.core.record.OpCursor;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.repair.ObjectShapes;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -57,6 +58,7 @@ public final class EventBlock {
     private static final int MAX_PAYLOAD_BYTES = 1 << 20;
     private static final int OVERHEAD_BYTES = 128;
     private static final int PAYLOAD_OVERHEAD_BYTES = 64;
+    private static final int SHAPE_BYTES = 24;
 
     public final long fromOffset;
     public long toOffset;
@@ -294,7 +296,11 @@ public final class EventBlock {
             case Op.Apply apply ->
                 CALL_CODEC.write(
                         addPayloadEvent(offset, requestId, Kind.APPLY, apply.after()),
-                        new FeedItem.OperationCall(apply.operation(), apply.argument(), apply.usesStoredOrder()));
+                        new FeedItem.OperationCall(
+                                apply.operation(),
+                                apply.argument(),
+                                apply.usesStoredOrder(),
+                                ObjectShapes.listShapes(apply.after())));
             case Op.Send _, Op.Emit _ -> throw new IllegalArgumentException("op " + op + " has no field");
         }
     }
@@ -432,6 +438,11 @@ public final class EventBlock {
 
     private void setHeader(int index, int kindBits, int removalEpoch) {
         events[index * STRIDE + HEADER] = (long) removalEpoch << Byte.SIZE | kindBits;
+    }
+
+    public static int getCallBytes(FeedItem.OperationCall call) {
+        return getValueBytes(call.argument())
+                + SHAPE_BYTES * call.resultShapes().size();
     }
 
     public static int getValueBytes(Value value) {

@@ -1,0 +1,139 @@
+package dev.untaint.runtime.json;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.ObjectShapes;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import tools.jackson.databind.ObjectWriter;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Encodes the result of a repeated operation like the version that recorded it, without the members that its classes
+ * have gained since. They would change the bytes that the tracer compares, and the order of sets. Thread-safe.
+ */
+public final class AddedMembers {
+    /** {@code addedNames} has the members that the class has gained, for each shape that it may have had. */
+    private record StoredClass(Class<?> type, long shape, Map<Long, List<String>> addedNames) {}
+
+    /** Covers all subsets of 10 members, and all pairs of 44. */
+    private static final int MAX_SUBSET_COUNT = 1_024;
+
+    private static final int MAX_WRITER_COUNT = 64;
+
+    private static final Map<Map<Class<?>, List<String>>, ObjectWriter> WRITERS = new ConcurrentHashMap<>();
+
+    private static final ClassValue<List<StoredClass>> STORED_CLASSES = new ClassValue<>() {
+        @Override
+        protected List<StoredClass> computeValue(Class<?> type) {
+            return DeclaredMembers.listNamesByClass(type).entrySet().stream()
+                    .map(entry -> createStoredClass(entry.getKey(), entry.getValue()))
+                    .toList();
+        }
+    };
+
+    private AddedMembers() {}
+
+    /**
+     * Returns JSON that reads back as {@code result}, which an operation has computed from {@code input}.
+     *
+     * @param recordedShapes the {@link ObjectShapes} of the operation's recorded result
+     */
+    public static Value omitFrom(Value.Bytes result, Value input, List<Long> recordedShapes, Class<?> type) {
+        List<Long> newShapes = new ArrayList<>(ObjectShapes.listShapes(result));
+        newShapes.removeAll(recordedShapes);
+        if (newShapes.isEmpty()) {
+            return result;
+        }
+        try {
+            List<StoredClass> classes = STORED_CLASSES.get(type);
+            Map<Class<?>, List<String>> omittedNames = new HashMap<>();
+            byte[] json = result.value();
+            for (StoredClass stored : classes) {
+                List<String> names = newShapes.contains(stored.shape)
+                        ? findAddedNames(stored, input, recordedShapes, type)
+                        : List.of();
+                if (!names.isEmpty()) {
+                    omittedNames.put(stored.type, names);
+                    byte[] candidate =
+                            getWriter(omittedNames).writeValueAsBytes(JsonCodec.decode(result.value(), type));
+                    if (UnknownMembers.readsAs(candidate, result.value(), type)) {
+                        json = candidate;
+                    } else {
+                        omittedNames.remove(stored.type);
+                    }
+                }
+            }
+            return new Value.Bytes(json);
+        } catch (RuntimeException _) {
+            return result; // An acknowledged operation's result need not read back.
+        }
+    }
+
+    /**
+     * A recorded shape that another class has proves nothing, unless the input lacks members of {@code stored} too. If
+     * the recorded result has no such object, the input decides.
+     */
+    private static List<String> findAddedNames(
+            StoredClass stored, Value input, List<Long> recordedShapes, Class<?> type) {
+        List<Long> shapes = new ArrayList<>(recordedShapes);
+        shapes.removeAll(
+                STORED_CLASSES.get(type).stream().map(StoredClass::shape).toList());
+        List<Long> inputShapes = ObjectShapes.listShapes(input);
+        if (!inputShapes.contains(stored.shape) && input instanceof Value.Bytes(byte[] json)) {
+            List<Long> presentShapes = ObjectShapes.listShapes(new Value.Bytes(UnknownMembers.encodeAgain(json, type)));
+            if (presentShapes.contains(stored.shape)) {
+                inputShapes.stream()
+                        .filter(shape -> !presentShapes.contains(shape))
+                        .forEach(shapes::add);
+                shapes.addAll(recordedShapes);
+                shapes.addAll(inputShapes);
+            }
+        }
+        return shapes.stream()
+                .map(stored.addedNames::get)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(List.of());
+    }
+
+    /** Considers the smallest subsets of {@code names} as added, and all suffixes. */
+    private static StoredClass createStoredClass(Class<?> type, List<String> names) {
+        List<List<String>> subsets = new ArrayList<>();
+        names.forEach(name -> subsets.add(List.of(name)));
+        for (int index = 0; index < subsets.size() && subsets.size() < MAX_SUBSET_COUNT; index++) {
+            List<String> subset = subsets.get(index);
+            for (String name : names.subList(names.lastIndexOf(subset.getLast()) + 1, names.size())) {
+                subsets.add(Stream.concat(subset.stream(), Stream.of(name)).toList());
+            }
+        }
+        for (int index = 1; index < names.size(); index++) {
+            subsets.add(names.subList(index, names.size()));
+        }
+        long shape = ObjectShapes.computeShape(names);
+        Map<Long, List<String>> addedNames = new HashMap<>();
+        subsets.forEach(subset -> addedNames.put(shape - ObjectShapes.computeShape(subset), subset));
+        return new StoredClass(type, shape, addedNames);
+    }
+
+    private static ObjectWriter getWriter(Map<Class<?>, List<String>> omittedNames) {
+        if (WRITERS.size() > MAX_WRITER_COUNT) {
+            WRITERS.clear();
+        }
+        return WRITERS.computeIfAbsent(Map.copyOf(omittedNames), AddedMembers::createWriter);
+    }
+
+    private static ObjectWriter createWriter(Map<Class<?>, List<String>> omittedNames) {
+        JsonMapper.Builder builder = StoredJson.MAPPER.rebuild();
+        omittedNames.forEach((type, names) -> builder.withConfigOverride(
+                type,
+                override -> override.setIgnorals(JsonIgnoreProperties.Value.forIgnoredProperties(Set.copyOf(names)))));
+        return builder.build().writer();
+    }
+}

@@ -1,0 +1,167 @@
+package dev.untaint.runtime.handler;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.untaint.api.Operation;
+import dev.untaint.api.Service;
+import dev.untaint.api.ValueType;
+import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.Evaluation;
+import dev.untaint.core.repair.FeedItem.OperationCall;
+import dev.untaint.core.repair.ObjectShapes;
+import dev.untaint.core.shard.repair.CleanValues;
+import dev.untaint.faults.ExpectedFailure;
+import dev.untaint.transport.NodeEventLoop;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A repair runs operations again that a version with fewer members has recorded. */
+class AddedMembersTest {
+    record Terms(long rate, @Nullable String note, long fee) {}
+
+    record Seat(long number, @Nullable String note) {}
+
+    record Show(Set<Seat> free) {}
+
+    record Row(long number) {}
+
+    record Hall(List<Row> rows, List<Seat> seats) {}
+
+    record Stock(List<Map<String, Long>> counts, @Nullable String note) {}
+
+    @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+    @JsonSubTypes(@JsonSubTypes.Type(value = Card.class, name = "card"))
+    sealed interface Payment {}
+
+    record Card(long number, @Nullable String note) implements Payment {}
+
+    private final NodeEventLoop loop = new NodeEventLoop("test");
+
+    @AfterEach
+    void closeLoop() {
+        loop.close();
+    }
+
+    @Test
+    void unchangedResultHasTheRecordedBytesOfEachVersion() {
+        String[] results = {"{'rate':85}", "{'rate':85,'note':null}", "{'rate':85,'note':null,'fee':0}"};
+
+        for (String base : List.of("{'rate':80}", "null")) {
+            assertThat(evaluateOperations(Terms.class, _ -> new Terms(85, null, 0), base, results))
+                    .containsExactly(results);
+        }
+    }
+
+    @Test
+    void keepsAnAddedMemberThatHasAValue() {
+        assertThat(evaluateOperations(Terms.class, _ -> new Terms(85, null, 1), "{'rate':80}", "{'rate':85}"))
+                .containsExactly("{'rate':85,'note':null,'fee':1}");
+    }
+
+    @Test
+    void keepsAMapEntryThatTheRecordedResultLacks() {
+        assertThat(evaluateOperations(
+                        Stock.class, stock -> stock, "{'counts':[{'a':1,'b':0}]}", "{'counts':[{'a':1}]}"))
+                .containsExactly("{'counts':[{'a':1,'b':0}]}");
+    }
+
+    @Test
+    void findsTheShapeOfAnObjectAboveManyMaps() {
+        String stock = IntStream.range(0, 100)
+                .mapToObj(index -> "{'}\\'" + index + "':0}")
+                .collect(Collectors.joining(",", "{'counts':[", "]}"));
+
+        assertThat(evaluateOperations(Stock.class, value -> value, stock, stock))
+                .containsExactly(stock);
+    }
+
+    @Test
+    void eachOperationGetsTheOrderOfTheVersionThatWroteItsInput() {
+        String[] results = {
+            "{'free':[{'number':11},{'number':12},{'number':13},{'number':1}]}",
+            "{'free':[{'number':12},{'number':13},{'number':1}]}",
+            "{'free':[{'number':1,'note':null},{'number':13,'note':null}]}",
+            "{'free':[{'number':13,'note':null}]}"
+        };
+
+        assertThat(evaluateOperations(
+                        Show.class,
+                        show -> new Show(show.free.stream().skip(1).collect(Collectors.toSet())),
+                        "{'free':[{'number':10},{'number':11},{'number':12},{'number':13},{'number':1}]}",
+                        results))
+                .containsExactly(results);
+    }
+
+    @Test
+    void keepsTheOrderOfASetThatTheAttackerHasEmptied() {
+        String show = "{'free':[{'number':10},{'number':1}]}";
+
+        assertThat(evaluateOperations(Show.class, value -> value, show, "{'free':[]}"))
+                .containsExactly(show);
+    }
+
+    @Test
+    void takesTheShapeOfAnotherClassOnlyIfTheInputLacksTheMemberToo() {
+        String present = "{'rows':[{'number':1}],'seats':[{'number':1,'note':null}]}";
+        String earlier = "{'rows':[{'number':1}],'seats':[{'number':1}]}";
+
+        assertThat(evaluateOperations(Hall.class, hall -> hall, present, "{'rows':[{'number':1}],'seats':[]}"))
+                .containsExactly(present);
+        assertThat(evaluateOperations(Hall.class, hall -> hall, earlier, earlier))
+                .containsExactly(earlier);
+    }
+
+    @Test
+    void omitsAnAddedMemberOfASubtype() {
+        String card = "{'type':'card','number':1}";
+
+        assertThat(evaluateOperations(Payment.class, _ -> new Card(1, null), "null", card))
+                .containsExactly(card);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the result after a rollback")
+    void unchangedResultHasTheRecordedBytesOfALaterVersion() {
+        String later = "{'number':2,'note':null}";
+
+        assertThat(evaluateOperations(Row.class, _ -> new Row(2), "{'number':1}", later))
+                .as("the result after a rollback")
+                .containsExactly(later);
+    }
+
+    /** Runs {@code body} once for each of {@code recordedResults}, starting from {@code base}. */
+    private <T> List<String> evaluateOperations(
+            Class<T> type, UnaryOperator<T> body, String base, String... recordedResults) {
+        Service service = Service.named("shop")
+                .operation(new Operation<>(
+                        "update", ValueType.json(type), ValueType.INT64, (value, _) -> body.apply(value)))
+                .build();
+        var host = new ServiceHost(
+                service, loop, new DefaultScheduler(), new ContextTickets(0, loop, null, _ -> null), false);
+        List<OperationCall> calls = Stream.of(recordedResults)
+                .map(result -> new OperationCall(
+                        "update", new Value.Int(0), true, ObjectShapes.listShapes(createJson(result))))
+                .toList();
+        return CleanValues.evaluateAll(host, List.of(new Evaluation(createJson(base), calls, 0)))
+                .getFirst()
+                .values()
+                .stream()
+                .map(value -> new String(((Value.Bytes) value).value(), UTF_8).replace('"', '\''))
+                .toList();
+    }
+
+    private static Value createJson(String text) {
+        return new Value.Bytes(text.replace('\'', '"').getBytes(UTF_8));
+    }
+}
