@@ -15,6 +15,7 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Rerun.PriorEffect;
 import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.resubmission.EffectRule.Verdict;
+import dev.untaint.faults.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -116,6 +117,17 @@ class EffectRuleTest {
         assertThat(classifyPayout(createRule(executed), 1, 6)).isEqualTo(CHANGED_EFFECT);
         assertThat(classifyPayout(createRule(executed, new PriorEffect(PAYOUT, 5, CANCELLED, Ids.NONE, 0, 0)), 1, 5))
                 .isEqualTo(CHANGED_EFFECT);
+    }
+
+    /** That version has stored one entry for both effects. */
+    @Test
+    @ExpectedFailure(message = "the second of two executed effects")
+    void recognizesEachOfTwoEqualEffectsOfSchemaVersion4() {
+        EffectRule rule = createRule(new PriorEffect(PAYOUT, 5, IRREVERSIBLE, Ids.NONE, 0, 0));
+        assertThat(classifyPayout(rule, 1, 5)).isEqualTo(UNCHANGED_EFFECT);
+        assertThat(classifyPayout(rule, 2, 5))
+                .as("the second of two executed effects")
+                .isEqualTo(UNCHANGED_EFFECT);
     }
 
     @Test
