@@ -72,6 +72,7 @@ final class HistoryPageParser {
             ops.add(
                     switch (code) {
                         case 1 -> new Op.Get(readString(), readSigned());
+                        case 9 -> new Op.DerivedRead(readString(), readSigned());
                         case 2 -> new Op.GetAll();
                         case 3, 4 -> new Op.AtLeast(readString(), readSigned(), code == 3);
                         case 5 -> new Op.Set(readString(), readValue());

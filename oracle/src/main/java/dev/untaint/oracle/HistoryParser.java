@@ -53,7 +53,10 @@ final class HistoryParser {
 
     private static Op parseOp(JsonNode op) {
         return switch (getString(op, "op")) {
-            case "get" -> new Op.Get(getString(op, "field"), getLong(op, "version"));
+            case "get" ->
+                op.has("derived")
+                        ? new Op.DerivedRead(getString(op, "field"), getLong(op, "version"))
+                        : new Op.Get(getString(op, "field"), getLong(op, "version"));
             case "get_all" -> new Op.GetAll();
             case "at_least" ->
                 new Op.AtLeast(

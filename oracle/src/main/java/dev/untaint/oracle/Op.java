@@ -8,6 +8,12 @@ public sealed interface Op {
         public static final long UNKNOWN_VERSION = -1;
     }
 
+    /**
+     * A failed step's read after its own operation. The history lacks that operation, so a different value justifies
+     * the request's removal, but only a lost operation demands it.
+     */
+    record DerivedRead(String field, long version) implements Op {}
+
     /** Reads every field of the key. */
     record GetAll() implements Op {}
 

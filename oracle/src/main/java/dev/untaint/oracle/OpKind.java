@@ -15,7 +15,9 @@ enum OpKind {
     /** The argument is the delta. */
     ADD,
     /** The argument indexes the shard's service-defined operations. */
-    APPLY;
+    APPLY,
+    /** The argument is the recorded version. */
+    DERIVED_READ;
 
     boolean isWrite() {
         return isOverwrite() || this == ADD || this == APPLY;

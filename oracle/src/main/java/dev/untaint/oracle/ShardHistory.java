@@ -210,7 +210,7 @@ final class ShardHistory {
                 Op.Apply apply = getApplication(op);
                 yield evaluator.evaluate(getId().service(), apply.operation(), current, apply.argument());
             }
-            case GET, GET_ALL, AT_LEAST_TRUE, AT_LEAST_FALSE -> current;
+            case GET, DERIVED_READ, GET_ALL, AT_LEAST_TRUE, AT_LEAST_FALSE -> current;
         };
     }
 

@@ -14,7 +14,7 @@ final class ShardRecords {
     static final int NO_NAME = 0;
 
     private static final OpKind[] KINDS = OpKind.values();
-    private static final int KIND_BITS = 3;
+    private static final int KIND_BITS = 4;
 
     final ShardId id;
     final LongArrayList activationPositions = new LongArrayList();
@@ -65,6 +65,7 @@ final class ShardRecords {
         for (Op op : step.ops()) {
             switch (op) {
                 case Op.Get get -> addFieldOp(get.field(), OpKind.GET, get.version());
+                case Op.DerivedRead read -> addFieldOp(read.field(), OpKind.DERIVED_READ, read.version());
                 case Op.GetAll _ -> addOp(NO_NAME, OpKind.GET_ALL, 0);
                 case Op.AtLeast(String field, long threshold, boolean result) ->
                     addFieldOp(field, result ? OpKind.AT_LEAST_TRUE : OpKind.AT_LEAST_FALSE, threshold);

@@ -106,7 +106,7 @@ final class ShardReplay {
             Value value = values[epoch];
             long argument = shard.getArgument(op);
             boolean isConsistent = switch (shard.getKind(op)) {
-                case GET -> isPossibleVersion(argument, shard.getPosition(shard.getStep(op)));
+                case GET, DERIVED_READ -> isPossibleVersion(argument, shard.getPosition(shard.getStep(op)));
                 case AT_LEAST_TRUE -> Arithmetic.isAtLeast(value, argument);
                 case AT_LEAST_FALSE -> !Arithmetic.isAtLeast(value, argument);
                 case ADD -> Arithmetic.computeSum(value, argument) != null;
@@ -147,6 +147,7 @@ final class ShardReplay {
                 case AT_LEAST_TRUE, AT_LEAST_FALSE ->
                     Arithmetic.isAtLeast(before, argument) != Arithmetic.isAtLeast(after, argument);
                 case ADD -> Arithmetic.computeSum(after, argument) == null;
+                case DERIVED_READ -> false;
                 default -> !before.equals(after);
             };
         }

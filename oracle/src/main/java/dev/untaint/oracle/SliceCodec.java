@@ -93,6 +93,7 @@ final class SliceCodec {
     private static Op readOp(DataInput input, OpKind kind, String field) throws IOException {
         return switch (kind) {
             case GET -> new Op.Get(field, input.readLong());
+            case DERIVED_READ -> new Op.DerivedRead(field, input.readLong());
             case GET_ALL -> {
                 long _ = input.readLong();
                 yield new Op.GetAll();

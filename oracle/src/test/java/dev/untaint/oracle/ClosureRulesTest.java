@@ -50,6 +50,16 @@ class ClosureRulesTest {
     }
 
     @Test
+    void derivedReadJustifiesRemovalOnlyAfterAChangedValue() {
+        var read = new Op.DerivedRead("a", Op.Get.UNKNOWN_VERSION);
+        assertSecondIsClean(() -> forge(set("a", 10)).addStep(2, "k", read));
+        assertThat(forge(set("a", 99)).addStep(2, "k", read).addRepair(1).findFailedChecks())
+                .isEmpty();
+        assertThat(forge(set("a", 99)).addStep(2, "k", read).addRepair(1, 2).findFailedChecks())
+                .isEmpty();
+    }
+
+    @Test
     void addThatNoLongerAppliesIsTainted() {
         assertSecondIsTainted(() -> forge(set("a", 0)).addStep(2, "k", new Op.Add("a", Long.MAX_VALUE)));
         assertSecondIsTainted(() -> new Evidence()

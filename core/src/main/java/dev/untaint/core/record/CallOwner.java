@@ -3,8 +3,6 @@ package dev.untaint.core.record;
 import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.codec.Tag;
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.List;
 
 /** Who repeats a resumable call until it has ended. */
@@ -38,11 +36,7 @@ public sealed interface CallOwner {
         }
 
         private static ByteBuffer computeDigest(byte[] bytes) {
-            try {
-                return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes));
-            } catch (NoSuchAlgorithmException error) {
-                throw new IllegalStateException("this JDK lacks SHA-256", error);
-            }
+            return ByteBuffer.wrap(Sha256.computeDigest(bytes));
         }
     }
 }

@@ -34,6 +34,7 @@ public final class HistoryPageWriter {
     private static final int ADD = 6;
     private static final int APPLY = 7;
     private static final int SEND = 8;
+    private static final int DERIVED_READ = 9;
 
     private static final int ABSENT = 0;
     private static final int INTEGER = 1;
@@ -102,6 +103,7 @@ public final class HistoryPageWriter {
     private static void writeOp(ByteWriter out, Op op, long requestId) {
         switch (op) {
             case Op.Get get -> startOp(out, GET, get).writeSigned(get.version());
+            case Op.DerivedRead read -> startOp(out, DERIVED_READ, read).writeSigned(read.version());
             case Op.GetAll _ -> out.writeByte(GET_ALL);
             case Op.AtLeast check ->
                 startOp(out, check.result() ? AT_LEAST_TRUE : AT_LEAST_FALSE, check)

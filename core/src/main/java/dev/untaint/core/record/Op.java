@@ -1,7 +1,9 @@
 package dev.untaint.core.record;
 
 import dev.untaint.core.codec.Tag;
+import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** One operation of a step. A write holds the value before it, so a fold can start at any write. */
 public sealed interface Op {
@@ -64,6 +66,32 @@ public sealed interface Op {
     record Emit(long effectId, String type, byte[] payload, long delayMillis) implements Op {
         public long getDueMillis() {
             return Ids.getTimeMillis(effectId) + delayMillis;
+        }
+    }
+
+    /**
+     * What a failed step observed of a field after its own operation. Only the service's code can tell whether another
+     * value before the step gives the same results. Without an evaluation, it counts as a {@link Get}. It is the step's
+     * last op on the field.
+     */
+    @Tag(8)
+    record DerivedRead(String field, long version, List<DiscardedUpdate> updates) implements FieldOp {}
+
+    /**
+     * An operation or an add of a failed step, with the step's reads of its result.
+     *
+     * @param operation null for an add, whose delta is {@code argument}
+     * @param readValue the result, or null if no get has read it
+     */
+    record DiscardedUpdate(
+            @Nullable String operation,
+            Value argument,
+            List<AtLeast> checks,
+            @Nullable Value readValue) {
+        /** Returns whether {@code result} gives each read its recorded result. */
+        public boolean matchesReads(Value result) {
+            return (readValue == null || readValue.equals(result))
+                    && checks.stream().allMatch(check -> result.isAtLeast(check.threshold()) == check.result());
         }
     }
 }

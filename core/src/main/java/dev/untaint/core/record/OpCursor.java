@@ -2,6 +2,8 @@ package dev.untaint.core.record;
 
 import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.codec.ByteWriter;
+import dev.untaint.core.codec.Codec;
+import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.codec.MalformedDataException;
 import java.util.List;
 
@@ -13,6 +15,7 @@ import java.util.List;
  * header byte: | after type, or implicit (2) | before type, or result (2) | same field as before (1) | kind (3) |
  * then the field, unless it is the previous operation's, and the other components in declaration order.
  * The type byte of an apply's argument also has STORED_ORDER.
+ * A derived read is a get with DERIVED in its header, and its updates as a byte string.
  * Child ids and effect ids are differences from the request id.
  * </pre>
  */
@@ -45,6 +48,9 @@ public final class OpCursor {
     private static final int AFTER_SHIFT = 6;
     private static final int TYPE_MASK = 3;
     private static final int STORED_ORDER = 4;
+    private static final int DERIVED = 1 << AFTER_SHIFT;
+    private static final Codec<List<Op.DiscardedUpdate>> UPDATES_CODEC =
+            Codecs.createListCodec(Codecs.get(Op.DiscardedUpdate.class));
 
     private final ByteReader reader;
     private final ByteSlice field = new ByteSlice();
@@ -89,6 +95,7 @@ public final class OpCursor {
     private static int createHeader(Op op) {
         return switch (op) {
             case Op.Get _ -> Kind.GET.ordinal();
+            case Op.DerivedRead _ -> Kind.GET.ordinal() | DERIVED;
             case Op.GetAll _ -> Kind.GET_ALL.ordinal();
             case Op.AtLeast atLeast ->
                 Kind.AT_LEAST.ordinal()
@@ -109,6 +116,10 @@ public final class OpCursor {
     private static void writeOperands(ByteWriter writer, long requestId, Op op) {
         switch (op) {
             case Op.Get get -> writer.writeUnsigned(get.version());
+            case Op.DerivedRead read -> {
+                writer.writeUnsigned(read.version());
+                writer.writeBytes(UPDATES_CODEC.encode(read.updates()));
+            }
             case Op.GetAll _ -> {}
             case Op.AtLeast atLeast -> writer.writeSigned(atLeast.threshold());
             case Op.Put put -> {
@@ -178,6 +189,11 @@ public final class OpCursor {
         return KINDS[headerByte & KIND_MASK];
     }
 
+    /** Returns whether the op is an {@link Op.DerivedRead}, whose kind is {@link Kind#GET}. */
+    public boolean isDerivedRead() {
+        return getKind() == Kind.GET && (header & DERIVED) != 0;
+    }
+
     int getHeader() {
         return header;
     }
@@ -233,7 +249,10 @@ public final class OpCursor {
 
     public Op decode() {
         return switch (getKind()) {
-            case GET -> new Op.Get(field.toString(), number);
+            case GET ->
+                isDerivedRead()
+                        ? new Op.DerivedRead(field.toString(), number, UPDATES_CODEC.decode(payload.toByteArray()))
+                        : new Op.Get(field.toString(), number);
             case GET_ALL -> new Op.GetAll();
             case AT_LEAST -> new Op.AtLeast(field.toString(), number, getResult(), header >>> AFTER_SHIFT != 0);
             case PUT -> new Op.Put(field.toString(), before.decode(), after.decode());
@@ -268,7 +287,12 @@ public final class OpCursor {
 
     private void readOperands() {
         switch (getKind()) {
-            case GET -> number = reader.readUnsigned();
+            case GET -> {
+                number = reader.readUnsigned();
+                if (isDerivedRead()) {
+                    payload.read(reader);
+                }
+            }
             case GET_ALL -> {}
             case AT_LEAST -> number = reader.readSigned();
             case PUT -> {

@@ -3,8 +3,6 @@ package dev.untaint.core.record;
 import dev.untaint.core.codec.SelfVersioned;
 import dev.untaint.core.codec.Since;
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -114,12 +112,7 @@ public record Rerun(
 
         /** Payloads are attacker-controlled, so the digest is cryptographic. */
         public static long computeDigest(byte[] payload) {
-            try {
-                return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(payload))
-                        .getLong();
-            } catch (NoSuchAlgorithmException error) {
-                throw new IllegalStateException("the JDK lacks SHA-256", error);
-            }
+            return ByteBuffer.wrap(Sha256.computeDigest(payload)).getLong();
         }
 
         public PriorEffect withSite(long newSite, long newScope) {

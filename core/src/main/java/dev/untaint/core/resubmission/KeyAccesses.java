@@ -75,8 +75,8 @@ final class KeyAccesses {
             } else if (op instanceof Op.AtLeast check) {
                 getField(check.field()).accesses.add(new FieldAccess(requestId, check));
                 checks.add(check);
-            } else if (op instanceof Op.Get get) {
-                getField(get.field()).accesses.add(new FieldAccess(requestId, get));
+            } else if (op instanceof Op.FieldOp read) {
+                getField(read.field()).accesses.add(new FieldAccess(requestId, read));
                 ordered = true;
             } else if (op instanceof Op.GetAll) {
                 scanAccesses.add(new PlanEntry.Access(requestId, AccessKind.READ));
@@ -193,7 +193,7 @@ final class KeyAccesses {
 
     private AccessKind classifyOp(Field field, Op.FieldOp op) {
         return switch (op) {
-            case Op.Get _, Op.AtLeast _ -> AccessKind.READ;
+            case Op.Get _, Op.AtLeast _, Op.DerivedRead _ -> AccessKind.READ;
             case Op.Put _ -> AccessKind.PUT;
             case Op.Write write ->
                 field.updateKinds.size() == 1 && traits.isCommutative(write)

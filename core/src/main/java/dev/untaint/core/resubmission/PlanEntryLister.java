@@ -136,7 +136,10 @@ public final class PlanEntryLister {
     }
 
     private static boolean isRead(Op op) {
-        return op instanceof Op.Get || op instanceof Op.AtLeast || op instanceof Op.GetAll;
+        return op instanceof Op.Get
+                || op instanceof Op.AtLeast
+                || op instanceof Op.GetAll
+                || op instanceof Op.DerivedRead;
     }
 
     /** A later repair does not list a request that is already undone, but its selector may still match it. */

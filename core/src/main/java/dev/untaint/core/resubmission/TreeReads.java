@@ -35,6 +35,7 @@ public final class TreeReads {
         return switch (op) {
             case Op.Get get -> OptionalLong.of(Terms.ofField(keyTerm, get.field()));
             case Op.AtLeast check -> OptionalLong.of(Terms.ofField(keyTerm, check.field()));
+            case Op.DerivedRead read -> OptionalLong.of(Terms.ofField(keyTerm, read.field()));
             case Op.GetAll _ -> OptionalLong.of(keyTerm);
             case Op.Write _, Op.Send _, Op.Emit _ -> OptionalLong.empty();
         };

@@ -155,7 +155,7 @@ public final class DefaultMembers {
                         send.delayMillis());
             case Op.Emit emit ->
                 new Op.Emit(emit.effectId(), emit.type(), mapper.apply(emit.payload()), emit.delayMillis());
-            case Op.Get _, Op.GetAll _, Op.AtLeast _, Op.Add _ -> op;
+            case Op.Get _, Op.GetAll _, Op.AtLeast _, Op.DerivedRead _, Op.Add _ -> op;
         };
     }
 

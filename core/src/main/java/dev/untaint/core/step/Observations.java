@@ -6,14 +6,18 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Expresses what a failed step has observed as reads of the state before it, since its writes are discarded. What
- * followed the step's own set or delete observed nothing, and a read that followed an operation observed the value. An
- * add observed only that it applies, which, like an at_least after it, is a bound of the value before the step.
+ * followed the step's own set or delete observed nothing, and what followed an operation is an {@link Op.DerivedRead}.
+ * Any other add observed only that it applies, which, like an at_least after it, is a bound of the value before the
+ * step.
  */
 final class Observations {
     private static final BigInteger MIN_VALUE = BigInteger.valueOf(Long.MIN_VALUE);
@@ -26,6 +30,14 @@ final class Observations {
     private final Set<String> settledFields = new HashSet<>();
 
     private final Set<String> appliedFields = new HashSet<>();
+    private final Map<String, Value> writtenValues = new HashMap<>();
+    private final Map<String, List<Op.DiscardedUpdate>> updatesByField = new HashMap<>();
+
+    /** For each field with an observation after an operation, the number of updates up to the last such observation. */
+    private final Map<String, Integer> observedUpdateCounts = new LinkedHashMap<>();
+
+    /** The fields whose value before the step it has read. */
+    private final Set<String> readFields = new HashSet<>();
 
     /** The sum of the step's adds so far, which may exceed a long. */
     private final Map<String, BigInteger> addedSums = new HashMap<>();
@@ -37,22 +49,65 @@ final class Observations {
     static List<Op> listObservations(List<Op> ops, KeyView key) {
         Observations observations = new Observations(key);
         ops.forEach(observations::addOp);
+        observations.observedUpdateCounts.forEach(observations::addDerivedRead);
         return observations.reads;
     }
 
     private void addOp(Op op) {
+        if (op instanceof Op.Write write) {
+            writtenValues.put(write.field(), write.after());
+        }
         switch (op) {
             case Op.Put put -> settledFields.add(put.field());
-            case Op.Apply apply -> appliedFields.add(apply.field());
             case Op.FieldOp read when settledFields.contains(read.field()) -> {}
-            case Op.FieldOp read when appliedFields.contains(read.field()) -> addGet(read.field());
-            case Op.Add add -> addBoundsOfAdd(add.field(), BigInteger.valueOf(add.delta()));
+            case Op.Apply apply -> {
+                appliedFields.add(apply.field());
+                addUpdate(apply.field(), apply.operation(), apply.argument());
+            }
+            case Op.FieldOp read when appliedFields.contains(read.field()) -> addObservationOfResult(read);
+            case Op.Add add -> {
+                addUpdate(add.field(), null, new Value.Int(add.delta()));
+                addBoundsOfAdd(add.field(), BigInteger.valueOf(add.delta()));
+            }
             case Op.AtLeast check
             when addedSums.containsKey(check.field()) ->
                 addBound(check.field(), BigInteger.valueOf(check.threshold()).subtract(addedSums.get(check.field())));
             case Op.Get get when addedSums.containsKey(get.field()) -> addGet(get.field());
-            case Op.Get _, Op.GetAll _, Op.AtLeast _ -> reads.add(op);
+            case Op.Get get -> {
+                readFields.add(get.field());
+                reads.add(op);
+            }
+            case Op.GetAll _, Op.AtLeast _, Op.DerivedRead _ -> reads.add(op);
             case Op.Send _, Op.Emit _ -> {}
+        }
+    }
+
+    private void addUpdate(String field, @Nullable String operation, Value argument) {
+        updatesByField
+                .computeIfAbsent(field, _ -> new ArrayList<>())
+                .add(new Op.DiscardedUpdate(operation, argument, new ArrayList<>(), null));
+    }
+
+    private void addObservationOfResult(Op.FieldOp op) {
+        String field = op.field();
+        List<Op.DiscardedUpdate> updates = Objects.requireNonNull(updatesByField.get(field));
+        switch (op) {
+            case Op.Add add -> addUpdate(field, null, new Value.Int(add.delta()));
+            case Op.AtLeast check -> updates.getLast().checks().add(check);
+            default -> {
+                Op.DiscardedUpdate last = updates.removeLast();
+                updates.add(new Op.DiscardedUpdate(
+                        last.operation(), last.argument(), last.checks(), writtenValues.get(field)));
+                settledFields.add(field);
+            }
+        }
+        observedUpdateCounts.put(field, updates.size());
+    }
+
+    private void addDerivedRead(String field, int updateCount) {
+        if (!readFields.contains(field)) {
+            List<Op.DiscardedUpdate> updates = Objects.requireNonNull(updatesByField.get(field));
+            reads.add(new Op.DerivedRead(field, key.getVersion(field), List.copyOf(updates.subList(0, updateCount))));
         }
     }
 

@@ -42,7 +42,7 @@ public final class RecordedStep implements KeyView {
                 case Op.Get get -> versions.put(get.field(), get.version());
                 case Op.Send send -> ids.add(send.childId());
                 case Op.Emit emit -> ids.add(emit.effectId());
-                case Op.GetAll _, Op.AtLeast _ -> {}
+                case Op.GetAll _, Op.AtLeast _, Op.DerivedRead _ -> {}
             }
         }
         StepDetails details = record == null ? StepDetails.NONE : record.details();

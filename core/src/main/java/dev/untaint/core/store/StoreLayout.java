@@ -177,7 +177,7 @@ public final class StoreLayout {
                                     step.request().id(),
                                     step.request().principal(),
                                     emit))));
-                case Op.Get _, Op.GetAll _, Op.AtLeast _ -> {}
+                case Op.Get _, Op.GetAll _, Op.AtLeast _, Op.DerivedRead _ -> {}
             }
         }
     }

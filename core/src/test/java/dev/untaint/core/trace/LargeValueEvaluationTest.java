@@ -5,6 +5,7 @@ import static dev.untaint.core.trace.TestCluster.USER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.cluster.MemoryBudget;
+import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.shard.repair.CleanValues;
 import dev.untaint.core.step.Execution;
@@ -43,6 +44,47 @@ class LargeValueEvaluationTest {
         assertThat(run.getMemberIds())
                 .containsExactly(expectedIds.stream().mapToLong(Long::longValue).toArray());
         assertThat(run.evaluationCount).isLessThan(50);
+    }
+
+    @Test
+    void derivedReadsAreEvaluatedOnTheListAndNotOnItsChecksum() {
+        runRequest(USER, step -> step.put("list", new Value.Bytes(new byte[LIST_BYTES])));
+        long attackId = runRequest(ATTACKER, step -> step.put("list", new Value.Bytes(new byte[2 * LIST_BYTES])));
+        for (int index = 0; index < 10; index++) {
+            appendByte(0);
+            runFailedStep(0);
+        }
+        // The operation throws on the clean list, which is shorter.
+        long readerId = runFailedStep(2 * LIST_BYTES);
+
+        assertThat(traceAttacker().getMemberIds()).containsExactly(attackId, readerId);
+    }
+
+    @Test
+    void liveDerivedReadsAreEvaluatedOnce() {
+        createTruncatedList("key");
+        TestRun run = traceAttacker();
+
+        for (int round = 0; round < 50; round++) {
+            runFailedStep(0);
+            run.runRound();
+        }
+
+        assertThat(run.getMemberIds()).hasSize(1);
+        assertThat(operationCount).isEqualTo(50);
+    }
+
+    @Test
+    void derivedReadsOfOneListFitASmallBudget() {
+        createTruncatedList("key");
+        for (int index = 0; index < 200; index++) {
+            runFailedStep(0);
+        }
+
+        TestRun run = traceAttacker(new MemoryBudget(30L * LIST_BYTES));
+
+        assertThat(run.groups.getFirst().output.refusal()).isEmpty();
+        assertThat(run.getMemberIds()).hasSize(1);
     }
 
     @Test
@@ -175,6 +217,12 @@ class LargeValueEvaluationTest {
 
     private void appendByte(int droppedCount) {
         runRequest(USER, step -> step.apply("list", new Value.Int(droppedCount), LargeValueEvaluationTest::shiftList));
+    }
+
+    private long runFailedStep(int droppedCount) {
+        var update = new Op.DiscardedUpdate(
+                "mix", new Value.Int(droppedCount), List.of(new Op.AtLeast("list", 1, false)), null);
+        return runRequest(USER, step -> step.ops.add(new Op.DerivedRead("list", 0, List.of(update))));
     }
 
     private static Value shiftList(Value current, Value droppedCount) {

@@ -159,6 +159,7 @@ final class RerunOrderCheck {
         return switch (read) {
             case Op.GetAll _ -> true;
             case Op.Get get -> get.field().equals(write.field());
+            case Op.DerivedRead derived -> derived.field().equals(write.field());
             case Op.AtLeast check -> check.field().equals(write.field()) && !(write instanceof Op.Add);
             default -> false;
         };

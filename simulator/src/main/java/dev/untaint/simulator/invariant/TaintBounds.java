@@ -8,6 +8,7 @@ import dev.untaint.core.record.Value;
 import dev.untaint.simulator.cluster.DurableRecord;
 import dev.untaint.simulator.cluster.DurableState;
 import dev.untaint.simulator.workload.ServiceKey;
+import dev.untaint.simulator.workload.ServiceOperation;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -118,6 +119,7 @@ final class TaintBounds {
         Function<Op.FieldOp, Field> getField = access -> fields.computeIfAbsent(access.field(), _ -> new Field());
         switch (op) {
             case Op.Get get -> observeField(durable, getField.apply(get), value -> value);
+            case Op.DerivedRead read -> observeField(durable, getField.apply(read), value -> matchesReads(read, value));
             case Op.GetAll _ -> fields.values().forEach(field -> observeField(durable, field, value -> value));
             case Op.AtLeast guard ->
                 observeField(durable, getField.apply(guard), value -> value.isAtLeast(guard.threshold()));
@@ -135,6 +137,20 @@ final class TaintBounds {
             }
             case Op.Emit _ -> {}
         }
+    }
+
+    private static boolean matchesReads(Op.DerivedRead read, Value before) {
+        Value value = before;
+        for (Op.DiscardedUpdate update : read.updates()) {
+            String operation = update.operation();
+            value = operation == null
+                    ? value.add(((Value.Int) update.argument()).value())
+                    : ServiceOperation.valueOf(operation).apply(value, update.argument());
+            if (value == null || !update.matchesReads(value)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Returns {@link DurableState#NEVER} unless the step is retained, and belongs to a certain member. */

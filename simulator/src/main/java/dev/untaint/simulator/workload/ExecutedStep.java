@@ -58,7 +58,10 @@ public final class ExecutedStep {
     /** Returns whether {@code step} has only the reads of an aborted step, which a resumable call runs again. */
     public static boolean isAborted(StreamRecord.Step step) {
         return step.ops().stream()
-                        .allMatch(op -> op instanceof Op.Get || op instanceof Op.GetAll || op instanceof Op.AtLeast)
+                        .allMatch(op -> op instanceof Op.Get
+                                || op instanceof Op.GetAll
+                                || op instanceof Op.AtLeast
+                                || op instanceof Op.DerivedRead)
                 && step.details().incomplete()
                 && step.details().resumePoint() == null
                 && step.details().callOutcome() == null;

@@ -323,7 +323,7 @@ final class StepRecorder {
                 case Op.Emit emit ->
                     parts.effects.add(
                             new StoredEffect(call.key, call.request.id(), call.request.principal(), emit), position);
-                case Op.Get _, Op.GetAll _, Op.AtLeast _ -> {
+                case Op.Get _, Op.GetAll _, Op.AtLeast _, Op.DerivedRead _ -> {
                     continue;
                 }
             }

@@ -34,6 +34,8 @@ final class EvaluatedValues {
     private record Request(
             PendingEvaluation pending, Value base, PendingWrites target, List<PendingWrites> results, long byteCount) {}
 
+    final DerivedReadChecks derivedReads = new DerivedReadChecks();
+
     private final Map<PendingWrites, Entry> entries = new HashMap<>();
     private final Map<PendingWrites, Checksum> checksums = new HashMap<>();
     private @Nullable Request request;
@@ -127,7 +129,7 @@ final class EvaluatedValues {
 
     /** Returns whether the unfinished block has a request, or the checksums of one. */
     boolean hasRequest() {
-        return request != null || !checksums.isEmpty();
+        return request != null || !checksums.isEmpty() || derivedReads.hasRequest();
     }
 
     /** Requests the value of {@code state}, or a prefix of it if it has too many writes for one request. */
@@ -157,7 +159,10 @@ final class EvaluatedValues {
     }
 
     long getAllocatedBytes() {
-        return byteCount + (long) ENTRY_BYTES * checksums.size() + (request == null ? 0 : request.byteCount);
+        return byteCount
+                + derivedReads.getAllocatedBytes()
+                + (long) ENTRY_BYTES * checksums.size()
+                + (request == null ? 0 : request.byteCount);
     }
 
     /** Returns the prefix that the last request reached, if that was for the same value. */

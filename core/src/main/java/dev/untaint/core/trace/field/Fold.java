@@ -1,6 +1,8 @@
 package dev.untaint.core.trace.field;
 
 import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.Value;
 import dev.untaint.core.trace.closure.Candidates;
 import dev.untaint.core.trace.closure.TraceContext;
 import dev.untaint.core.trace.fold.EventBlock;
@@ -10,6 +12,7 @@ import dev.untaint.core.trace.read.FieldName;
 import dev.untaint.core.trace.read.KeyScans;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +38,8 @@ public final class Fold {
     /** Loading this much counts as a unit too, which bounds the memory that a phase adds. */
     private static final int BYTES_PER_UNIT = 256;
 
+    private static final int NO_INDEX = -1;
+
     final Candidates candidates = new Candidates();
     public final EventLoader loader;
     final KeyScans keyScans;
@@ -52,6 +57,9 @@ public final class Fold {
 
     /** The first state of the current fold whose value an observation needs, and no shard has evaluated. */
     private @Nullable FoldState unevaluated;
+
+    /** The index of the derived read that needs an evaluation on the known value of {@link #unevaluated}, if any. */
+    private int derivedReadIndex = NO_INDEX;
 
     private @Nullable EvaluatedValues evaluatedValues;
     private final Consumer<FoldState> evaluator = this::evaluateState;
@@ -104,6 +112,7 @@ public final class Fold {
         keyRow = timelineKeyRow;
         scanHorizonOffset = acceptsAllScans && horizonOffset != NO_HORIZON ? Long.MAX_VALUE : horizonOffset;
         needsParallelLoad = false;
+        derivedReadIndex = NO_INDEX;
         unevaluated = null;
         int pageCount = 0;
         addWork(1);
@@ -150,6 +159,9 @@ public final class Fold {
                     return suspendedOffset;
                 }
                 timeline.countEvaluatedBytes(block);
+                if (timeline.evaluatedValues != null) {
+                    timeline.evaluatedValues.derivedReads.finishBlock(block);
+                }
                 finishEvaluations(timeline, Objects.requireNonNull(block.exit));
             }
             timeline.resumeIndex++;
@@ -162,17 +174,20 @@ public final class Fold {
         }
     }
 
-    /** Returns the evaluation for which the last fold, that of {@code timeline}, was suspended, or null. */
-    @Nullable PendingEvaluation requestEvaluation(Timeline timeline) {
+    /** Returns the evaluations for which the last fold, that of {@code timeline}, was suspended. */
+    List<PendingEvaluation> requestEvaluation(Timeline timeline) {
         if (unevaluated == null) {
-            return null;
+            return List.of();
         }
         if (timeline.evaluatedValues == null) {
             timeline.evaluatedValues = new EvaluatedValues();
         }
-        PendingEvaluation request = timeline.evaluatedValues.createRequest(timeline, unevaluated);
-        addWork(request.byteCount / BYTES_PER_UNIT);
-        return request;
+        EvaluatedValues values = timeline.evaluatedValues;
+        List<PendingEvaluation> requests = derivedReadIndex == NO_INDEX
+                ? List.of(values.createRequest(timeline, unevaluated))
+                : values.derivedReads.createRequests(timeline, derivedReadIndex, unevaluated, values);
+        requests.forEach(request -> addWork(request.byteCount / BYTES_PER_UNIT));
+        return requests;
     }
 
     private void evaluateState(FoldState state) {
@@ -237,17 +252,49 @@ public final class Fold {
         long requestId = block.getRequestId(start);
         if (!acceptedIds.isEmpty() && acceptedIds.contains(requestId)) {
             block.removeStep(start);
-        } else if (state.isTainted()
-                && !context.job.frozen()
-                && block.observesDifference(start, end, state, evaluator)) {
+        } else if (state.isTainted() && !context.job.frozen() && observesDifference(block, start, end, state)) {
             if (!context.members.contains(requestId)
                     && (unevaluated != null || !accept(requestId, block.getOffset(start) <= horizonOffset, state))) {
                 return false;
             }
+            derivedReadIndex = NO_INDEX;
             unevaluated = null;
             block.removeStep(start);
         }
         return true;
+    }
+
+    /** Returns true also if it sets {@link #unevaluated}. */
+    private boolean observesDifference(EventBlock block, int start, int end, FoldState state) {
+        Op.DerivedRead read = context.job.evaluatesOperations() ? block.findDerivedRead(end - 1) : null;
+        if (read == null) {
+            return block.observesDifference(start, end, state, evaluator);
+        }
+        // The step has failed, so none of its events changes the state.
+        return block.observesDifference(start, end - 1, state, evaluator)
+                || (block.observesDifference(end - 1, end, state, evaluator)
+                        && changesDerivedRead(read, block.getOffset(start), end - 1, state));
+    }
+
+    private boolean changesDerivedRead(Op.DerivedRead read, long offset, int index, FoldState state) {
+        if (state.findCleanValue() == null && state.hasDifferingBytes() && evaluatedValues != null) {
+            evaluatedValues.tryEvaluate(state);
+        }
+        Value cleanValue = state.findCleanValue();
+        if (cleanValue == null) {
+            if (state.hasDifferingBytes()) {
+                unevaluated = state.copy(); // The updates need the value, not its checksum.
+            }
+            return true;
+        }
+        DerivedReadCheck.Result result = evaluatedValues == null
+                ? DerivedReadCheck.Result.UNKNOWN
+                : evaluatedValues.derivedReads.getCheck(offset, cleanValue).compareResults(read);
+        if (result == DerivedReadCheck.Result.UNKNOWN) {
+            unevaluated = state.copy();
+            derivedReadIndex = index;
+        }
+        return result != DerivedReadCheck.Result.EQUAL;
     }
 
     /** Checks the get_alls of the steps between two events of the field. */

@@ -248,6 +248,11 @@ public final class Partition implements MemberWrites.Visitor {
         prefetch.flush(fold.loader.reader);
     }
 
+    private static List<PendingEvaluation> extendPrefix(Timeline timeline) {
+        PendingEvaluation request = timeline.extendPrefix();
+        return request == null ? List.of() : List.of(request);
+    }
+
     /** Returns whether the fold is complete. Otherwise the field is queued again. */
     private boolean foldField(int row) {
         LargeRecordCache largeRecords = fold.loader.largeRecords;
@@ -270,19 +275,19 @@ public final class Partition implements MemberWrites.Visitor {
                 table.getKeyFieldCount(keyRow) > MAX_ORDERED_KEY_FIELDS,
                 isRetained);
         boolean awaitsNextWindow = suspendedOffset != Fold.COMPLETE && largeRecords.isWindowFull();
-        PendingEvaluation evaluation = suspendedOffset == Fold.COMPLETE && context.job.evaluatesOperations()
-                ? timeline.extendPrefix()
+        List<PendingEvaluation> requests = suspendedOffset == Fold.COMPLETE && context.job.evaluatesOperations()
+                ? extendPrefix(timeline)
                 : fold.requestEvaluation(timeline);
-        if (suspendedOffset == Fold.COMPLETE && evaluation != null) {
+        if (suspendedOffset == Fold.COMPLETE && !requests.isEmpty()) {
             suspendedOffset = timeline.getResumeOffset();
         }
-        if (!isRetained && (shouldRetain(row, timeline) || awaitsNextWindow || evaluation != null)) {
+        if (!isRetained && (shouldRetain(row, timeline) || awaitsNextWindow || !requests.isEmpty())) {
             timelines.put(row, timeline);
             isRetained = true;
         }
         timeline.isLoading = suspendedOffset != Fold.COMPLETE
                 && (awaitsNextWindow
-                        || evaluation != null
+                        || !requests.isEmpty()
                         || (timeline.evaluatedValues != null && timeline.evaluatedValues.hasRequest())
                         || fold.needsParallelLoad()
                         || !fold.hasBudget());
@@ -291,8 +296,8 @@ public final class Partition implements MemberWrites.Visitor {
             compensations.update(row, timeline, isRetained);
             return true;
         }
-        if (evaluation != null) {
-            evaluations.add(evaluation);
+        if (!requests.isEmpty()) {
+            evaluations.addAll(requests);
             evaluatingRows.put(row, suspendedOffset);
             return false;
         }

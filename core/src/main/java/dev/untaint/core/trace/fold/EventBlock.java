@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * adjacent and share their offset. Not thread-safe.
  */
 public final class EventBlock {
-    /** A get_all is a GET here. */
+    /** A get_all is a GET here, and a derived read is a GET with a payload. */
     public enum Kind {
         GET,
         AT_LEAST_TRUE,
@@ -45,6 +45,7 @@ public final class EventBlock {
     private static final Kind[] KINDS = Kind.values();
     private static final Codec<Value> VALUE_CODEC = Codecs.get(Value.class);
     private static final Codec<FeedItem.OperationCall> CALL_CODEC = Codecs.get(FeedItem.OperationCall.class);
+    private static final Codec<Op.DerivedRead> DERIVED_READ_CODEC = Codecs.get(Op.DerivedRead.class);
     private static final int OFFSET = 0;
     private static final int REQUEST_ID = 1;
     /** A threshold, a delta, the integer of a put, or the position of a payload. */
@@ -116,6 +117,13 @@ public final class EventBlock {
 
     boolean isIntegerPut(int index) {
         return (events[index * STRIDE + HEADER] & 0xFF) == Kind.PUT.ordinal();
+    }
+
+    /** Returns null if the event at {@code index} is no derived read. */
+    public Op.@Nullable DerivedRead findDerivedRead(int index) {
+        return getKind(index) == Kind.GET && (events[index * STRIDE + HEADER] & HAS_PAYLOAD) != 0
+                ? DERIVED_READ_CODEC.read(readAfterValue(index))
+                : null;
     }
 
     private boolean isUpdate(int index) {
@@ -268,7 +276,7 @@ public final class EventBlock {
     /** Like the overload for a decoded operation, but decodes only what has a value that the block needs. */
     public void addOp(long offset, RecordHeader record, OpCursor op) {
         boolean isAdd = op.getKind() == OpCursor.Kind.ADD;
-        if (isAdd ? firstBefore != null : op.getKind() == OpCursor.Kind.GET) {
+        if (isAdd ? firstBefore != null : op.getKind() == OpCursor.Kind.GET && !op.isDerivedRead()) {
             recordAccess(record, isAdd);
             addEvent(offset, record.requestId(), isAdd ? Kind.ADD : Kind.GET, isAdd ? op.getNumber() : 0);
         } else {
@@ -287,6 +295,8 @@ public final class EventBlock {
         long requestId = record.requestId();
         switch (op) {
             case Op.Get _, Op.GetAll _ -> addEvent(offset, requestId, Kind.GET, 0);
+            case Op.DerivedRead read ->
+                DERIVED_READ_CODEC.write(addPayloadEvent(offset, requestId, Kind.GET, Value.ABSENT), read);
             case Op.AtLeast atLeast -> {
                 Kind kind = atLeast.result() ? Kind.AT_LEAST_TRUE : Kind.AT_LEAST_FALSE;
                 addEvent(offset, requestId, kind, atLeast.threshold());

@@ -116,7 +116,8 @@ public final class FoldState {
         difference = new Difference(getPendingWrites(), real);
     }
 
-    private boolean hasDifferingBytes() {
+    /** Returns whether only a checksum of the symbolic value's result is known. */
+    public boolean hasDifferingBytes() {
         return difference != null && difference.writes.equals(pending) && difference.real.equals(real);
     }
 
@@ -156,7 +157,7 @@ public final class FoldState {
     }
 
     /** Returns null if the value is symbolic, and has not been evaluated. */
-    private @Nullable Value findCleanValue() {
+    public @Nullable Value findCleanValue() {
         return pending == null ? clean : evaluated != null && evaluated.writes.equals(pending) ? evaluated.value : null;
     }
 

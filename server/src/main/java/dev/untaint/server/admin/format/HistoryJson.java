@@ -168,6 +168,10 @@ public final class HistoryJson {
     private void writeOp(Op op) {
         switch (op) {
             case Op.Get get -> startOp("get", get).writeNumberProperty("version", get.version());
+            case Op.DerivedRead read ->
+                startOp("get", read)
+                        .writeNumberProperty("version", read.version())
+                        .writeBooleanProperty("derived", true);
             case Op.GetAll _ -> json.writeStringProperty("op", "get_all");
             case Op.AtLeast check ->
                 startOp("at_least", check)

@@ -1,0 +1,98 @@
+package dev.untaint.simulator;
+
+import static dev.untaint.simulator.Scenario.A;
+import static dev.untaint.simulator.Scenario.B;
+import static dev.untaint.simulator.Scenario.FIELD;
+import static dev.untaint.simulator.Scenario.FORGER;
+import static dev.untaint.simulator.Scenario.GET;
+import static dev.untaint.simulator.Scenario.USER;
+import static dev.untaint.simulator.Scenario.add;
+import static dev.untaint.simulator.Scenario.set;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.record.Value;
+import dev.untaint.simulator.workload.Instruction;
+import dev.untaint.simulator.workload.Program;
+import dev.untaint.simulator.workload.ServiceOperation;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A request whose step fails after an operation joins only if an observation of the operation's result differs. */
+class DerivedReadTest {
+    private static final int REQUEST_COUNT = 3;
+
+    private final Scenario scenario = new Scenario();
+
+    static Stream<Arguments> listCases() {
+        var atLeast = new Instruction.AtLeast(FIELD, 16, false);
+        return Stream.of(
+                arguments(10, List.of(keepMaximum(0), add(5)), true),
+                arguments(Long.MAX_VALUE, List.of(keepMaximum(0), add(5)), false),
+                arguments(12, List.of(keepMaximum(0), add(5), atLeast), true),
+                arguments(10, List.of(keepMaximum(0), add(5), atLeast), false),
+                arguments(10, List.of(keepMaximum(50), GET), true),
+                arguments(10, List.of(keepMaximum(0), GET), false),
+                arguments(10, List.of(GET, keepMaximum(50), GET), false),
+                arguments(45, List.of(add(5), keepMaximum(50), GET), true),
+                arguments(46, List.of(add(5), keepMaximum(50), GET), false),
+                arguments(20, List.of(keepMaximum(0), atLeast, keepMaximum(50), GET), false),
+                arguments(10, List.of(keepMaximum(0), add(5), set(1), GET), true),
+                arguments(10, List.of(keepMaximum(0), add(Long.MAX_VALUE)), false),
+                arguments(10, List.of(keepMaximum(0), add(5), new Instruction.GetAll()), false));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listCases")
+    void undoesOnlyRequestsWhoseObservationDiffers(long cleanValue, List<Instruction> instructions, boolean survives) {
+        scenario.runCommand(USER, B, set(cleanValue));
+        scenario.runCommand(FORGER, B, set(11));
+        for (int index = 0; index < REQUEST_COUNT; index++) {
+            runFailingCall(instructions);
+        }
+        scenario.startRepair();
+
+        assertSurvivorCount(survives ? REQUEST_COUNT : 0);
+    }
+
+    @Test
+    void evaluatesEachReadOnItsOwnSymbolicValueAfterALostResponse() {
+        scenario.runCommand(FORGER, B, add(10));
+        scenario.runCommand(USER, B, keepMaximum(0));
+        for (int index = 0; index < 100; index++) {
+            runFailingCall(List.of(keepMaximum(0), new Instruction.AtLeast(FIELD, 80, false)));
+            scenario.runCommand(USER, B, add(1));
+        }
+        var responses = scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.Evaluated);
+        scenario.startRepair();
+        responses.waitForMessage();
+        responses.discard();
+
+        assertSurvivorCount(90);
+    }
+
+    private static Instruction keepMaximum(long argument) {
+        return new Instruction.Apply(FIELD, ServiceOperation.KEEP_MAXIMUM, argument);
+    }
+
+    private void runFailingCall(List<Instruction> instructions) {
+        Program callee = Program.createCommand(
+                B,
+                Stream.concat(instructions.stream(), Stream.of(new Instruction.Fail()))
+                        .toArray(Instruction[]::new));
+        scenario.runCommand(USER, A, new Instruction.Call(List.of(callee), true), add(1));
+    }
+
+    private void assertSurvivorCount(int expectedCount) {
+        scenario.waitForDone();
+        assertThat(scenario.readField(A))
+                .as("the surviving requests")
+                .isEqualTo(expectedCount == 0 ? Value.ABSENT : new Value.Int(expectedCount));
+        scenario.assertPromisesHold();
+    }
+}
