@@ -105,6 +105,19 @@ class AddedNodesTest {
     }
 
     @Test
+    void layoutHasTheNodeNameThatAnAddedServiceRegistered() throws InterruptedException {
+        joinProcess("s1-0", "s0");
+        admin.setProcessState("s1-0", "removed");
+        var added = (ServiceNodeConfig)
+                growth.writeService("s1", 1, List.of(HOST), Map.of()).getFirst();
+        admin.addService(List.of(added), Map.of());
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> admin.getLayout().shards().size() == 2);
+
+        assertThat(admin.moveStream("s1-0-home", 0).findShard("s1-0-home")).isPresent();
+    }
+
+    @Test
     void removedProcessCannotBeActivatedOrDrained() throws InterruptedException {
         waitForShard(Placement.Shard::serving);
         joinProcess("extra", "s0");

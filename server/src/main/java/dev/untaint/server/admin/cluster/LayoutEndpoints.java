@@ -226,6 +226,12 @@ public final class LayoutEndpoints {
     private LayoutJson createJson(LayoutStatus status) {
         Map<Integer, String> names = new HashMap<>();
         cluster.get().getServiceNodes().forEach(node -> names.put(node.shardId(), node.name()));
+        // A home process has its shard's id as its node id.
+        local.readCoordinator(Coordinator::getPlacementStatus)
+                .state()
+                .table()
+                .members()
+                .forEach(member -> names.putIfAbsent(member.nodeId(), member.name()));
         Topology topology = status.topology();
         topology.getShards().forEach(shard -> names.putIfAbsent(shard.id(), shard.getName()));
         LayoutState.Transfer transfer = status.transfer();
