@@ -36,6 +36,15 @@ public final class ReportGaps {
         permanentReasons.add(reason);
     }
 
+    /** Returns a copy that also has {@code reason}. */
+    public ReportGaps withReason(String reason) {
+        ReportGaps copy = withoutUnresponsiveShards();
+        copy.reasons.addAll(reasons);
+        copy.unresponsiveShardNames.addAll(unresponsiveShardNames);
+        copy.addReason(reason);
+        return copy;
+    }
+
     /** Returns the gaps of a list that needs no shard. */
     public ReportGaps withoutUnresponsiveShards() {
         ReportGaps permanent = new ReportGaps();

@@ -23,6 +23,9 @@ public final class Report implements AutoCloseable {
     /** A call waits this long for a section, so that a small report needs no polling. */
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(400);
 
+    private static final String OUTDATED_REASON =
+            "the worklist has changed since its computation started; repeat the call";
+
     /** A list or a section, with what it may lack. */
     public record Result<T>(T value, ReportGaps gaps) {}
 
@@ -53,7 +56,7 @@ public final class Report implements AutoCloseable {
     private final ReportSection<Result<RowFile>> exposed;
     private final ReportSection<Result<Long>> exposedCount;
     private final ReportSection<WorklistSection> worklist;
-    private List<Object> worklistVersion = List.of();
+    private final VersionedSection<WorklistSection> versionedWorklist;
 
     Report(Subject subject, long createdMillis, long refreshMillis, ReportSources sources) {
         this.subject = subject;
@@ -72,6 +75,10 @@ public final class Report implements AutoCloseable {
                 sources.directory(),
                 sources.budget(),
                 (files, memory) -> WorklistSection.build(sources.groups(), subject, files.call(), memory));
+        versionedWorklist = new VersionedSection<>(
+                worklist,
+                outdated -> new WorklistSection(
+                        outdated.worklist(), outdated.rows(), outdated.gaps().withReason(OUTDATED_REASON)));
     }
 
     Subject getSubject() {
@@ -118,19 +125,7 @@ public final class Report implements AutoCloseable {
     /** Returns the worklist, or throws 202 while it is being computed. A resubmission changes {@code version}. */
     public WorklistSection getWorklist(List<Object> version) throws InterruptedException {
         retryUnresponsiveShards(worklist, WorklistSection::gaps);
-        discardOutdatedWorklist(version);
-        return worklist.getResult(POLL_TIMEOUT);
-    }
-
-    /** Each computation is served at least once, so a running resubmission cannot starve the callers. */
-    private synchronized void discardOutdatedWorklist(List<Object> version) {
-        WorklistSection served = worklist.findServedResult();
-        if (served != null && !version.equals(worklistVersion)) {
-            worklist.discardResult(served);
-        }
-        if (!worklist.hasStarted()) {
-            worklistVersion = version;
-        }
+        return versionedWorklist.getResult(version, POLL_TIMEOUT);
     }
 
     /** Has each section computed again that lacks the answer of a shard which answers now. */

@@ -174,18 +174,20 @@ public final class WorklistEndpoints {
     private void signOff(Context context) throws InterruptedException {
         SignOffRequest request = Json.readBody(context, SignOffRequest.class);
         String note = validate(request);
-        Worklist worklist;
+        WorklistSection section;
         try {
-            worklist = getWorklist(context).worklist();
+            section = getWorklist(context);
         } catch (ApiException error) {
             // A 202 would say that the sign-off was accepted.
             throw error.isNotReady() ? ApiException.createUnavailable("the worklist is being computed") : error;
         }
-        submitSignOff(context, request, note, worklist);
+        submitSignOff(context, request, note, section);
     }
 
     /** One at a time, so that each sign-off is checked against all earlier ones. */
-    private synchronized void submitSignOff(Context context, SignOffRequest request, String note, Worklist worklist) {
+    private synchronized void submitSignOff(
+            Context context, SignOffRequest request, String note, WorklistSection section) {
+        Worklist worklist = section.worklist();
         String actor = AccessControl.getIdentity(context).name();
         List<SignOff> earlier = listSignOffs(Parameters.getRepairId(context));
         WorklistView view = createView(worklist, earlier);
@@ -215,7 +217,7 @@ public final class WorklistEndpoints {
                     new MetadataCommand.AddSignOff(signOff));
         }
         ObjectNode summary =
-                Json.MAPPER.valueToTree(createView(context, worklist).createSummary());
+                section.convertResponse(createView(context, worklist).createSummary());
         Json.respond(
                 context,
                 summary.put(
