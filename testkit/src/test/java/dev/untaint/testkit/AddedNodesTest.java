@@ -92,6 +92,7 @@ class AddedNodesTest {
 
     @Test
     void newNodesAvoidTheNamesOfRemovedProcesses() throws InterruptedException {
+        waitForShard(Placement.Shard::serving);
         for (String name : List.of("s0-1", "s0-1-home", "s1-0")) {
             joinProcess(name, "s0");
             admin.setProcessState(name, "removed");
@@ -106,6 +107,7 @@ class AddedNodesTest {
 
     @Test
     void layoutHasTheNodeNameThatAnAddedServiceRegistered() throws InterruptedException {
+        waitForShard(Placement.Shard::serving);
         joinProcess("s1-0", "s0");
         admin.setProcessState("s1-0", "removed");
         var added = (ServiceNodeConfig)
