@@ -84,7 +84,8 @@ public final class AdminRecords {
         }
         long categoryIdCount = Stream.concat(earlier.stream(), Stream.of(signOff))
                 .flatMap(other -> other.categories().stream())
-                .mapToLong(category -> category.effectIds().length)
+                .mapToLong(category -> category.effectIds().length
+                        + (category.reopenedIds() == null ? 0L : category.reopenedIds().length))
                 .sum();
         if (earlier.size() >= MAX_ALL_SIGN_OFFS_PER_REPAIR || categoryIdCount > MAX_CATEGORY_IDS_PER_REPAIR) {
             return new CommandResult.Conflict(

@@ -2,6 +2,7 @@ package dev.untaint.core.coordinator;
 
 import dev.untaint.core.codec.Since;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A person's statement that items of a repair's worklist are dealt with: single effects, or whole categories. It
@@ -19,11 +20,14 @@ public record SignOff(
      * @param includesSigned whether it also covers the effects that have an earlier sign-off
      * @param omittedIds if the category cannot grow: its effects that a later worklist has, and that this does not
      *     cover
+     * @param reopenedIds the effects that were open again after an earlier sign-off, and that this closes. Null if
+     *     {@code effectIds} has only open ones, and in data of earlier releases: it then closes any repeated effect.
      */
     public record CategorySize(
             Category category,
             int effectCount,
             @Since(4) long[] effectIds,
             @Since(4) boolean includesSigned,
-            @Since(7) long[] omittedIds) {}
+            @Since(7) long[] omittedIds,
+            @Since(7) long @Nullable [] reopenedIds) {}
 }

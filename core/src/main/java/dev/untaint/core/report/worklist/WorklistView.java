@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -46,7 +47,8 @@ public final class WorklistView {
     private final Map<Category, Integer> reopenedCounts = new HashMap<>();
 
     /** {@code index} is the order of the sign-offs in the log. */
-    private record Entry(int index, SignOff signOff, boolean includesSigned, LongSet omittedIds) {}
+    private record Entry(
+            int index, SignOff signOff, boolean includesSigned, LongSet omittedIds, LongPredicate closesReopened) {}
 
     WorklistView(
             Map<Category, IdSet> idsByCategory,
@@ -60,10 +62,17 @@ public final class WorklistView {
         this.suspendedIds = suspendedIds;
         for (int index = 0; index < signOffs.size(); index++) {
             SignOff signOff = signOffs.get(index);
-            addEntries(signOff.effectIds(), new Entry(index, signOff, true, LongSet.of()));
+            addEntries(signOff.effectIds(), new Entry(index, signOff, true, LongSet.of(), _ -> true));
             for (SignOff.CategorySize signed : signOff.categories()) {
-                Entry entry =
-                        new Entry(index, signOff, signed.includesSigned(), new LongOpenHashSet(signed.omittedIds()));
+                LongPredicate closesReopened = signed.reopenedIds() == null
+                        ? repetitions::isRepeated
+                        : new LongOpenHashSet(signed.reopenedIds())::contains;
+                Entry entry = new Entry(
+                        index,
+                        signOff,
+                        signed.includesSigned(),
+                        new LongOpenHashSet(signed.omittedIds()),
+                        closesReopened);
                 IdSet ids = idsByCategory.get(signed.category());
                 if (signed.effectIds().length == 0 && (ids == null || !ids.isListed())) {
                     entriesByCategory
@@ -129,8 +138,8 @@ public final class WorklistView {
             if (isReversalCategory(category, ids)
                     && ids.contains(effectId)
                     && !isSuperseded(effectId, category)
-                    && streamEntries(effectId, category)
-                                    .mapToLong(entry -> entry.signOff.timeMillis())
+                    && listSignOffs(effectId, category, false).stream()
+                                    .mapToLong(SignOff::timeMillis)
                                     .max()
                                     .orElse(Long.MAX_VALUE)
                             < timeMillis) {
@@ -203,7 +212,23 @@ public final class WorklistView {
         int effectCount = counts.canGrow()
                 ? effectIds.length
                 : includesSigned ? counts.total() - omittedIds.length : counts.open();
-        return new SignOff.CategorySize(category, effectCount, effectIds, includesSigned, omittedIds);
+        return new SignOff.CategorySize(
+                category,
+                effectCount,
+                effectIds,
+                includesSigned,
+                omittedIds,
+                counts.canGrow() && !includesSigned ? null : listReopenedIds(ids));
+    }
+
+    private long[] listReopenedIds(IdSet ids) {
+        LongStream.Builder matches = LongStream.builder();
+        repetitions.forEachRepetition((effectId, _) -> {
+            if (reopenedIds.contains(effectId) && ids.contains(effectId)) {
+                matches.add(effectId);
+            }
+        });
+        return matches.build().toArray();
     }
 
     public boolean isOpen(long effectId, Category category) {
@@ -225,11 +250,18 @@ public final class WorklistView {
 
     /** Returns the sign-offs of an effect, oldest first. */
     public List<SignOff> listSignOffs(long effectId, Category category) {
+        return listSignOffs(effectId, category, true);
+    }
+
+    /** With {@code includesNotes}, also those of a category that have only added their note to the closed row. */
+    private List<SignOff> listSignOffs(long effectId, Category category, boolean includesNotes) {
         List<SignOff> signOffs = new ArrayList<>();
         streamEntries(effectId, category)
                 .sorted(Comparator.comparingInt(Entry::index))
                 .forEachOrdered(entry -> {
-                    if (entry.includesSigned || signOffs.isEmpty() || isRepeated(effectId)) {
+                    if ((includesNotes && entry.includesSigned)
+                            || signOffs.isEmpty()
+                            || entry.closesReopened.test(effectId)) {
                         signOffs.add(entry.signOff);
                     }
                 });

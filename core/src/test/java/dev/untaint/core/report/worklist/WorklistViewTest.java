@@ -8,10 +8,12 @@ import dev.untaint.core.coordinator.SignOff;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.report.scan.ReportMemory;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WorklistViewTest {
@@ -25,7 +27,7 @@ class WorklistViewTest {
         }
         // At 20 ms, two more effects existed than the signer saw, and nothing says which.
         Map.of(18, 42L, 20, 60L).forEach((signedMillis, expectedOpenCount) -> {
-            var signed = new SignOff.CategorySize(CATEGORY, 18, new long[0], false, new long[0]);
+            var signed = new SignOff.CategorySize(CATEGORY, 18, new long[0], false, new long[0], null);
             var signOff =
                     new SignOff(1, "alice", Ids.START_MILLIS + signedMillis, "paid", new long[0], List.of(signed));
             var view = worklist.createView(List.of(signOff), List.of(), _ -> List.of());
@@ -101,6 +103,79 @@ class WorklistViewTest {
         WorklistView view = worklist.createView(List.of(signOff), List.of(), _ -> List.of());
 
         assertThat(view.isOpen(createId(1), undone)).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"irreversible, false", "irreversible, true", "undone_effect, false", "undone_effect, true"})
+    void rowThatWasClosedAtACategorySignOffReopens(String status, boolean includesSigned) {
+        var category = new SignOff.Category("ledger", "payout", status);
+        Worklist worklist = createTwoRowWorklist(category);
+        List<SignOff> signOffs = new ArrayList<>();
+        signOffs.add(new SignOff(1, "alice", 10, "reversed", new long[] {createId(1), createId(2)}, List.of()));
+        if (!includesSigned) {
+            worklist.getRepetitions().addRepetition(createId(1), 21);
+        }
+        signOffs.add(createCategorySignOff(worklist, signOffs, 30, includesSigned));
+        // The computation that the sign-off was based on lacked this repetition.
+        worklist.getRepetitions().addRepetition(createId(2), 20);
+
+        WorklistView view = worklist.createView(signOffs, List.of(), _ -> List.of());
+        assertThat(view.isOpen(createId(1), category)).isFalse();
+        assertThat(view.isOpen(createId(2), category)).isTrue();
+        assertThat(view.createSummary().open()).isOne();
+
+        signOffs.add(createCategorySignOff(worklist, signOffs, 40, false));
+        view = worklist.createView(signOffs, List.of(), _ -> List.of());
+        assertThat(view.createSummary().open()).isZero();
+        assertThat(view.listSignOffs(createId(1), category)).isEqualTo(signOffs.subList(0, 2));
+        assertThat(view.listSignOffs(createId(2), category)).endsWith(signOffs.getLast());
+    }
+
+    @Test
+    void signOffOfACategoryOmitsAClosedRepeatedRow() {
+        var executed = new SignOff.Category("ledger", "payout", "irreversible");
+        Worklist worklist = createTwoRowWorklist(executed);
+        worklist.getRepetitions().addRepetition(createId(1), 5);
+        var kept = new SignOff(1, "alice", 10, "kept", new long[] {createId(1)}, List.of());
+        SignOff remaining = createCategorySignOff(worklist, List.of(kept), 20, false);
+
+        WorklistView view = worklist.createView(List.of(kept, remaining), List.of(), _ -> List.of());
+        assertThat(view.listSignOffs(createId(1), executed)).containsExactly(kept);
+        assertThat(view.listSignOffs(createId(2), executed)).containsExactly(remaining);
+    }
+
+    @Test
+    void storedSignOffWithoutReopenedIdsClosesAReopenedRow() {
+        var executed = new SignOff.Category("ledger", "payout", "irreversible");
+        Worklist worklist = createTwoRowWorklist(executed);
+        worklist.getRepetitions().addRepetition(createId(1), 20);
+        var stored = new SignOff.CategorySize(executed, 2, new long[0], false, new long[0], null);
+        List<SignOff> signOffs = List.of(
+                new SignOff(1, "alice", 10, "reversed", new long[] {createId(1)}, List.of()),
+                new SignOff(1, "alice", 30, "paid", new long[0], List.of(stored)));
+
+        WorklistView view = worklist.createView(signOffs, List.of(), _ -> List.of());
+        assertThat(view.createSummary().open()).isZero();
+    }
+
+    private static Worklist createTwoRowWorklist(SignOff.Category category) {
+        Worklist worklist = createWorklist(new MemoryBudget(1 << 20));
+        for (int index = 1; index <= 2; index++) {
+            if (category.status().equals(Worklist.UNDONE_STATUS)) {
+                worklist.addResubmissionEffect(category, createId(index), false);
+            } else {
+                worklist.addEffect(category, createId(index));
+            }
+        }
+        return worklist;
+    }
+
+    private static SignOff createCategorySignOff(
+            Worklist worklist, List<SignOff> earlier, long timeMillis, boolean includesSigned) {
+        WorklistView view = worklist.createView(earlier, List.of(), _ -> List.of());
+        SignOff.CategorySize selected =
+                view.selectEffects(view.createSummary().categories().getFirst(), includesSigned);
+        return new SignOff(1, "alice", timeMillis, "handled", new long[0], List.of(selected));
     }
 
     private static Worklist createWorklist(MemoryBudget budget) {
