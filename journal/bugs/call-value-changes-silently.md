@@ -3,6 +3,8 @@
 - **Found by** a model-written test on real processes.
 - **Symptom.** A decimal in a `Map<String, Object>` arrived rounded. With `@JsonInclude`, an emptied list or a null arrived as the field's initializer. The callee stored that.
 - **Cause.** [Calls stopped comparing the copy's JSON](callee-output-loses-state.md), on which `ReadBackComparison` had relied for nulls, empty containers and untyped numbers.
-- **Fix.** It compares numbers by value, and refuses a copy that has more than the value. For a null or empty field it compares what the getter returns, which may be a default.
+- **Fix.** The copy must keep each decimal that a `double` would round. A null or empty field is lost if the copy has a scalar or elements there, and its JSON has more members.
+- **Failed attempt.** Refusing each null that reads back as a value. A model-written test showed that this refuses defaults of getters and setters (`passesACallInputWhoseAccessorsReplaceNulls`).
+- **Limit.** An omitted null whose initializer is another kind of object is not noticed.
 - **Cost.** Such a call fails with 422, even if the other side's own type would keep the decimal.
-- **Test.** `ValueCodecTest.refusesACallInputThatWouldChange`.
+- **Test.** `ValueCodecTest.refusesACallInputThatWouldChange` and `refusesACallInputWhoseDecimalWouldBeRounded`.

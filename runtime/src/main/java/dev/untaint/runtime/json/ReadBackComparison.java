@@ -21,7 +21,6 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,31 +44,20 @@ final class ReadBackComparison {
         }
     };
 
-    private static final ClassValue<Map<String, AnnotatedMember>> ACCESSORS = new ClassValue<>() {
+    private static final ClassValue<Set<String>> UNMAPPED_NAMES = new ClassValue<>() {
         @Override
-        protected Map<String, AnnotatedMember> computeValue(Class<?> type) {
-            return describeBean(type).findProperties().stream()
-                    .filter(BeanPropertyDefinition::couldSerialize)
-                    .collect(Collectors.toMap(
-                            BeanPropertyDefinition::getInternalName,
-                            BeanPropertyDefinition::getAccessor,
-                            (first, _) -> first));
+        protected Set<String> computeValue(Class<?> type) {
+            return listUnmappedNames(type);
         }
     };
 
     /** Back references form cycles. */
     private final Set<Object> visitedObjects = Collections.newSetFromMap(new IdentityHashMap<>());
 
-    /** Reading sets a back reference to one of these, even if the value has none. */
-    private final Set<Object> visitedCopies = Collections.newSetFromMap(new IdentityHashMap<>());
-
     /** Returns the member or class whose state the copy lacks, or null if it has all state. */
     @Nullable String findLostState(@Nullable Object value, @Nullable Object copy) {
-        if (copy instanceof JsonNode || Objects.deepEquals(value, copy)) {
+        if (value == null || copy instanceof JsonNode || Objects.deepEquals(value, copy)) {
             return null;
-        }
-        if (value == null) {
-            return copy == null || isEmpty(copy) || visitedCopies.contains(copy) ? null : "null";
         }
         List<?> elements = listElements(value, value instanceof Set);
         List<?> copiedElements = listElements(copy, value instanceof Set);
@@ -80,15 +68,15 @@ final class ReadBackComparison {
                     .findFirst()
                     .orElse(null);
         }
-        if (hasOtherElementCount(value, copiedElements)) {
+        if (hasFewerElements(value, copiedElements)) {
             return value.getClass().getSimpleName();
         }
         if (copy == null) {
             // @JsonInclude leaves these out.
-            return isEmpty(value) ? null : value.getClass().getSimpleName();
-        }
-        if (areDifferentNumbers(value, copy)) {
-            return value.getClass().getSimpleName();
+            boolean isEmpty = (elements != null && elements.isEmpty())
+                    || EMPTY_VALUES.contains(value)
+                    || (value.getClass().isArray() && Array.getLength(value) == 0);
+            return isEmpty ? null : value.getClass().getSimpleName();
         }
         if (value instanceof BigDecimal number && copy instanceof BigDecimal other && number.compareTo(other) == 0) {
             return null;
@@ -96,38 +84,18 @@ final class ReadBackComparison {
         if (value.getClass() != copy.getClass()) {
             return isUntyped(copy) ? null : value.getClass().getSimpleName();
         }
-        visitedCopies.add(copy);
         return visitedObjects.add(value) ? findLostField(value, copy) : null;
     }
 
-    private static boolean isEmpty(Object value) {
-        return switch (value) {
-            case Optional<?> optional -> optional.isEmpty();
-            case Collection<?> collection -> collection.isEmpty();
-            case Map<?, ?> map -> map.isEmpty();
-            default -> EMPTY_VALUES.contains(value) || (value.getClass().isArray() && Array.getLength(value) == 0);
-        };
-    }
-
-    private static boolean areDifferentNumbers(Object value, Object copy) {
-        try {
-            return Stream.of(value, copy).allMatch(number -> number instanceof Number && isJdkClass(number.getClass()))
-                    && new BigDecimal(value.toString()).compareTo(new BigDecimal(copy.toString())) != 0;
-        } catch (NumberFormatException _) {
-            return true; // One is NaN or infinite.
-        }
-    }
-
-    /** Empty elements may be missing, since {@code @JsonInclude} can omit them. */
-    private boolean hasOtherElementCount(Object value, @Nullable List<?> copiedElements) {
+    /** Empty elements do not count, since {@code @JsonInclude} can omit them. */
+    private boolean hasFewerElements(Object value, @Nullable List<?> copiedElements) {
         Object container = value instanceof Map<?, ?> map ? map.values() : value;
         return copiedElements != null
                 && container instanceof Collection<?> elements
-                && (elements.size() < copiedElements.size()
-                        || elements.stream()
-                                        .filter(element -> findLostState(element, null) != null)
-                                        .count()
-                                > copiedElements.size());
+                && elements.stream()
+                                .filter(element -> findLostState(element, null) != null)
+                                .count()
+                        > copiedElements.size();
     }
 
     /** A member of type {@code Object} reads back as one of these. */
@@ -179,10 +147,7 @@ final class ReadBackComparison {
         Class<?> valueType = value.getClass();
         try {
             if (isJdkClass(valueType)) {
-                if (value instanceof AtomicReference<?> reference) {
-                    return findLostState(reference.get(), ((AtomicReference<?>) copy).get());
-                }
-                if (value instanceof AtomicBoolean || value instanceof CharSequence) {
+                if (value instanceof Number || value instanceof AtomicBoolean || value instanceof CharSequence) {
                     return value.toString().equals(copy.toString()) ? null : valueType.getSimpleName();
                 }
                 boolean definesEquals =
@@ -209,14 +174,49 @@ final class ReadBackComparison {
     private boolean isFieldLost(Field field, Object owner, Object copiedOwner) throws IllegalAccessException {
         Object value = field.get(owner);
         Object copy = field.get(copiedOwner);
-        AnnotatedMember accessor = ACCESSORS.get(owner.getClass()).get(field.getName());
-        if (accessor != null && (value == null || isEmpty(value)) && !Objects.equals(value, copy)) {
-            // A getter may return a default instead.
-            accessor.fixAccess(true);
-            return findLostState(accessor.getValue(owner), accessor.getValue(copiedOwner)) != null;
+        if (findLostState(value, copy) != null) {
+            return true;
         }
-        return (copy == null && (value instanceof Number || value instanceof Boolean))
-                || findLostState(value, copy) != null;
+        boolean hasGainedScalar = value == null && isScalar(copy);
+        boolean hasGainedElements = hasElements(copy) && !hasElements(value);
+        if (UNMAPPED_NAMES.get(owner.getClass()).contains(field.getName())) {
+            if (value instanceof AtomicReference<?> reference && copy instanceof AtomicReference<?> other) {
+                return findLostState(reference.get(), other.get()) != null;
+            }
+            // A null container may be an index that a setter builds.
+            return hasGainedScalar || (hasGainedElements && value != null) || (isScalar(value) && copy == null);
+        }
+        // A getter's or setter's default is no loss, unlike the initializer of a member that @JsonInclude has omitted.
+        return (hasGainedScalar || hasGainedElements) && countMembers(copiedOwner) > countMembers(owner);
+    }
+
+    private static boolean isScalar(@Nullable Object value) {
+        return value instanceof String || value instanceof Number || value instanceof Boolean || value instanceof Enum;
+    }
+
+    private static boolean hasElements(@Nullable Object value) {
+        return (value instanceof Collection<?> collection && !collection.isEmpty())
+                || (value instanceof Map<?, ?> map && !map.isEmpty());
+    }
+
+    private static int countMembers(Object value) {
+        return JsonCodec.MAPPER
+                .readTree(JsonCodec.decodeText(JsonCodec.encode(value)))
+                .size();
+    }
+
+    /** Returns the fields without a getter, or none if a getter has no field of its name and may return any. */
+    private static Set<String> listUnmappedNames(Class<?> valueType) {
+        Set<String> names = new HashSet<>();
+        for (Class<?> type = valueType; !isJdkClass(type); type = type.getSuperclass()) {
+            Arrays.stream(type.getDeclaredFields()).map(Field::getName).forEach(names::add);
+        }
+        for (BeanPropertyDefinition property : describeBean(valueType).findProperties()) {
+            if (!names.remove(property.getInternalName())) {
+                return Set.of();
+            }
+        }
+        return names;
     }
 
     private static BeanDescription describeBean(Class<?> type) {

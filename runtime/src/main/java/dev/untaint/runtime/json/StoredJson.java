@@ -2,12 +2,16 @@ package dev.untaint.runtime.json;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.untaint.api.HandlerFailedException;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.ObjectWriter;
@@ -103,10 +107,33 @@ public final class StoredJson {
             return;
         }
         try {
-            refuseLostState(type, new ReadBackComparison().findLostState(value, JsonCodec.decode(json, type)));
+            Object copy = JsonCodec.decode(json, type);
+            if (Objects.deepEquals(value, copy)) {
+                return;
+            }
+            refuseLostState(type, new ReadBackComparison().findLostState(value, copy));
+            Set<BigDecimal> decimals = listLongDecimals(json);
+            if (!decimals.isEmpty() && !listLongDecimals(encode(copy, type)).containsAll(decimals)) {
+                refuseLostState(type, "digits of a decimal");
+            }
         } catch (JacksonException _) {
             // The other side of the call has another type for this JSON, or reports the failure itself.
         }
+    }
+
+    /** Returns the numbers of {@code json} that a {@code double} would round. */
+    private static Set<BigDecimal> listLongDecimals(byte[] json) {
+        Set<BigDecimal> decimals = new TreeSet<>();
+        try (JsonParser parser = MAPPER.createParser(JsonCodec.decodeText(json))) {
+            while (parser.nextToken() != null) {
+                if (parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT)) {
+                    decimals.add(parser.getDecimalValue());
+                }
+            }
+        }
+        decimals.removeIf(decimal -> Double.isFinite(decimal.doubleValue())
+                && BigDecimal.valueOf(decimal.doubleValue()).compareTo(decimal) == 0);
+        return decimals;
     }
 
     private static void refuseLostState(Class<?> type, @Nullable String lostState) {

@@ -151,8 +151,12 @@ public final class UnknownMembers {
     private static Set<String> listOmittedNames(List<byte[]> documents, Class<?> type) {
         Map<String, Integer> counts = new HashMap<>();
         for (byte[] json : documents) {
-            countNames(NAMING_MAPPER.valueToTree(JsonCodec.decode(json, type)), 1, counts);
-            countNames(readTree(json), -1, counts);
+            try {
+                countNames(readTree(JsonCodec.encode(JsonCodec.decode(json, type), NAMING_MAPPER.writer())), 1, counts);
+                countNames(readTree(json), -1, counts);
+            } catch (JacksonException _) {
+                // A serializer cannot write a value that the annotation always omits.
+            }
         }
         counts.values().removeIf(count -> count <= 0);
         return counts.keySet();

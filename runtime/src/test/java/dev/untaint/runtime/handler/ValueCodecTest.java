@@ -9,9 +9,11 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonManagedReference;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.untaint.api.HandlerFailedException;
 import dev.untaint.api.UntaintException;
 import dev.untaint.api.ValueType;
@@ -34,6 +36,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -227,9 +230,9 @@ class ValueCodecTest {
         withoutChannels.channels = List.of();
         Preferences withoutCoupon = new Preferences();
         withoutCoupon.coupon = null;
-        Preferences withDecimal = new Preferences();
-        withDecimal.details = Map.of("rate", new BigDecimal("1234.123456789012345678"));
-        var inputs = Map.of("channels", withoutChannels, "coupon", withoutCoupon, "details", withDecimal);
+        Preferences withoutLimit = new Preferences();
+        withoutLimit.limit = null;
+        var inputs = Map.of("channels", withoutChannels, "coupon", withoutCoupon, "limit", withoutLimit);
         return DynamicTest.stream(
                 inputs.keySet().stream(),
                 name -> name,
@@ -250,6 +253,47 @@ class ValueCodecTest {
         assertThat(copy.language).isEqualTo("en");
     }
 
+    @Test
+    void refusesACallInputWhoseDecimalWouldBeRounded() {
+        Price price = new Price(new BigDecimal("1234.123456789012345678"), new byte[0]);
+
+        assertThat(StoredJson.encodeCallInput(price, Price.class)).asString().contains("1234.123456789012345678");
+        assertThatThrownBy(() -> StoredJson.encodeCallInput(Map.of("price", price), Map.class))
+                .hasMessageContaining("digits of a decimal");
+    }
+
+    @Test
+    void passesACallInputWhoseAccessorsReplaceNulls() {
+        assertThat(StoredJson.encodeCallInput(new Listing(), Listing.class))
+                .asString()
+                .contains("\"active\":true", "\"currency\":null");
+    }
+
+    record Price(BigDecimal amount, byte[] signature) {}
+
+    static final class Listing {
+        Boolean isActive;
+        public OptionalLong stock;
+
+        @JsonSetter(nulls = Nulls.SKIP)
+        public String currency;
+
+        @JsonCreator
+        static Listing createWithDefaults() {
+            Listing listing = new Listing();
+            listing.currency = "EUR";
+            return listing;
+        }
+
+        public boolean isActive() {
+            return isActive == null || isActive;
+        }
+
+        public void setActive(boolean active) {
+            isActive = active;
+        }
+    }
+
     /** Only {@code owner} is in its JSON. */
     static final class Profile {
         public String owner = "ada";
@@ -267,6 +311,7 @@ class ValueCodecTest {
     static final class Preferences {
         public List<String> channels = List.of("email", "sms");
         public String coupon = "WELCOME";
+        public Long limit = 0L;
         public Map<String, Object> details = Map.of();
 
         @JsonManagedReference

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.fail;
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,10 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.annotation.JsonSerialize;
 
 class UnknownMembersTest {
     @JsonIgnoreProperties(value = "x", ignoreUnknown = true)
@@ -52,6 +57,30 @@ class UnknownMembersTest {
     void acceptsARemovalBesideANewObjectOfAnotherTypeWithACommonName() {
         assertThat(listLostNames(new Depot(1, List.of(), List.of(), List.of(new Event(7, "cancelled")))))
                 .isEmpty();
+    }
+
+    record Invoice(
+            @JsonSerialize(using = PlainDecimalSerializer.class)
+            BigDecimal total,
+
+            List<Line> lines) {}
+
+    static final class PlainDecimalSerializer extends ValueSerializer<BigDecimal> {
+        @Override
+        public void serialize(BigDecimal value, JsonGenerator generator, SerializationContext context) {
+            generator.writeNumber(value.toPlainString());
+        }
+    }
+
+    @Test
+    void keepsMembersAfterARemovalIfASerializerWritesANumbersText() {
+        byte[] json = UnknownMembers.copy(
+                encodeJson("{'total':1.5,'lines':[{'count':1}],'tax':19}"),
+                encodeJson("{'total':1.5,'lines':[]}"),
+                Invoice.class,
+                names -> fail("lost %s", names));
+
+        assertThat(json).isEqualTo(encodeJson("{'total':1.5,'lines':[],'tax':19}"));
     }
 
     private static List<String> listLostNames(Depot written) {
