@@ -19,6 +19,7 @@ import dev.untaint.core.message.BoundedIds;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.Value;
 import dev.untaint.core.shard.stream.ShardOptions;
 import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.cluster.ClusterOptions;
@@ -251,6 +252,35 @@ class DependencyCheckTest {
         scenario.runCommand(USER, A, Scenario.add(1), EMIT);
 
         assertExecutedCount(0);
+    }
+
+    static List<Arguments> listWritesAroundAPut() {
+        Instruction putBytes = new Instruction.Put(Scenario.FIELD, new Value.Bytes(new byte[1]));
+        return List.of(
+                Arguments.of(putBytes, set(5), false, 0),
+                Arguments.of(putBytes, set(5), true, 0),
+                Arguments.of(set(1), APPLY, false, 0),
+                Arguments.of(set(1), set(5), true, 1),
+                Arguments.of(set(1), Scenario.add(1), false, 1));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listWritesAroundAPut")
+    void addFollowsAPutThatIsDependentThroughAnotherGroup(
+            Instruction initialWrite, Instruction runningWrite, boolean hasSecondPut, int expected) {
+        scenario.runCommand(USER, A, initialWrite);
+        Instruction putFlag = new Instruction.Put("flag", new Value.Int(1));
+        Instruction getFlag = new Instruction.Get("flag");
+        scenario.startCommand(USER, A, runningWrite, putFlag, callKey(B, set(1)), SLEEP, callKey(C, GET));
+        scenario.runFor(500);
+        scenario.runCommand(USER, A, getFlag, Scenario.add(1));
+        scenario.runCommand(USER, A, callKey(B, GET), set(7));
+        if (hasSecondPut) {
+            scenario.runCommand(USER, A, getFlag, set(8));
+        }
+        scenario.runCommand(USER, A, Scenario.add(1), EMIT);
+
+        assertExecutedCount(expected);
     }
 
     static List<Arguments> listOverflowCases() {

@@ -23,9 +23,6 @@ final class DependentLookups {
     /** Further lookups are dropped, and their requesters repeat them. */
     private static final int MAX_RUNNING_LOOKUPS = 16;
 
-    /** The requester has abandoned its lookup by then. */
-    private static final long SEARCH_TIMEOUT_MILLIS = 3_000;
-
     private record Lookup(
             int hostNodeId, int shardId, long lookupId, int epoch, BooleanSupplier isExpired, DependentSearch search) {}
 
@@ -51,7 +48,7 @@ final class DependentLookups {
         searchingLookups.removeIf(searching -> searching.isExpired.getAsBoolean());
         submitQueuedSearches();
         if (term.state.getPolicy().containments().isEmpty()
-                || lookup.requestIds().length > BoundedIds.MAX_COUNT
+                || lookup.requestIds().length + lookup.earlierIds().length > BoundedIds.MAX_COUNT
                 || runningRequesterIds.size() >= MAX_RUNNING_LOOKUPS
                 || !runningRequesterIds.add(shardId)) {
             return;
@@ -67,17 +64,22 @@ final class DependentLookups {
             runningRequesterIds.remove(shardId);
             return;
         }
-        long deadlineMillis = term.node.getMonotonicMillis() + SEARCH_TIMEOUT_MILLIS;
+        long deadlineMillis = term.node.getMonotonicMillis() + StreamMessage.DependentLookup.TIMEOUT_MILLIS;
         BooleanSupplier isExpired = () -> term.node.getMonotonicMillis() >= deadlineMillis;
         var search = new DependentSearch(
                 state.getHistory(), state.getLayout().getTopology(), state.getEpoch(), lookup.maxIdMillis(), isExpired);
         List<Closure> closures = state.getClosures();
         enqueueSearch(
                 new Lookup(hostNodeId, shardId, lookup.lookupId(), state.getEpoch(), isExpired, search),
-                // An undone request cannot resume, although its shard may still have its journal.
-                () -> search.findDependents(Arrays.stream(lookup.requestIds())
-                        .filter(id -> closures.stream().noneMatch(closure -> closure.contains(id)))
-                        .toArray()));
+                () -> search.findDependents(
+                        omitUndone(lookup.requestIds(), closures), omitUndone(lookup.earlierIds(), closures)));
+    }
+
+    /** An undone request cannot resume, although its shard may still have its journal. */
+    private static long[] omitUndone(long[] requestIds, List<Closure> closures) {
+        return Arrays.stream(requestIds)
+                .filter(id -> closures.stream().noneMatch(closure -> closure.contains(id)))
+                .toArray();
     }
 
     private void enqueueSearch(Lookup lookup, Supplier<BoundedIds> task) {

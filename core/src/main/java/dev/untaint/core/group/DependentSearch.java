@@ -62,6 +62,7 @@ final class DependentSearch {
     private final long maxIdMillis;
     private final long endOffset;
     private final LongSet knownIds = new LongOpenHashSet();
+    private final LongSet earlierIds = new LongOpenHashSet();
     private final LongArrayList foundIds = new LongArrayList();
 
     /** By field: the end offset of each range whose writes have been followed, by its start offset. */
@@ -88,8 +89,9 @@ final class DependentSearch {
         endOffset = history.getEndOffset();
     }
 
-    /** The result omits {@code requestIds}. */
-    BoundedIds findDependents(long[] requestIds) {
+    /** The result omits {@code requestIds}. It may repeat some of {@code earlierRoundIds}. */
+    BoundedIds findDependents(long[] requestIds, long[] earlierRoundIds) {
+        earlierIds.addAll(LongArrayList.wrap(earlierRoundIds));
         knownIds.addAll(LongArrayList.wrap(requestIds));
         for (long requestId : requestIds) {
             followRequest(requestId);
@@ -100,8 +102,13 @@ final class DependentSearch {
     /** A trace skips a member's put, so that ends no dependency. */
     void markMemberOverwrites(LongPredicate isMember) {
         overwrites.stream()
-                .filter(put -> (put.skipCount > 0 && knownIds.contains(put.requestId)) || isMember.test(put.requestId))
+                .filter(put -> (put.skipCount > 0 && isDependentOverwrite(put)) || isMember.test(put.requestId))
                 .forEach(memberOverwrites::add);
+    }
+
+    /** An earlier round has followed its requests' puts, but possibly without adds. */
+    private boolean isDependentOverwrite(Overwrite put) {
+        return knownIds.contains(put.requestId) || (put.id.includesAdds && earlierIds.contains(put.requestId));
     }
 
     /** Returns whether the last result is incomplete without {@link #resumeSearch}. */
@@ -163,10 +170,35 @@ final class DependentSearch {
             return;
         }
         StepAccesses step = accessReader.readStep(offset);
-        if (step != null && !hasOperation(id, step)) {
-            overwrites.add(new Overwrite(id.withAdds(), putOffset, step.requestId(), 0));
-        } else {
+        if (step == null || hasOperation(id, step)) {
             followWrite(id.withAdds(), putOffset, 0);
+        } else {
+            overwrites.add(new Overwrite(id.withAdds(), putOffset, step.requestId(), 0));
+            followEarlierWriters(service, id, offset);
+        }
+    }
+
+    /**
+     * Follows again the consecutive writes of earlier rounds that end at {@code lastOffset}. They stopped at the
+     * next put, since they did not know its request as dependent.
+     */
+    private void followEarlierWriters(String service, FieldId id, long lastOffset) {
+        long offset = lastOffset;
+        while (!earlierIds.isEmpty() && offset != HistoryReader.NONE && !exceedsLimit()) {
+            StepAccesses step = accessReader.readStep(offset);
+            if (step != null && hasOperation(id, step)) {
+                followWrite(id.withAdds(), lastOffset, 0);
+                return;
+            }
+            if (step == null || !(earlierIds.contains(step.requestId()) || knownIds.contains(step.requestId()))) {
+                return;
+            }
+            addRequest(step.requestId());
+            if (step.getAccesses(id.key, id.field).contains(Access.PUT)) {
+                return;
+            }
+            readAddCount++;
+            offset = accessReader.findPreviousWrite(service, id.key, id.field, offset);
         }
     }
 

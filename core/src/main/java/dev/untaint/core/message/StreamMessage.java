@@ -370,10 +370,19 @@ public sealed interface StreamMessage extends ShardMessage {
     /**
      * Asks the history for the further requests that depend on {@code requestIds}, by reads or sends, and whose ids are
      * not later than {@code maxIdMillis}. A shard sends it to the replicas of every group, and only leaders respond.
+     *
+     * @param earlierIds the {@code requestIds} of the check's earlier rounds
      */
     @Tag(87)
-    record DependentLookup(long lookupId, int layoutVersion, long maxIdMillis, long[] requestIds)
-            implements PolicyRequest {}
+    record DependentLookup(
+            long lookupId,
+            int layoutVersion,
+            long maxIdMillis,
+            long[] requestIds,
+            @Since(7) long[] earlierIds) implements PolicyRequest {
+        /** A shard abandons the rounds of a check after this time. */
+        public static final long TIMEOUT_MILLIS = 3_000;
+    }
 
     @Tag(88)
     record DependentResult(long lookupId, BoundedIds requests) implements FromGroup {}

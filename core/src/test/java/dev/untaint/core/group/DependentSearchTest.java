@@ -85,7 +85,8 @@ class DependentSearchTest {
         IntStream.range(0, 100).forEach(_ -> appendStep(GET));
         var search = new DependentSearch(countingHistory, topology, 0, Long.MAX_VALUE, () -> readOpCount >= 10);
 
-        assertThat(search.findDependents(new long[] {runningId}).exceedsLimit()).isTrue();
+        assertThat(search.findDependents(new long[] {runningId}, new long[0]).exceedsLimit())
+                .isTrue();
         assertThat(readOpCount).isEqualTo(10);
     }
 
@@ -96,7 +97,7 @@ class DependentSearchTest {
 
     private BoundedIds findDependents(long... requestIds) {
         return new DependentSearch(countingHistory, topology, 0, Long.MAX_VALUE, () -> false)
-                .findDependents(requestIds);
+                .findDependents(requestIds, new long[0]);
     }
 
     private long appendStep(Op... ops) {

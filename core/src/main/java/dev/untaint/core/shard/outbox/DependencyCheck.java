@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class DependencyCheck {
     private static final long RESEND_MILLIS = 250;
-    private static final long SEARCH_TIMEOUT_MILLIS = 3_000;
 
     /** For this long, the result of a poll stands in for the response of a shard that has become silent. */
     private static final long POLL_LIFETIME_MILLIS = 10_000;
@@ -226,7 +225,7 @@ final class DependencyCheck {
 
     /** Requires a trace that began after the poll, since the groups must know whether a put is a member's. */
     void startSearch() {
-        deadlineMillis = context.getMonotonicMillis() + SEARCH_TIMEOUT_MILLIS;
+        deadlineMillis = context.getMonotonicMillis() + StreamMessage.DependentLookup.TIMEOUT_MILLIS;
         startRound();
     }
 
@@ -244,8 +243,14 @@ final class DependencyCheck {
         } else if (dependentIds.size() > BoundedIds.MAX_COUNT) {
             abandonSearch();
         } else {
+            LongSet earlierIds = new LongOpenHashSet(dependentIds);
+            unfollowedIds.forEach(earlierIds::remove);
             lookup = new StreamMessage.DependentLookup(
-                    context.createMessageId(), context.topology.getVersion(), maxIdMillis, unfollowedIds.toLongArray());
+                    context.createMessageId(),
+                    context.topology.getVersion(),
+                    maxIdMillis,
+                    unfollowedIds.toLongArray(),
+                    earlierIds.toLongArray());
             unfollowedIds.clear();
             pendingGroups.clear();
             context.topology.getShards().forEach(shard -> pendingGroups.set(shard.group()));
