@@ -86,6 +86,9 @@ class RetentionTest {
 
             String planId = getOpenPlanId(cluster);
             assertThat(error).contains("The plan is kept", "repair cancel", planId);
+            assertThat(error.lines())
+                    .anyMatch(line -> line.endsWith("untaint repair apply --dir " + directory + " " + planId))
+                    .anyMatch(line -> line.endsWith("untaint repair cancel --dir " + directory + " " + planId));
             assertThat(cluster.apply(planId).getMarkedRequests()).isZero();
             assertThat(cluster.getAdminClient().getList("/v1/repairs/" + planId + "/worklist"))
                     .map(row -> row.path("status").asString())

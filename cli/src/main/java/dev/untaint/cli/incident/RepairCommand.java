@@ -87,17 +87,20 @@ public final class RepairCommand {
                 options.printNote("All %,d selected commands are already undone. ".formatted(undoneCount)
                         + "Applying the plan marks them, so that they are never resubmitted.");
             } else if (marksNothingLive) {
-                String message = "the selector matched no command";
-                if (status.json().path("starts_at_retention").asBoolean(false)) {
-                    message += " within the retention. The plan is kept. To stop waiting child requests and pending"
-                            + " effects of earlier commands: " + options.formatCommand("repair apply", id)
-                            + "\nIf the selector is wrong: " + options.formatCommand("repair cancel", id);
-                } else {
+                boolean isKept = status.json().path("starts_at_retention").asBoolean(false);
+                if (!isKept) {
                     admin.cancelRepair(id);
                 }
                 StatusPrinter.printStatus(options, admin.getRepair(id));
                 status.json().path("warnings").forEach(warning -> options.printNote("warning: " + warning.asString()));
-                return options.fail(message);
+                int exitStatus = options.fail(
+                        "the selector matched no command" + (isKept ? " within the retention. The plan is kept." : ""));
+                if (isKept) {
+                    options.printNote("To stop waiting child requests and pending effects of earlier commands: "
+                            + options.formatCommand("repair apply", id));
+                    options.printNote("If the selector is wrong: " + options.formatCommand("repair cancel", id));
+                }
+                return exitStatus;
             }
             StatusPrinter.printStatus(options, status);
             if (status.isCancelled()) {
