@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.LineageMessage;
+import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.Value;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.GroupBackup;
@@ -89,6 +90,22 @@ class IncidentLossTest {
 
     @Test
     void queryWaitsUntilAllLostRepairsAreAppliedAgain() {
+        assertQueryWaitsFor(resumeWithoutSecondClosure());
+    }
+
+    @Test
+    void queryWaitsUntilFeedOfLastLostRepairIsLoaded() {
+        Scenario.Hold secondClosure = resumeWithoutSecondClosure();
+        Scenario.Hold secondFeed =
+                scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.FeedChunk);
+        secondClosure.release();
+        secondFeed.waitForMessage();
+
+        assertQueryWaitsFor(secondFeed);
+    }
+
+    /** Both repairs have work on the shard of {@code B}, and the second restores its value 80. */
+    private GroupBackup createBackupAndRunTwoRepairs() {
         scenario.runCommand(USER, B, set(80));
         scenario.runCommand(FORGER, B, set(999));
         scenario.runFor(5_000);
@@ -100,15 +117,23 @@ class IncidentLossTest {
         scenario.startRepair(20_000);
         scenario.waitUntil(
                 "both repairs are done", () -> cluster.getDurableState().getDoneEpoch() == 2);
+        return backup;
+    }
+
+    private Scenario.Hold resumeWithoutSecondClosure() {
+        GroupBackup backup = createBackupAndRunTwoRepairs();
         Scenario.Hold secondClosure =
                 scenario.holdMessages(envelope -> envelope.message() instanceof ControlMessage.LineageEnvelope lineage
                         && lineage.body() instanceof LineageMessage.StateRequest request
                         && request.epoch() == 2);
         restoreAndAcceptLoss(backup);
+        return secondClosure;
+    }
 
+    private void assertQueryWaitsFor(Scenario.Hold hold) {
         ClientRequest query = scenario.startQuery(B, GET);
         scenario.runFor(1_000);
-        secondClosure.release();
+        hold.release();
 
         scenario.waitForOutcome(query);
         assertThat(Scenario.getLastResult(query))

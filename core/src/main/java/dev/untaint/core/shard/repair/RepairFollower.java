@@ -68,6 +68,12 @@ public final class RepairFollower {
     private long progress;
 
     private boolean caughtUp;
+    /**
+     * After an accepted loss this shard may lack repairs that are done, so not even a query may read a key. The
+     * resumption fence ends when the group commits the last of them, which precedes the loading of its feed.
+     */
+    private boolean awaitingLostRepairs;
+
     private boolean workStarted;
     /** That of this session's first directive. A repair up to it may have been done while the stream was closed. */
     private int firstDirectiveEpoch;
@@ -146,13 +152,7 @@ public final class RepairFollower {
 
     /** Brings an unlocked key to the current epoch. Returns false if the caller must wait. */
     public boolean compensate(KeyState key) {
-        return !isGroupResuming() && (work == null || work.compensations.compensate(key));
-    }
-
-    /** After an accepted loss the group may lack repairs that are done, so not even a query may read a key. */
-    private boolean isGroupResuming() {
-        Stamp fence = directive == null ? null : directive.fence();
-        return fence != null && fence.isResumptionFence();
+        return !awaitingLostRepairs && (work == null || work.compensations.compensate(key));
     }
 
     /** Returns the fields that the current repair has changed so far. */
@@ -196,8 +196,14 @@ public final class RepairFollower {
             feed = new StagedFeed(this);
         }
         directive = next;
+        awaitingLostRepairs |= hasResumptionFence(next);
         host.onPolicy(next.policy());
         advance();
+    }
+
+    private static boolean hasResumptionFence(ShardDirective directive) {
+        Stamp fence = directive.fence();
+        return fence != null && fence.isResumptionFence();
     }
 
     public void onChunk(StreamMessage.FeedChunk chunk) {
@@ -252,6 +258,7 @@ public final class RepairFollower {
             caughtUp |= loadedEpoch >= current.epoch();
         }
         updateFence(current.fence());
+        awaitingLostRepairs &= hasResumptionFence(current) || loadedEpoch < current.epoch();
         feedRestarted &= isHoldingCommands();
         if (wasHolding && !isHoldingCommands()) {
             host.retryParkedCalls();
