@@ -206,7 +206,7 @@ declare namespace Api {
   interface WorklistSummary extends Partial<Gaps> {
     total: number;
     open: number;
-    categories: { service: string; type: string; status: string; total: number; open: number }[];
+    categories: { service: string; type: string; status: string; total: number; open: number; digest: number }[];
   }
   interface ChainLink {
     request: Request;

@@ -109,6 +109,64 @@ class SignOffTest {
         }
     }
 
+    @Test
+    void reopenedEffectNeedsAnotherReviewAlthoughTheCountsAreEqual() throws Exception {
+        try (TestCluster cluster = TestCluster.start(directory, createService())) {
+            cluster.call("attacker", SET_RATE, "shop", 90L);
+            cluster.call("attacker", SETTLE, "shop", 1L);
+            cluster.call("buyer", SETTLE, "shop", 0L);
+            cluster.awaitQuiescence();
+            cluster.repair(Selector.ofPrincipal("attacker"));
+            signOffPayout(cluster.getAdminClient(), 0);
+            CommandResult review = run("worklist");
+            signOffPayout(cluster.getAdminClient(), 90);
+            assertThat(run("resubmit").err()).contains("open again: 1");
+
+            assertThat(signOffReviewed(review).requireFailure()).contains("has changed since it was reviewed");
+            assertThat(signOffReviewed(run("worklist")).requireSuccess()).contains("Open effects: 0 of 2");
+        }
+    }
+
+    @Test
+    void resubmitReportsARowThatReopensOnAnEarlierWorklist() throws Exception {
+        try (TestCluster cluster = TestCluster.start(directory, createService())) {
+            cluster.call("accomplice", SET_RATE, "shop", 80L);
+            cluster.call("attacker", SET_RATE, "shop", 90L);
+            cluster.call("buyer", SETTLE, "shop", 0L);
+            cluster.awaitQuiescence();
+            cluster.repair(Selector.ofPrincipal("attacker"));
+            run("resubmit").requireSuccess();
+            run("sign-off", "--all", "--note", "kept").requireSuccess();
+            cluster.awaitQuiescence();
+            cluster.repair(Selector.ofPrincipal("accomplice"));
+
+            CommandResult resubmission = CommandResult.runCommand("repair", "resubmit", "--dir", directory, "2");
+
+            assertThat(resubmission.exitStatus()).as("%s", resubmission).isEqualTo(3);
+            assertThat(resubmission.err()).contains("open again on the worklist of repair 1: 1");
+            run("sign-off", "--all", "--note", "paid").requireSuccess();
+            CommandResult.runCommand("repair", "resubmit", "--dir", directory, "2", "--status")
+                    .requireSuccess();
+        }
+    }
+
+    private void signOffPayout(AdminClient admin, long amount) throws InterruptedException {
+        String effectId = admin.getList(PATH).stream()
+                .filter(row -> row.path("payload").asLong() == amount)
+                .findFirst()
+                .orElseThrow()
+                .path("effect_id")
+                .asString();
+        run("sign-off", "--effect-id", effectId, "--note", "reversed").requireSuccess();
+    }
+
+    /** Passes the options that {@code repair worklist} has printed. */
+    private CommandResult signOffReviewed(CommandResult review) {
+        String reviewOptions =
+                review.err().substring(review.err().indexOf("--reviewed")).strip();
+        return run("sign-off", (Object[]) ("--all --note handled " + reviewOptions).split(" ", -1));
+    }
+
     private Service createService() {
         return Service.named("shop")
                 .voidCommand(SET_RATE, (context, rate) -> context.set(RATE, rate), HandlerOption.PUBLIC)

@@ -28,10 +28,11 @@ final class EffectFilter {
 
     /** Returns the options with which a sign-off fails if a chosen effect has since been added or reopened. */
     String formatReviewOptions(JsonNode summary) {
-        return "--reviewed " + countEffects(summary, "total") + " --reviewed-open " + countEffects(summary, "open");
+        return "--reviewed " + countEffects(summary, "total") + " --reviewed-open " + countEffects(summary, "open")
+                + " --reviewed-digest " + countEffects(summary, "digest");
     }
 
-    /** {@code member} is {@code total} or {@code open}. */
+    /** {@code member} is {@code total}, {@code open} or {@code digest}. */
     long countEffects(JsonNode summary, String member) {
         return selectCategories(summary).stream()
                 .mapToLong(category -> category.path(member).asLong())

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -105,35 +107,64 @@ final class ResubmitCommand implements Callable<Integer> {
             if (!options.json) {
                 printSummary(out, status);
             }
-            long reopenedCount =
-                    status.path("state").asString().equals("done") && counts.containsKey("withheld: unchanged_effect")
-                            ? countReopenedEffects(admin)
-                            : 0;
-            if (reopenedCount > 0) {
-                options.printNote("Effects that were signed off and are open again: %,d. To list them: %s"
-                        .formatted(reopenedCount, options.formatCommand("repair worklist", id)));
-            }
-            return followUpCount > 0 || reopenedCount > 0 || countUnlistedRequests(status) > 0
+            boolean hasReopened = status.path("state").asString().equals("done")
+                    && counts.containsKey("withheld: unchanged_effect")
+                    && reportReopenedEffects(admin);
+            return followUpCount > 0 || hasReopened || countUnlistedRequests(status) > 0
                     ? ConnectionOptions.EXIT_FOLLOW_UP
                     : ExitCode.OK;
         }
     }
 
+    /** Returns whether an effect is open again. One that is {@code undone_effect} here is on another worklist too. */
+    private boolean reportReopenedEffects(AdminClient admin) throws InterruptedException {
+        boolean hasReopened = reportOpenRows(
+                admin, id, row -> row.hasNonNull("sign_off"), "Effects that were signed off and are open again");
+        Set<String> sharedIds = new HashSet<>();
+        forEachWorklistRow(admin, id, "status", "undone_effect", row -> {
+            if (row.path("repeated").asBoolean()) {
+                sharedIds.add(row.path("effect_id").asString());
+            }
+        });
+        if (!sharedIds.isEmpty()) {
+            for (JsonNode repair : admin.getList("/v1/repairs")) {
+                String otherId = repair.path("id").asString();
+                if (!otherId.equals(id) && repair.path("state").asString().equals("done")) {
+                    hasReopened |= reportOpenRows(
+                            admin,
+                            otherId,
+                            row -> sharedIds.contains(row.path("effect_id").asString()),
+                            "Repeated effects that are open again on the worklist of repair " + otherId);
+                }
+            }
+        }
+        return hasReopened;
+    }
+
+    private boolean reportOpenRows(AdminClient admin, String repairId, Predicate<JsonNode> filter, String description)
+            throws InterruptedException {
+        long[] count = {0};
+        forEachWorklistRow(admin, repairId, "open", "true", row -> count[0] += filter.test(row) ? 1 : 0);
+        if (count[0] > 0) {
+            options.printNote("%s: %,d. To list them: %s"
+                    .formatted(description, count[0], options.formatCommand("repair worklist", repairId)));
+        }
+        return count[0] > 0;
+    }
+
     /** Reads pages, because a stream would be audited as an export. */
-    private long countReopenedEffects(AdminClient admin) throws InterruptedException {
-        long count = 0;
+    private static void forEachWorklistRow(
+            AdminClient admin, String repairId, String filterName, String filterValue, Consumer<JsonNode> action)
+            throws InterruptedException {
         String cursor = null;
         try {
             do {
-                JsonNode page = admin.get(new Query(AdminClient.getRepairPath(id) + "/worklist")
-                        .add("open", true)
+                JsonNode page = admin.get(new Query(AdminClient.getRepairPath(repairId) + "/worklist")
+                        .add(filterName, filterValue)
                         .add("limit", ListOptions.MAX_PAGE_ROWS)
                         .add("cursor", cursor)
                         .toString());
-                count += page.path("items")
-                        .valueStream()
-                        .filter(row -> row.hasNonNull("sign_off"))
-                        .count();
+                page.path("items").forEach(action);
                 cursor = page.hasNonNull("next_cursor")
                         ? page.path("next_cursor").asString()
                         : null;
@@ -144,7 +175,6 @@ final class ResubmitCommand implements Callable<Integer> {
                 throw e;
             }
         }
-        return count;
     }
 
     private static long countUnlistedRequests(JsonNode status) {

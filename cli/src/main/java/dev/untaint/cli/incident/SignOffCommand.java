@@ -23,7 +23,8 @@ final class SignOffCommand implements Callable<Integer> {
             @Nullable String status,
             boolean all,
             @Nullable Long reviewedTotal,
-            @Nullable Long reviewedOpen) {}
+            @Nullable Long reviewedOpen,
+            @Nullable Long reviewedDigest) {}
 
     @Mixin
     ConnectionOptions options;
@@ -54,6 +55,12 @@ final class SignOffCommand implements Callable<Integer> {
             paramLabel = "N",
             description = "How many of them were open. A resubmission can open a signed effect again.")
     @Nullable Long reviewedOpen;
+
+    @Option(
+            names = "--reviewed-digest",
+            paramLabel = "N",
+            description = "The digest that `repair worklist` showed. It detects a reopened effect at equal counts.")
+    @Nullable Long reviewedDigest;
 
     @Option(names = "--note", required = true, paramLabel = "TEXT", description = "What was done about them.")
     String note = "";
@@ -89,7 +96,8 @@ final class SignOffCommand implements Callable<Integer> {
                             filter.status,
                             all,
                             reviewedTotal,
-                            reviewedOpen));
+                            reviewedOpen,
+                            reviewedDigest));
             if (options.json) {
                 options.printJson(summary);
             } else {

@@ -92,7 +92,14 @@ export function renderWorklistTab(context) {
     );
     if (!current?.open) throw new Error("No such effect is open any more.");
     return createConfirmation(
-      { service, type, status, reviewed_total: current.total, reviewed_open: current.open },
+      {
+        service,
+        type,
+        status,
+        reviewed_total: current.total,
+        reviewed_open: current.open,
+        reviewed_digest: current.digest,
+      },
       `Sign off ${formatQuantity(current.open, "effect")}?`,
       "Sign off",
     );

@@ -107,6 +107,10 @@ public final class Repetitions {
         return undoneIds.contains(effectId);
     }
 
+    LongStream streamRepeatedIds() {
+        return effectIds.streamIds();
+    }
+
     LongStream streamUndoneIds() {
         return undoneIds.streamIds();
     }

@@ -37,8 +37,13 @@ public final class Worklist {
                     Stream.of(UNDONE_STATUS))
             .toList();
 
-    /** A resubmission can add effects to a category that {@code canGrow}. No category shrinks. */
-    public record CategoryCounts(String service, String type, String status, int total, int open, boolean canGrow) {
+    /**
+     * A resubmission can add effects to a category that {@code canGrow}. No category shrinks.
+     *
+     * @param digest an unsigned 32-bit hash of the open effects that are repeated, as each one is that opens again
+     */
+    public record CategoryCounts(
+            String service, String type, String status, int total, int open, boolean canGrow, long digest) {
         public Category toCategory() {
             return new Category(service, type, status);
         }

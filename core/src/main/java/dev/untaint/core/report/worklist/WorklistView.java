@@ -5,6 +5,7 @@ import dev.untaint.core.coordinator.SignOff.Category;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.report.worklist.EffectIdStorage.IdSet;
 import dev.untaint.core.trace.collection.RequestSet;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -18,7 +19,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -189,11 +189,20 @@ public final class WorklistView {
                 category.status(),
                 ids.size(),
                 countOpen(category, ids),
-                ids.isListed())));
+                ids.isListed(),
+                computeDigest(category, ids))));
         return new Worklist.Summary(
                 categories.stream().mapToLong(Worklist.CategoryCounts::total).sum(),
                 categories.stream().mapToLong(Worklist.CategoryCounts::open).sum(),
                 categories);
+    }
+
+    private long computeDigest(Category category, IdSet ids) {
+        return Integer.toUnsignedLong(repetitions
+                .streamRepeatedIds()
+                .filter(id -> ids.contains(id) && isOpen(id, category))
+                .mapToInt(id -> (int) HashCommon.murmurHash3(id))
+                .sum());
     }
 
     /** Returns what signs off the open effects of a category as it is now, or with {@code includesSigned} all. */
@@ -222,13 +231,10 @@ public final class WorklistView {
     }
 
     private long[] listReopenedIds(IdSet ids) {
-        LongStream.Builder matches = LongStream.builder();
-        repetitions.forEachRepetition((effectId, _) -> {
-            if (reopenedIds.contains(effectId) && ids.contains(effectId)) {
-                matches.add(effectId);
-            }
-        });
-        return matches.build().toArray();
+        return repetitions
+                .streamRepeatedIds()
+                .filter(id -> reopenedIds.contains(id) && ids.contains(id))
+                .toArray();
     }
 
     public boolean isOpen(long effectId, Category category) {

@@ -45,7 +45,7 @@ public final class WorklistEndpoints {
     private static final int MAX_NOTE_LENGTH = 1_000;
     private static final int MAX_NAMED_IDS = 10;
 
-    /** {@code reviewedTotal} and {@code reviewedOpen} are the counts of the chosen categories that the signer saw. */
+    /** Each {@code reviewed} member is the sum over the chosen categories, as the signer saw them. */
     private record SignOffRequest(
             @Nullable String note,
             @Nullable List<String> effectIds,
@@ -54,7 +54,8 @@ public final class WorklistEndpoints {
             @Nullable String status,
             boolean all,
             @Nullable Long reviewedTotal,
-            @Nullable Long reviewedOpen) {
+            @Nullable Long reviewedOpen,
+            @Nullable Long reviewedDigest) {
         boolean matches(SignOff.Category category) {
             return (service == null || service.equals(category.service()))
                     && (type == null || type.equals(category.type()))
@@ -238,8 +239,10 @@ public final class WorklistEndpoints {
             throw ApiException.createInvalid(
                     "a sign-off needs exactly one of: effect_ids; service, type and status; all");
         }
-        if (request.effectIds != null && (request.reviewedTotal != null || request.reviewedOpen != null)) {
-            throw ApiException.createInvalid("reviewed_total and reviewed_open do not apply to effect_ids");
+        if (request.effectIds != null
+                && (request.reviewedTotal != null || request.reviewedOpen != null || request.reviewedDigest != null)) {
+            throw ApiException.createInvalid(
+                    "reviewed_digest, reviewed_total and reviewed_open do not apply to effect_ids");
         }
         if (request.note == null || request.note.isBlank() || request.note.length() > MAX_NOTE_LENGTH) {
             throw ApiException.createInvalid("a sign-off needs a note of 1 to " + MAX_NOTE_LENGTH + " characters");
@@ -290,6 +293,13 @@ public final class WorklistEndpoints {
             throw ApiException.createStaleReview(
                     "nothing is signed off: the worklist has changed since it was reviewed, and now has " + total
                             + " such effects, of which " + open + " are open");
+        }
+        long digest =
+                matches.stream().mapToLong(Worklist.CategoryCounts::digest).sum();
+        if (Objects.requireNonNullElse(request.reviewedDigest, digest) != digest) {
+            throw ApiException.createStaleReview(
+                    "nothing is signed off: the worklist has changed since it was reviewed,"
+                            + " and other effects are now open and repeated");
         }
         return matches.stream()
                 .filter(counts -> open == 0 || counts.open() > 0)
