@@ -259,6 +259,8 @@ class DependencyCheckTest {
         return List.of(
                 Arguments.of(putBytes, set(5), false, 0),
                 Arguments.of(putBytes, set(5), true, 0),
+                Arguments.of(set(Long.MAX_VALUE), set(5), false, 0),
+                Arguments.of(set(Long.MAX_VALUE), set(5), true, 0),
                 Arguments.of(set(1), APPLY, false, 0),
                 Arguments.of(set(1), set(5), true, 1),
                 Arguments.of(set(1), Scenario.add(1), false, 1));
