@@ -362,6 +362,25 @@ class ExpiredSenderTest {
         assertThat(liftAndCountDeliveries()).isEqualTo(deliveryCount);
     }
 
+    @Test
+    void exclusionOfAnExpiredSendersHandlerKeepsItsChild() {
+        scenario.runCommand(FORGER, A, sendChild(B, DELAY_MILLIS, EMIT));
+
+        repairWithExcludedHandler(getFirstStep().handler());
+
+        assertThat(liftAndCountDeliveries()).as("the effects of the child").isOne();
+    }
+
+    @Test
+    @ExpectedFailure(message = "the effects of the child")
+    void repairThatExcludesAnUnrelatedHandlerDropsAHeldChild() {
+        scenario.runCommand(FORGER, A, sendChild(B, DELAY_MILLIS, EMIT));
+
+        repairWithExcludedHandler("other");
+
+        assertThat(liftAndCountDeliveries()).as("the effects of the child").isZero();
+    }
+
     /** Dropping it instead would leave its first write. */
     @Test
     void childThatStartsAfterTheResolutionIsAMember() {
@@ -421,6 +440,17 @@ class ExpiredSenderTest {
         repairForger(true);
 
         assertThat(countMembers()).as("the members").isOne();
+    }
+
+    /** Adds a retained command of {@code handler} on the service of {@code A}, since an exclusion must match one. */
+    private void repairWithExcludedHandler(String handler) {
+        containForgerAfterTheRetention();
+        long id = Ids.create(getFirstStep().timeMillis() + RETENTION_MILLIS, 0, false, 0);
+        retainedRequests.add(new FoundRequest(
+                new RequestInfo(id, Ids.NONE, FORGER, TraceId.NONE),
+                new FoundRequest.RootCall(A.service(), A.key(), handler, new byte[0])));
+        var exclusions = new Selection.Exclusions(new long[0], List.of(), List.of(A.service() + "/" + handler));
+        runRepair(resolveSelector(RootCallFilter.NONE, exclusions));
     }
 
     private StreamRecord.Step getFirstStep() {

@@ -10,12 +10,13 @@ import java.util.List;
  * resolution could not find, because it had no step and its sender had expired.
  *
  * @param excludedTraceIds sorted
- * @param excludedHandlers each as {@code service/name}
+ * @param excludedHandlers each as {@code service/name}. If there is any, no child matches, since it may be the handler
+ *     of an expired ancestor.
  */
 public record ChildFilter(RootCallFilter rootCall, List<TraceId> excludedTraceIds, List<String> excludedHandlers) {
     boolean matchesChild(TraceId traceId, String service, String handler) {
         return rootCall.matches(service, handler)
-                && !excludedHandlers.contains(service + "/" + handler)
+                && excludedHandlers.isEmpty()
                 && Collections.binarySearch(excludedTraceIds, traceId) < 0;
     }
 }
