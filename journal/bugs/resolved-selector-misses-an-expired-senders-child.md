@@ -11,7 +11,7 @@ The tracer applies the same test to first steps, so a child that starts between 
 
 **Cost.** One component in `Selector`, and two in `LookupItem`. The tracer of such a selector also searches the steps of its principal or traces.
 
-**Left open.** If only the expired sender has the selected service or handler, the child is not dropped. Nor does an exclusion of that sender's handler protect it. No fix is possible with the stored data:
+**Left open.** If only the expired sender has the selected service or handler, the child is not dropped. Nor is it [with `exclude.handlers`](repair-drops-an-excluded-handlers-child.md). No fix is possible with the stored data:
 only the sender's root step had its service and handler, and a `StoredSend` has just its ids, principal and trace id. Two histories that differ only in that handler leave the same state.
 Storing it for future sends would change the formats of the store and of calls, and was not attempted.
 
