@@ -29,7 +29,7 @@ public final class DefaultMembers {
     private static final Pattern FIRST_MEMBER = Pattern.compile("\\{" + MEMBER + "(?:,|(?=}))");
 
     /** Each level of nesting costs one more pass over the text. */
-    private static final int MAX_SET_DEPTH = 8;
+    static final int MAX_SET_DEPTH = 8;
 
     private DefaultMembers() {}
 
@@ -45,14 +45,14 @@ public final class DefaultMembers {
         return mapText(json, text -> removeMembers(sortSets(text, 0)));
     }
 
-    private static byte[] mapText(byte[] json, UnaryOperator<String> mapper) {
+    static byte[] mapText(byte[] json, UnaryOperator<String> mapper) {
         if (json.length == 0 || (json[0] != '{' && json[0] != '[')) {
             return json;
         }
         return mapper.apply(new String(json, ISO_8859_1)).getBytes(ISO_8859_1);
     }
 
-    private static String removeMembers(String json) {
+    static String removeMembers(String json) {
         return FIRST_MEMBER.matcher(LATER_MEMBER.matcher(json).replaceAll("")).replaceAll("{");
     }
 
@@ -69,11 +69,11 @@ public final class DefaultMembers {
         if (depth == MAX_SET_DEPTH || !json.contains("[{")) {
             return json;
         }
-        int start = json.charAt(0) == '"' ? findStringEnd(json, 0) + 2 : 0; // The value of a member.
-        if (start >= json.length() - 1 || (json.charAt(start) != '[' && json.charAt(start) != '{')) {
+        int start = findContainerStart(json);
+        if (start < 0) {
             return json;
         }
-        List<String> entries = splitEntries(json.substring(start + 1, json.length() - 1));
+        List<String> entries = listEntries(json, start);
         boolean sorted = json.charAt(start) == '['
                 && entries.equals(entries.stream().sorted().toList());
         Stream<String> result = entries.stream().map(entry -> sortSets(entry, depth + 1));
@@ -86,7 +86,22 @@ public final class DefaultMembers {
                     .sorted(Map.Entry.comparingByKey())
                     .map(Map.Entry::getValue);
         }
-        return result.collect(Collectors.joining(",", json.substring(0, start + 1), json.substring(json.length() - 1)));
+        return joinEntries(result, json, start);
+    }
+
+    /** Returns the index of the value in {@code entry}, a member or an element, or -1 unless it is a container. */
+    static int findContainerStart(String entry) {
+        int start = entry.startsWith("\"") ? findStringEnd(entry, 0) + 2 : 0;
+        return start < entry.length() - 1 && (entry.charAt(start) == '[' || entry.charAt(start) == '{') ? start : -1;
+    }
+
+    static String joinEntries(Stream<String> entries, String container, int start) {
+        return entries.collect(Collectors.joining(
+                ",", container.substring(0, start + 1), container.substring(container.length() - 1)));
+    }
+
+    static List<String> listEntries(String container, int start) {
+        return splitEntries(container.substring(start + 1, container.length() - 1));
     }
 
     private static List<String> splitEntries(String text) {

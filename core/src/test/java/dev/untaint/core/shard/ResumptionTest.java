@@ -236,9 +236,17 @@ class ResumptionTest extends ShardFixture {
     }
 
     @Test
-    void calleeResumesWithItsFirstInputIfAnAddedMemberHasReorderedASet() {
+    void calleeResumesWithItsFirstOrderIfAnAddedMemberHasReorderedASet() {
         assertThat(resumeCallee("[{'id':10},{'id':1}]", "[{'id':1,'note':null},{'id':10,'note':null}]"))
-                .isEqualTo("[{'id':10},{'id':1}]");
+                .isEqualTo("[{'id':10,'note':null},{'id':1,'note':null}]");
+    }
+
+    @Test
+    void calleeResumesWithTheAddedMembersOfReorderedNestedSets() {
+        assertThat(resumeCallee(
+                        "{'list':[2,1],'sets':[[{'id':10},{'id':1}],[{'id':1}]]}",
+                        "{'new':[],'list':[2,1],'sets':[[{'id':1,'t':[]},{'id':10,'t':[]}],[{'id':1,'t':[]}]]}"))
+                .isEqualTo("{'new':[],'list':[2,1],'sets':[[{'id':10,'t':[]},{'id':1,'t':[]}],[{'id':1,'t':[]}]]}");
     }
 
     @Test

@@ -35,7 +35,7 @@ final class Attempt {
     /** The seed of the call's randomness, or 0 before its first step. */
     long randomSeed;
 
-    /** The input of the first attempt, if the handler must get it in place of this attempt's. */
+    /** The input with its sets in the first attempt's order, if this attempt has another. */
     byte @Nullable [] firstInput;
 
     long lastStepMillis;

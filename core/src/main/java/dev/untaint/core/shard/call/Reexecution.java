@@ -11,6 +11,7 @@ import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.step.CallOutput;
 import dev.untaint.core.step.DefaultMembers;
 import dev.untaint.core.step.Digests;
+import dev.untaint.core.step.ElementOrder;
 import dev.untaint.core.step.RecordedStep;
 import dev.untaint.core.step.StepExecutor;
 import dev.untaint.core.step.StepParameters;
@@ -125,13 +126,13 @@ final class Reexecution {
     }
 
     /**
-     * A resumed caller encodes the input again, and an added member can reorder its sets. An input in the same order
-     * stays, since the handler may expect an added member to be empty and not null.
+     * A resumed caller encodes the input again, and an added member can reorder its sets. The added members
+     * stay, since the handler may expect one to be empty and not null.
      */
     private void restoreReorderedInput(byte @Nullable [] firstInput) {
         if (firstInput != null
                 && !Arrays.equals(DefaultMembers.removeFrom(firstInput), DefaultMembers.removeFrom(call.input))) {
-            attempt.firstInput = firstInput;
+            attempt.firstInput = ElementOrder.restoreOrder(call.input, firstInput);
         }
     }
 
