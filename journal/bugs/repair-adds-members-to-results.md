@@ -5,7 +5,7 @@
 **Cause.** A repeated operation's result was encoded with the present types. So `{"rate":85,"note":null}` differed from the recorded `{"rate":85}`, and the next operation got its sets in another order.
 
 **Fix.** The tracer sends, with each operation, the shapes of the objects in its recorded result: one hash of the member names for each. If a class's shape is missing there, the shard looks for a subset of its members
-that has a recorded shape, and encodes the result with only those. It uses that JSON only if it reads back the same. The tracer still compares bytes, and map entries are never omitted, so no difference is hidden.
+that has a recorded shape [at the same path](repair-takes-shape-of-another-class.md), and encodes the result with only those. It uses that JSON only if it reads back the same. The tracer still compares bytes, and map entries are never omitted, so no difference is hidden.
 
 **Rejected.** Omitting what the operation's input lacks would misrepresent the operations from after the deployment. A sort order that ignores default members would reorder existing data.
 
@@ -15,7 +15,9 @@ that has a recorded shape, and encodes the result with only those. It uses that 
 - A forged `set` that writes an equal value with another version's members counts as a change, since no shard evaluates it.
 - A class keeps its present members if its shape is not among the 32 outermost ones, if `@JsonInclude` or `@JsonUnwrapped` varies its names, or if another class in the value has the same names.
   If the other class has its earlier names, they are used only if the input has such an object. The search covers about 1,024 subsets of a class's members, and all suffixes.
+- A class also keeps its present members if it has lost a member too, if a list element has both it and a removed member, or if its path is not among the 32 outermost ones and the input has no such object.
+- If the recorded result has no object of a class, the input's members are used, even for an operation from after the deployment.
 
-**Cost.** Up to 32 hashes for each operation in a feed or an evaluation, which changes protocol 6 and no stored format. The tracer and the shard scan each result once. An earlier version's result is decoded and encoded several more times.
+**Cost.** Up to 64 hashes for each operation in a feed or an evaluation, which changes protocol 6 and no stored format. The tracer and the shard scan each result once. An earlier version's result is decoded and encoded several more times.
 
 **Tests.** `AddedMembersTest`, `TracerTest.feedHasTheShapesOfEachOperationsResult`. `AddedMembersTest.unchangedResultHasTheRecordedBytesOfALaterVersion` is an expected failure.

@@ -6,13 +6,29 @@ import dev.untaint.core.record.Value;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.Stream;
 
 /**
  * Lists the shapes of the objects in compact JSON. A shape is the sum of the hashes of an object's member names, so it
  * shows which version of a type has written the object. Confined to one call of {@link #listShapes}.
  */
 public final class ObjectShapes {
+    /** {@code pathHash} covers the member names that lead to the object, and no array index. It is 0 for the root. */
+    public record Occurrence(long pathHash, long shape) {
+        /** If {@code qualifiedShape} belongs to another path, the shape of the result matches no class. */
+        public static Occurrence fromQualifiedShape(long pathHash, long qualifiedShape) {
+            return new Occurrence(pathHash, qualifiedShape - pathHash);
+        }
+
+        public long computeQualifiedShape() {
+            return pathHash + shape;
+        }
+    }
+
     /** Each map can have a shape of its own. Beyond this count, the deepest shapes are dropped. */
     private static final int MAX_SHAPE_COUNT = 32;
 
@@ -24,14 +40,34 @@ public final class ObjectShapes {
 
     private ObjectShapes() {}
 
-    /** Returns the distinct shapes of the objects that have members. {@code value} need not be JSON. */
+    /**
+     * Returns the distinct shapes of the objects that have members, followed by their
+     * {@linkplain Occurrence#computeQualifiedShape qualified shapes}. {@code value} need not be JSON.
+     */
     public static List<Long> listShapes(Value value) {
-        if (!(value instanceof Value.Bytes(byte[] json)) || json.length == 0 || (json[0] != '{' && json[0] != '[')) {
+        if (!(value instanceof Value.Bytes(byte[] json)) || !isContainer(json)) {
             return List.of();
         }
-        var result = new ObjectShapes();
-        result.scanObjects(json);
-        return Arrays.stream(result.shapes, 0, result.shapeCount).boxed().toList();
+        var unqualified = new ObjectShapes();
+        var qualified = new ObjectShapes();
+        scanObjects(json, (occurrence, depth) -> {
+            unqualified.addShape(occurrence.shape, depth);
+            qualified.addShape(occurrence.computeQualifiedShape(), depth);
+        });
+        return Stream.of(unqualified, qualified)
+                .flatMapToLong(table -> Arrays.stream(table.shapes, 0, table.shapeCount))
+                .boxed()
+                .distinct()
+                .toList();
+    }
+
+    /** Unlike {@link #listShapes}, it has no limit on the count. */
+    public static Set<Occurrence> listOccurrences(Value value) {
+        Set<Occurrence> occurrences = new LinkedHashSet<>();
+        if (value instanceof Value.Bytes(byte[] json) && isContainer(json)) {
+            scanObjects(json, (occurrence, _) -> occurrences.add(occurrence));
+        }
+        return occurrences;
     }
 
     public static long computeShape(Collection<String> names) {
@@ -41,7 +77,13 @@ public final class ObjectShapes {
                 .sum();
     }
 
-    private void scanObjects(byte[] json) {
+    private static boolean isContainer(byte[] json) {
+        return json.length > 0 && (json[0] == '{' || json[0] == '[');
+    }
+
+    /** {@code visitor} gets each object that has members, and its depth. */
+    private static void scanObjects(byte[] json, ObjIntConsumer<Occurrence> visitor) {
+        long[] pathHashes = new long[MAX_DEPTH + 1];
         long[] openShapes = new long[MAX_DEPTH];
         int depth = -1;
         int index = 0;
@@ -51,7 +93,7 @@ public final class ObjectShapes {
                 depth++;
             } else if (json[index] == '}') {
                 if (isTracked && openShapes[depth] != 0) {
-                    addShape(openShapes[depth], depth);
+                    visitor.accept(new Occurrence(pathHashes[depth], openShapes[depth]), depth);
                     openShapes[depth] = 0;
                 }
                 depth--;
@@ -61,7 +103,9 @@ public final class ObjectShapes {
                     index += json[index] == '\\' ? 2 : 1;
                 }
                 if (isTracked && index + 1 < json.length && json[index + 1] == ':') {
-                    openShapes[depth] += hashName(json, start, index);
+                    long nameHash = hashName(json, start, index);
+                    openShapes[depth] += nameHash;
+                    pathHashes[depth + 1] = HashCommon.murmurHash3(pathHashes[depth] + nameHash);
                 }
             }
             index++;

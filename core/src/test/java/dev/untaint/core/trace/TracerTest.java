@@ -204,7 +204,11 @@ class TracerTest {
                         .operations()
                         .getFirst()
                         .resultShapes())
-                .containsExactly(
+                .hasSize(3)
+                .containsAll(ObjectShapes.listOccurrences(result).stream()
+                        .map(ObjectShapes.Occurrence::computeQualifiedShape)
+                        .toList())
+                .startsWith(
                         ObjectShapes.computeShape(List.of("id")), ObjectShapes.computeShape(List.of("seats", "title")));
     }
 

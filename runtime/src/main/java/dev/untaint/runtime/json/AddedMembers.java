@@ -3,13 +3,17 @@ package dev.untaint.runtime.json;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.ObjectShapes;
+import dev.untaint.core.repair.ObjectShapes.Occurrence;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.ObjectWriter;
 import tools.jackson.databind.json.JsonMapper;
@@ -51,56 +55,79 @@ public final class AddedMembers {
         if (newShapes.isEmpty()) {
             return result;
         }
+        newShapes.removeAll(ObjectShapes.listShapes(input)); // An earlier version keeps the input's members too.
         try {
-            List<StoredClass> classes = STORED_CLASSES.get(type);
+            List<StoredClass> classes = STORED_CLASSES.get(type).stream()
+                    .filter(stored -> newShapes.contains(stored.shape))
+                    .toList();
+            if (classes.isEmpty()) {
+                return result;
+            }
             Map<Class<?>, List<String>> omittedNames = new HashMap<>();
-            byte[] json = result.value();
+            byte[] knownJson = UnknownMembers.encodeAgain(result.value(), type);
+            byte[] json = knownJson;
             for (StoredClass stored : classes) {
-                List<String> names = newShapes.contains(stored.shape)
-                        ? findAddedNames(stored, input, recordedShapes, type)
-                        : List.of();
+                List<String> names = findAddedNames(stored, result, input, recordedShapes, type);
                 if (!names.isEmpty()) {
                     omittedNames.put(stored.type, names);
                     byte[] candidate =
                             getWriter(omittedNames).writeValueAsBytes(JsonCodec.decode(result.value(), type));
-                    if (UnknownMembers.readsAs(candidate, result.value(), type)) {
+                    if (UnknownMembers.readsAs(candidate, knownJson, type)) {
                         json = candidate;
                     } else {
                         omittedNames.remove(stored.type);
                     }
                 }
             }
-            return new Value.Bytes(json);
+            return omittedNames.isEmpty() ? result : restoreUnknownMembers(result, knownJson, json, type);
         } catch (RuntimeException _) {
             return result; // An acknowledged operation's result need not read back.
         }
     }
 
+    /** Returns {@code json} with what {@code result} has beyond {@code knownJson}, or {@code result} if any is lost. */
+    private static Value restoreUnknownMembers(Value.Bytes result, byte[] knownJson, byte[] json, Class<?> type) {
+        Set<String> lostNames = new HashSet<>();
+        byte[] restored = UnknownMembers.copy(result.value(), json, type, lostNames::addAll);
+        return lostNames.isEmpty() && restored.length - json.length == result.value().length - knownJson.length
+                ? new Value.Bytes(restored)
+                : result;
+    }
+
     /**
-     * A recorded shape that another class has proves nothing, unless the input lacks members of {@code stored} too. If
-     * the recorded result has no such object, the input decides.
+     * Returns the fewest members that an object of the recorded result or of {@code input} lacks, at a path of
+     * {@code stored}. A shape that this version writes proves nothing, since subtypes share their paths.
      */
     private static List<String> findAddedNames(
-            StoredClass stored, Value input, List<Long> recordedShapes, Class<?> type) {
-        List<Long> shapes = new ArrayList<>(recordedShapes);
-        shapes.removeAll(
-                STORED_CLASSES.get(type).stream().map(StoredClass::shape).toList());
-        List<Long> inputShapes = ObjectShapes.listShapes(input);
-        if (!inputShapes.contains(stored.shape) && input instanceof Value.Bytes(byte[] json)) {
-            List<Long> presentShapes = ObjectShapes.listShapes(new Value.Bytes(UnknownMembers.encodeAgain(json, type)));
-            if (presentShapes.contains(stored.shape)) {
-                inputShapes.stream()
-                        .filter(shape -> !presentShapes.contains(shape))
-                        .forEach(shapes::add);
-                shapes.addAll(recordedShapes);
-                shapes.addAll(inputShapes);
-            }
+            StoredClass stored, Value result, Value input, List<Long> recordedShapes, Class<?> type) {
+        Set<Occurrence> resultObjects = ObjectShapes.listOccurrences(result);
+        Stream<Occurrence> earlierObjects = listPathHashes(stored, resultObjects).stream()
+                .flatMap(pathHash ->
+                        recordedShapes.stream().map(shape -> Occurrence.fromQualifiedShape(pathHash, shape)))
+                .filter(object -> stored.addedNames.containsKey(object.shape()) && !resultObjects.contains(object))
+                .filter(object -> STORED_CLASSES.get(type).stream().noneMatch(other -> other.shape == object.shape()));
+        if (input instanceof Value.Bytes(byte[] json)) {
+            Set<Occurrence> presentObjects =
+                    ObjectShapes.listOccurrences(new Value.Bytes(UnknownMembers.encodeAgain(json, type)));
+            Set<Long> pathHashes = listPathHashes(stored, presentObjects);
+            earlierObjects = Stream.concat(
+                    earlierObjects,
+                    ObjectShapes.listOccurrences(input).stream()
+                            .filter(object ->
+                                    pathHashes.contains(object.pathHash()) && !presentObjects.contains(object)));
         }
-        return shapes.stream()
-                .map(stored.addedNames::get)
+        return earlierObjects
+                .map(object -> stored.addedNames.get(object.shape()))
                 .filter(Objects::nonNull)
-                .findFirst()
+                .min(Comparator.comparingInt(List::size))
                 .orElse(List.of());
+    }
+
+    private static Set<Long> listPathHashes(StoredClass stored, Set<Occurrence> objects) {
+        return objects.stream()
+                .filter(object -> object.shape() == stored.shape)
+                .map(Occurrence::pathHash)
+                .collect(Collectors.toSet());
     }
 
     /** Considers the smallest subsets of {@code names} as added, and all suffixes. */

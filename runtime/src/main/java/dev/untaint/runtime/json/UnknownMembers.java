@@ -168,14 +168,20 @@ public final class UnknownMembers {
     }
 
     /**
-     * Returns the members of {@code json} that decoding drops, unless they are null or {@code type} ignores them by
-     * name.
+     * Returns the members of {@code json} that decoding drops, unless {@code type} ignores them by name. A null counts
+     * too, since a missing member can read as its initializer's value.
      */
     public static Set<String> listDroppedNames(byte[] json, Class<?> type) {
         try {
             Set<String> names = new TreeSet<>(listUndeclaredNames(json, type));
             if (!names.isEmpty()) {
-                names.retainAll(listUnknownNames(readTree(json), readTree(encodeAgain(json, type))));
+                JsonNode stored = readTree(json);
+                JsonNode known = readTree(encodeAgain(json, type));
+                List<String> nonNullNames = listUnknownNames(stored, known);
+                Map<String, Integer> droppedCounts = new HashMap<>();
+                countNames(stored, 1, droppedCounts);
+                countNames(known, -1, droppedCounts);
+                names.removeIf(name -> !nonNullNames.contains(name) && droppedCounts.getOrDefault(name, 0) <= 0);
             }
             return names;
         } catch (JacksonException _) {

@@ -3,6 +3,7 @@ package dev.untaint.runtime.handler;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.untaint.api.Operation;
@@ -37,6 +38,15 @@ class AddedMembersTest {
     record Row(long number) {}
 
     record Hall(List<Row> rows, List<Seat> seats) {}
+
+    record Box(long number, boolean vip, @Nullable String note) {}
+
+    record Theater(Map<String, Seat> seats, Set<Box> boxes) {}
+
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record Aisle(long number, @Nullable String label) {}
+
+    record Arena(List<Aisle> aisles, Set<Box> boxes) {}
 
     record Stock(List<Map<String, Long>> counts, @Nullable String note) {}
 
@@ -120,6 +130,46 @@ class AddedMembersTest {
                 .containsExactly(present);
         assertThat(evaluateOperations(Hall.class, hall -> hall, earlier, earlier))
                 .containsExactly(earlier);
+    }
+
+    @Test
+    void omitsOnlyTheAddedMemberOfEachOfTwoClasses() {
+        for (int seatCount : List.of(1, 100)) {
+            String theater = IntStream.range(100, 100 + seatCount)
+                    .mapToObj(index -> "'" + index + "':{'number':1}")
+                    .collect(Collectors.joining(",", "{'seats':{", "},'boxes':[{'number':1,'vip':false}]}"));
+            String present = theater.replace("1}", "1,'note':null}").replace("false}", "false,'note':null}");
+
+            assertThat(evaluateOperations(Theater.class, value -> value, theater, theater, present))
+                    .containsExactly(theater, present);
+        }
+    }
+
+    @Test
+    void ignoresARecordedShapeAtAnotherPath() {
+        String recorded = "{'aisles':[{'number':1}],'boxes':[]}";
+        String clean = "{'aisles':[{'number':1}],'boxes':[{'number':1,'vip':false,'note':null}]}";
+        var arena = new Arena(List.of(new Aisle(1, null)), Set.of(new Box(1, false, null)));
+
+        for (String base : List.of(clean, recorded)) {
+            assertThat(evaluateOperations(Arena.class, _ -> arena, base, recorded))
+                    .containsExactly(clean);
+        }
+    }
+
+    @Test
+    void omitsAnAddedMemberAndKeepsARemovedOneOfAnotherClass() {
+        String hall = "{'rows':[{'number':1,'legacy':'x'}],'seats':[{'number':1}]}";
+
+        assertThat(evaluateOperations(Hall.class, value -> value, hall, hall)).containsExactly(hall);
+    }
+
+    @Test
+    void keepsAnUnknownMemberOfAClassThatHasGainedAnother() {
+        String hall = "{'rows':[],'seats':[{'number':1,'legacy':'x'},{'number':2}]}";
+
+        assertThat(evaluateOperations(Hall.class, value -> value, hall, hall).getFirst())
+                .contains("'number':1,'legacy':'x'");
     }
 
     @Test

@@ -273,8 +273,15 @@ class DeploymentTest {
     }
 
     @Test
-    void repairRunsAnOperationWhoseArgumentHasOnlyNullRemovedOrDerivedMembers() {
+    void repairWaitsWithAnOperationWhoseArgumentHasAnUnknownNullMember() {
         assertThat(evaluateReplace(Price.class, createJson("{'net':2,'gross':4,'removed':1,'note':null}"))
+                        .missingOperation())
+                .contains("[note]");
+    }
+
+    @Test
+    void repairRunsAnOperationWhoseArgumentHasOnlyRemovedOrDerivedMembers() {
+        assertThat(evaluateReplace(Price.class, createJson("{'net':2,'gross':4,'removed':1}"))
                         .values())
                 .containsExactly(createJson("{'net':2,'gross':4}"));
     }
