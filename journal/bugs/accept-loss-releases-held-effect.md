@@ -13,5 +13,6 @@ The bound cannot be narrower: an id does not say when its request ended, and the
 One component each in `HoldReport` and `ContainmentScope`.
 
 **Not covered.** The read stays lost. A repair undoes that request only if it is marked, and requests after the acceptance that read its writes are clean.
+So are its descendants that are sent after the acceptance.
 
 **Tests.** `IncidentLossTest.effectStaysHeldIfItsTaintedReadIsLost` and `laterContainmentHoldsNoCleanEffectFromBeforeTheLoss`.

@@ -7,6 +7,9 @@ import tools.jackson.databind.JsonNode;
 /**
  * The status of a repair.
  *
+ * <p>A count can be unknown if the metadata group does not answer, or has lost the repair's commit in an accepted loss.
+ * Its accessor then returns 0, its member in {@code json} is null, and {@code warnings} gives the reason.
+ *
  * @param json the whole status object, including members that have no accessor
  */
 public record RepairStatus(JsonNode json) {
@@ -44,15 +47,17 @@ public record RepairStatus(JsonNode json) {
         return json.hasNonNull("epoch") ? json.path("epoch").asInt() : null;
     }
 
+    /** Returns {@code marked_requests}, or 0 if it is unknown. */
     public long getMarkedRequests() {
         return json.path("marked_requests").asLong(0);
     }
 
-    /** Returns the size of the closure, which includes the marked requests. */
+    /** Returns the size of the closure, which includes the marked requests, or 0 if it is unknown. */
     public long getTaintedRequests() {
         return json.path("tainted_requests").asLong(0);
     }
 
+    /** Returns {@code changed_fields}, or 0 if it is unknown. */
     public long getChangedFields() {
         return json.path("changed_fields").asLong(0);
     }

@@ -10,6 +10,7 @@ import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.coordinator.Repair;
+import dev.untaint.core.coordinator.RepairStatus;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.LineageMessage;
 import dev.untaint.core.message.StreamMessage;
@@ -24,6 +25,7 @@ import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.Responder;
 import dev.untaint.simulator.workload.ServiceKey;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A containment or a repair that survives an accepted loss. */
@@ -102,6 +104,45 @@ class IncidentLossTest {
         secondFeed.waitForMessage();
 
         assertQueryWaitsFor(secondFeed);
+    }
+
+    @Test
+    void lostRepairsNameTheShardThatBlocksTheirReapplication() {
+        assertRepairsNameCrashedShard(createBackupAndRunTwoRepairs(), 2);
+    }
+
+    @Test
+    void lastLostRepairNamesTheShardThatBlocksItsReapplication() {
+        scenario.runCommand(FORGER, B, set(999));
+        scenario.runFor(2_000);
+        GroupBackup backup = GroupBackup.create(cluster, 1);
+        scenario.startRepair(20_000);
+        scenario.waitForDone();
+
+        assertRepairsNameCrashedShard(backup, 1);
+    }
+
+    private void assertRepairsNameCrashedShard(GroupBackup backup, int repairCount) {
+        scenario.runFor(2_000);
+        scenario.getShard(B).getProcess().crash();
+        backup.restore();
+        scenario.runFor(20_000);
+        backup.acceptLoss();
+        scenario.runFor(20_000);
+
+        assertThat(listRepairStatuses()).hasSize(repairCount).allSatisfy(status -> {
+            assertThat(status.phase()).isEqualTo(RepairStatus.Phase.DONE);
+            assertThat(status.blockedOn()).containsExactly("s1-0 (down)");
+        });
+
+        scenario.getShard(B).restart(SimulatedStore.Recovery.INTACT);
+        scenario.waitUntilServing(B);
+        scenario.runFor(15_000);
+        assertThat(listRepairStatuses()).flatMap(RepairStatus::blockedOn).isEmpty();
+    }
+
+    private List<RepairStatus> listRepairStatuses() {
+        return cluster.getMetadataLog().findLeader().getStateMachine().listStatuses();
     }
 
     /** Both repairs have work on the shard of {@code B}, and the second restores its value 80. */

@@ -25,10 +25,14 @@ final class ProgressPrinter {
         }
         lastState = status.getState();
         nextTime = Instant.now().plus(INTERVAL);
-        String blockers = status.getBlockedOn().isEmpty() ? "" : " on " + String.join(", ", status.getBlockedOn());
-        out.println(TerminalText.escape("Repair %s: %s%s, %,d tainted requests%s"
-                .formatted(
-                        status.getId(), lastState, blockers, status.getTaintedRequests(), describeProgress(status))));
+        String blockersPrefix = status.isDone() ? ", blocked on " : " on ";
+        String blockers =
+                status.getBlockedOn().isEmpty() ? "" : blockersPrefix + String.join(", ", status.getBlockedOn());
+        String requestCount = status.json().hasNonNull("tainted_requests")
+                ? ", %,d tainted requests".formatted(status.getTaintedRequests())
+                : "";
+        out.println(TerminalText.escape("Repair %s: %s%s%s%s"
+                .formatted(status.getId(), lastState, blockers, requestCount, describeProgress(status))));
     }
 
     private static String describeProgress(RepairStatus status) {

@@ -85,6 +85,15 @@ final class ProgressMonitor {
 
     RepairStatus createStatus(Repair repair) {
         RepairStatus status = RepairStatus.of(repair);
+        if (repair.state() instanceof Repair.Done done) {
+            return new RepairStatus(
+                    repair,
+                    status.phase(),
+                    describeReapplicationWaits(done.commit().epoch()),
+                    status.counts(),
+                    status.changedFields(),
+                    status.sweptFields());
+        }
         RunControl run = scheduler.findRun(repair.id());
         if (repair.state() instanceof Repair.Committed) {
             status = new RepairStatus(
@@ -112,6 +121,20 @@ final class ProgressMonitor {
         }
         List<String> unstableGroups = progress.listUnstableGroups(now);
         return status.withBlockedOn(unstableGroups.isEmpty() ? describeWaits(repair, run) : unstableGroups);
+    }
+
+    /** Names what the groups wait for that have lost the done repair of {@code epoch}, and apply it again. */
+    private List<String> describeReapplicationWaits(int epoch) {
+        List<String> names = new ArrayList<>();
+        for (int group = 0; group < groups.getGroupCount(); group++) {
+            ControlMessage.GroupReport report = groups.findReport(group);
+            FinishReport finish = report == null ? null : report.finish();
+            if (finish != null && (finish.epoch() < epoch || (finish.epoch() == epoch && finish.hasUnfinishedWork()))) {
+                List<String> waitingFor = finish.activity().waitingFor();
+                names.addAll(waitingFor.isEmpty() ? List.of(GroupReports.describeGroup(group)) : waitingFor);
+            }
+        }
+        return names;
     }
 
     private List<String> describeWaits(Repair repair, @Nullable RunControl run) {

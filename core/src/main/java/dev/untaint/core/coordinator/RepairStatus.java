@@ -6,7 +6,8 @@ import java.util.List;
 /**
  * What an administrator sees of a repair.
  *
- * @param blockedOn not empty exactly if the phase is {@link Phase#BLOCKED}
+ * @param blockedOn not empty exactly if the phase is {@link Phase#BLOCKED}, or if it is {@link Phase#DONE} and a log
+ *     group that has lost the repair has yet to apply it again
  * @param changedFields the dirty fields until the repair is done
  * @param sweptFields the fields that the shards have changed so far
  */

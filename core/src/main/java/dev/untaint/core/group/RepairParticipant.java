@@ -296,6 +296,7 @@ final class RepairParticipant {
         return new ControlMessage.FinishReport(
                 epoch,
                 minFinishedEpoch,
+                unfinished != null,
                 changedFields,
                 longestHoldMillis,
                 new ControlMessage.Activity(finishProgress.updateProgress(progress, nowMillis), waitingFor));

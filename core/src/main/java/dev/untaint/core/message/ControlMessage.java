@@ -3,6 +3,7 @@ package dev.untaint.core.message;
 import dev.untaint.core.cluster.LayoutState;
 import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.codec.EncodedName;
+import dev.untaint.core.codec.Since;
 import dev.untaint.core.codec.Tag;
 import dev.untaint.core.record.ResubmissionProgress;
 import dev.untaint.core.repair.ContainmentScope;
@@ -128,9 +129,15 @@ public sealed interface ControlMessage extends Message {
      * The last repair that the group has committed. It is finished when {@code activity} waits for nothing.
      *
      * @param minFinishedEpoch the last epoch that all of the group's shards have finished
+     * @param hasUnfinishedWork a shard that has work in {@code epoch} has not finished it
      */
     record FinishReport(
-            int epoch, int minFinishedEpoch, long changedFields, long longestHoldMillis, Activity activity) {}
+            int epoch,
+            int minFinishedEpoch,
+            @Since(7) boolean hasUnfinishedWork,
+            long changedFields,
+            long longestHoldMillis,
+            Activity activity) {}
 
     /** {@code progress} changes whenever work gets done. {@code waitingFor} names what the rest depends on. */
     record Activity(long progress, List<String> waitingFor) {}
