@@ -123,7 +123,7 @@ public final class Report implements AutoCloseable {
     }
 
     /** Returns the worklist, or throws 202 while it is being computed. A resubmission changes {@code version}. */
-    public WorklistSection getWorklist(List<Object> version) throws InterruptedException {
+    public ResultLease<WorklistSection> getWorklist(List<Object> version) throws InterruptedException {
         retryUnresponsiveShards(worklist, WorklistSection::gaps);
         return versionedWorklist.getResult(version, POLL_TIMEOUT);
     }

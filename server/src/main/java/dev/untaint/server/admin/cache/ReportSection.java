@@ -33,11 +33,22 @@ final class ReportSection<T> implements AutoCloseable {
         T build(Callable<RowFile> files, ReportMemory memory) throws Exception;
     }
 
+    /** The files and the memory of one computation. Guarded by the section's lock. */
+    private static final class Resources {
+        private final List<RowFile> files = new ArrayList<>();
+        private final ReportMemory memory;
+        /** One for the section until it discards the computation, and one for each open lease. */
+        private int referenceCount = 1;
+
+        Resources(MemoryBudget budget) {
+            memory = new ReportMemory(budget);
+        }
+    }
+
     private final Path directory;
     private final MemoryBudget budget;
     private final Builder<T> builder;
-    private final List<RowFile> files = new ArrayList<>();
-    private ReportMemory memory;
+    private Resources resources;
     private @Nullable FutureTask<T> task;
     private @Nullable T servedResult;
     private boolean closed;
@@ -46,7 +57,7 @@ final class ReportSection<T> implements AutoCloseable {
         this.directory = directory;
         this.budget = budget;
         this.builder = builder;
-        memory = new ReportMemory(budget);
+        resources = new Resources(budget);
     }
 
     synchronized boolean hasStarted() {
@@ -104,6 +115,17 @@ final class ReportSection<T> implements AutoCloseable {
         }
     }
 
+    /** Returns a lease of {@code result}, or null if it has been discarded. */
+    @SuppressWarnings("ReferenceEquality")
+    synchronized @Nullable ResultLease<T> leaseResult(T result) {
+        if (closed || result != servedResult) {
+            return null;
+        }
+        Resources leased = resources;
+        leased.referenceCount++;
+        return new ResultLease<>(result, () -> removeReference(leased));
+    }
+
     private synchronized T markServed(FutureTask<T> finished, T result) {
         servedResult = finished.equals(task) ? result : servedResult;
         return result;
@@ -119,7 +141,7 @@ final class ReportSection<T> implements AutoCloseable {
             throw ApiException.createNotReady();
         }
         if (task == null) {
-            ReportMemory taskMemory = memory;
+            ReportMemory taskMemory = resources.memory;
             task = new FutureTask<>(() -> builder.build(this::createFile, taskMemory));
             Thread.ofPlatform().name("admin-report").daemon().start(task);
         }
@@ -130,8 +152,8 @@ final class ReportSection<T> implements AutoCloseable {
         if (closed) {
             throw new CancellationException();
         }
-        files.add(new RowFile(directory));
-        return files.getLast();
+        resources.files.add(new RowFile(directory));
+        return resources.files.getLast();
     }
 
     private synchronized void discardFailed(FutureTask<T> failed) {
@@ -142,15 +164,22 @@ final class ReportSection<T> implements AutoCloseable {
     }
 
     private void releaseResources() {
-        for (RowFile file : files) {
+        removeReference(resources);
+        resources = new Resources(budget);
+    }
+
+    private synchronized void removeReference(Resources released) {
+        released.referenceCount--;
+        if (released.referenceCount > 0) {
+            return;
+        }
+        for (RowFile file : released.files) {
             try {
                 file.close();
             } catch (IOException error) {
                 LOG.warn("a file of a report did not close", error);
             }
         }
-        files.clear();
-        memory.close();
-        memory = new ReportMemory(budget);
+        released.memory.close();
     }
 }

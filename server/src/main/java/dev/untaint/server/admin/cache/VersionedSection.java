@@ -18,44 +18,48 @@ final class VersionedSection<T> {
     /** Whether the current computation replaces one that was outdated before any caller got it. */
     private boolean isRetry;
 
+    /** Whether a caller has got the result of the current computation. */
+    private boolean isDelivered;
+
     VersionedSection(ReportSection<T> section, UnaryOperator<T> markOutdated) {
         this.section = section;
         this.markOutdated = markOutdated;
     }
 
-    /** Returns the result for {@code version}, or throws 202 after {@code timeout}. */
-    T getResult(Object version, Duration timeout) throws InterruptedException {
+    /** Returns a lease of the result for {@code version}, or throws 202 after {@code timeout}. */
+    ResultLease<T> getResult(Object version, Duration timeout) throws InterruptedException {
         while (true) {
             boolean isCurrent = startComputation(version);
             T result = section.getResult(timeout);
-            if (!discardForRetry(result, isCurrent)) {
-                return isCurrent ? result : markOutdated.apply(result);
+            ResultLease<T> lease = leaseOrDiscardResult(result, isCurrent);
+            if (lease != null) {
+                return isCurrent ? lease : new ResultLease<>(markOutdated.apply(result), lease.release());
             }
         }
     }
 
-    /** Returns false if a computation of another version has yet to be served. */
+    /** Returns false if a computation of another version has yet to be delivered. */
     private synchronized boolean startComputation(Object version) {
         T served = section.findServedResult();
-        if (served != null && !version.equals(computedVersion)) {
+        if (served != null && isDelivered && !version.equals(computedVersion)) {
             section.discardResult(served);
         }
         if (!section.hasStarted()) {
+            isRetry = computedVersion != null && !isDelivered;
+            isDelivered = false;
             computedVersion = version;
             section.start();
         }
         return version.equals(computedVersion);
     }
 
-    @SuppressWarnings("ReferenceEquality")
-    private synchronized boolean discardForRetry(T result, boolean isCurrent) {
-        if (!isCurrent && section.findServedResult() != result) {
-            return true; // A concurrent call has discarded it, and closed its files.
-        }
-        isRetry = !isCurrent && !isRetry;
-        if (isRetry) {
+    /** Returns null if this call or a concurrent one has discarded {@code result}. */
+    private synchronized @Nullable ResultLease<T> leaseOrDiscardResult(T result, boolean isCurrent) {
+        if (!isCurrent && !isRetry) {
             section.discardResult(result);
         }
-        return isRetry;
+        ResultLease<T> lease = section.leaseResult(result);
+        isDelivered |= lease != null;
+        return lease;
     }
 }

@@ -11,6 +11,7 @@ import dev.untaint.core.report.worklist.Worklist;
 import dev.untaint.core.report.worklist.WorklistView;
 import dev.untaint.server.admin.cache.RepairList;
 import dev.untaint.server.admin.cache.Reports;
+import dev.untaint.server.admin.cache.ResultLease;
 import dev.untaint.server.admin.cache.WorklistSection;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
@@ -84,7 +85,7 @@ public final class WorklistEndpoints {
         routes.post(PATH + "/sign-offs", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::signOff));
     }
 
-    private WorklistSection getWorklist(Context context) throws InterruptedException {
+    private ResultLease<WorklistSection> getWorklist(Context context) throws InterruptedException {
         long repairId = Parameters.getRepairId(context);
         if (local.getStatus(repairId).phase() != RepairStatus.Phase.DONE) {
             throw ApiException.createConflict("repair " + repairId + " has no worklist until it is done");
@@ -123,14 +124,22 @@ public final class WorklistEndpoints {
     }
 
     private void getSummary(Context context) throws InterruptedException {
-        WorklistSection section = getWorklist(context);
-        Json.respond(
-                context,
-                section.convertResponse(createView(context, section.worklist()).createSummary()));
+        try (ResultLease<WorklistSection> lease = getWorklist(context)) {
+            WorklistSection section = lease.result();
+            Json.respond(
+                    context,
+                    section.convertResponse(
+                            createView(context, section.worklist()).createSummary()));
+        }
     }
 
     private void listItems(Context context) throws Exception {
-        WorklistSection section = getWorklist(context);
+        try (ResultLease<WorklistSection> lease = getWorklist(context)) {
+            writeItems(context, lease.result());
+        }
+    }
+
+    private void writeItems(Context context, WorklistSection section) throws Exception {
         WorklistView view = createView(context, section.worklist());
         Parameters.checkChoice(context, "status", Worklist.STATUSES);
         boolean open = Parameters.isTrue(context, "open");
@@ -175,14 +184,16 @@ public final class WorklistEndpoints {
     private void signOff(Context context) throws InterruptedException {
         SignOffRequest request = Json.readBody(context, SignOffRequest.class);
         String note = validate(request);
-        WorklistSection section;
+        ResultLease<WorklistSection> lease;
         try {
-            section = getWorklist(context);
+            lease = getWorklist(context);
         } catch (ApiException error) {
             // A 202 would say that the sign-off was accepted.
             throw error.isNotReady() ? ApiException.createUnavailable("the worklist is being computed") : error;
         }
-        submitSignOff(context, request, note, section);
+        try (lease) {
+            submitSignOff(context, request, note, lease.result());
+        }
     }
 
     /** One at a time, so that each sign-off is checked against all earlier ones. */

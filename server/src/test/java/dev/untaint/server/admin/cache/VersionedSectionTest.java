@@ -5,12 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.server.admin.format.ApiException;
+import dev.untaint.server.admin.format.RowFile;
+import java.nio.channels.ClosedChannelException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class VersionedSectionTest {
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
@@ -33,7 +39,7 @@ class VersionedSectionTest {
         results.add("first");
         results.add("second");
 
-        assertThat(versioned.getResult(2, TIMEOUT)).isEqualTo("second");
+        assertThat(readResult(2)).isEqualTo("second");
     }
 
     @Test
@@ -42,24 +48,75 @@ class VersionedSectionTest {
         results.add("first");
         results.add("second");
 
-        assertThat(versioned.getResult(1, TIMEOUT)).isEqualTo("first");
-        assertThat(versioned.getResult(1, TIMEOUT)).isEqualTo("first");
-        assertThat(versioned.getResult(2, TIMEOUT)).isEqualTo("second");
+        assertThat(readResult(1)).isEqualTo("first");
+        assertThat(readResult(1)).isEqualTo("first");
+        assertThat(readResult(2)).isEqualTo("second");
     }
 
     @Test
     void secondOutdatedResultIsServedAndMarked() throws InterruptedException {
+        startRetry();
+        results.add("second");
+        results.add("third");
+
+        assertThat(readResult(3)).isEqualTo("outdated second");
+        assertThat(readResult(3)).isEqualTo("third");
+    }
+
+    @Test
+    void allWaitingCallersGetTheSecondOutdatedResult() throws Exception {
+        startRetry();
+        FutureTask<String> firstCall = startWaitingCall(3);
+        FutureTask<String> secondCall = startWaitingCall(4);
+        results.add("second");
+        results.add("third");
+
+        assertThat(List.of(firstCall.get(), secondCall.get())).containsOnly("outdated second");
+    }
+
+    @Test
+    void discardedFileStaysOpenUntilItsReaderFinishes(@TempDir Path directory) throws Exception {
+        try (var fileSection = new ReportSection<RowFile>(directory, new MemoryBudget(1 << 20), (files, _) -> {
+            RowFile file = files.call();
+            file.addLine("{}".getBytes(StandardCharsets.UTF_8));
+            file.finish();
+            return file;
+        })) {
+            var versionedFile = new VersionedSection<>(fileSection, file -> file);
+            RowFile discardedFile;
+            try (ResultLease<RowFile> lease = versionedFile.getResult(1, TIMEOUT)) {
+                discardedFile = lease.result();
+                versionedFile.getResult(2, TIMEOUT).close();
+
+                assertThat(discardedFile.readPage(null, 1, _ -> true).items()).hasSize(1);
+            }
+            assertThatExceptionOfType(ClosedChannelException.class)
+                    .isThrownBy(() -> discardedFile.readPage(null, 1, _ -> true));
+        }
+    }
+
+    private void startRetry() {
         assertNotReady(1);
         results.add("first");
         while (section.isRunning()) {
             Thread.onSpinWait();
         }
         assertNotReady(2);
-        results.add("second");
-        results.add("third");
+    }
 
-        assertThat(versioned.getResult(3, TIMEOUT)).isEqualTo("outdated second");
-        assertThat(versioned.getResult(3, TIMEOUT)).isEqualTo("third");
+    private FutureTask<String> startWaitingCall(int version) {
+        var call = new FutureTask<>(() -> readResult(version));
+        Thread thread = Thread.ofPlatform().daemon().start(call);
+        while (thread.getState() != Thread.State.TIMED_WAITING && !call.isDone()) {
+            Thread.onSpinWait();
+        }
+        return call;
+    }
+
+    private String readResult(int version) throws InterruptedException {
+        try (ResultLease<String> lease = versioned.getResult(version, TIMEOUT)) {
+            return lease.result();
+        }
     }
 
     private void assertNotReady(int version) {
