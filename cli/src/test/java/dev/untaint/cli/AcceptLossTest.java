@@ -70,19 +70,7 @@ class AcceptLossTest {
         services.call("user", "s0", "account", "command", Map.of("ops", emit)).requireSuccess();
         assertThat(acceptLoss(0).requireFailure()).contains("has not stopped", "409");
         assertThat(acceptLoss(1).requireFailure()).contains("group must be below 1");
-        cluster.close();
-        Path volume = removeDisk("log-0-0");
-        removeDisk("log-0-1");
-        removeDisk("log-0-2");
-        startNodesAndAwaitStop();
-
-        cluster.stopNode("log-0-0");
-        removeDisk("log-0-0");
-        Files.move(volume, getDataDirectory("log-0-0"));
-        cluster.startNode("log-0-0");
-        awaitPage("log-0-0", "/health/ready", "another history");
-        acceptLoss(0).requireSuccess();
-        cluster.up();
+        resumeFromOneVolume();
 
         assertThat(addToBalance("user", 1)).isEqualTo(501);
         String repairId = admin.createRepair(Selector.ofPrincipal("user"), true);
@@ -102,6 +90,45 @@ class AcceptLossTest {
                     .untilAsserted(() -> assertIncompleteExport(node, repairPath + "/worklist"));
         }
         assertIncompleteWorklistNeedsFollowUp(repairId);
+    }
+
+    @Test
+    void resubmitNeedsFollowUpIfIncompleteWorklistMayLackReopenedEffect() throws Exception {
+        addToBalance("attacker", 1_000);
+        List<?> ops = List.of(
+                Map.of("op", "get", "field", "balance"), Map.of("op", "emit", "type", "email", "payload", "receipt"));
+        services.call("user", "s0", "account", "command", Map.of("ops", ops)).requireSuccess();
+        cluster.stopNode("log-0-0");
+        cluster.up(); // The volume that survives now has both requests.
+        resumeFromOneVolume();
+        await().atMost(Duration.ofMinutes(1))
+                .ignoreExceptions()
+                .until(() ->
+                        admin.getClusterStatus().required("pending_effects").asLong() == 0);
+        String repairId = admin.createRepair(Selector.ofPrincipal("attacker"), true);
+        admin.awaitRepair(repairId, RepairStatus::isDone);
+
+        CommandResult result = runCommand("repair", "resubmit", "--dir", directory, repairId);
+
+        assertThat(result.out()).contains("unchanged_effect").doesNotContain("To follow up");
+        assertThat(result.exitStatus()).as("%s", result).isEqualTo(3);
+        assertThat(result.err()).containsOnlyOnce("log group 0 may have lost records");
+    }
+
+    private void resumeFromOneVolume() throws Exception {
+        cluster.close();
+        Path volume = removeDisk("log-0-0");
+        removeDisk("log-0-1");
+        removeDisk("log-0-2");
+        startNodesAndAwaitStop();
+
+        cluster.stopNode("log-0-0");
+        removeDisk("log-0-0");
+        Files.move(volume, getDataDirectory("log-0-0"));
+        cluster.startNode("log-0-0");
+        awaitPage("log-0-0", "/health/ready", "another history");
+        acceptLoss(0).requireSuccess();
+        cluster.up();
     }
 
     private void assertIncompleteWorklistNeedsFollowUp(String repairId) {

@@ -40,7 +40,8 @@ import tools.jackson.databind.JsonNode;
         description = {
             "Runs the undone honest requests of resubmittable handlers again, once and in their original order.",
             "Repeating it runs the skipped requests that can run by then.",
-            "Exits with status 3 if an honest request was skipped or failed, or an effect was listed or reopened."
+            "Exits with status 3 if an honest request was skipped or failed, or an effect was listed or reopened.",
+            "It does so too if an effect was repeated, and its worklist is incomplete."
         })
 final class ResubmitCommand implements Callable<Integer> {
     private static final int MAX_ROWS_PER_RESULT = 20;
@@ -83,6 +84,7 @@ final class ResubmitCommand implements Callable<Integer> {
     private final Set<String> laterRepairIds = new LinkedHashSet<>();
     private final Map<String, Long> counts = new TreeMap<>();
     private final Table followUps = new Table("ORIGINAL", "NEW REQUEST", "SERVICE", "KEY", "RESULT");
+    private final Set<String> incompleteWorklistIds = new HashSet<>();
     private long followUpCount;
     private Instant progressTime = Instant.MIN;
 
@@ -110,7 +112,10 @@ final class ResubmitCommand implements Callable<Integer> {
             boolean hasReopened = status.path("state").asString().equals("done")
                     && counts.containsKey("withheld: unchanged_effect")
                     && reportReopenedEffects(admin);
-            return followUpCount > 0 || hasReopened || countUnlistedRequests(status) > 0
+            return followUpCount > 0
+                            || hasReopened
+                            || !incompleteWorklistIds.isEmpty()
+                            || countUnlistedRequests(status) > 0
                     ? ConnectionOptions.EXIT_FOLLOW_UP
                     : ExitCode.OK;
         }
@@ -153,7 +158,7 @@ final class ResubmitCommand implements Callable<Integer> {
     }
 
     /** Reads pages, because a stream would be audited as an export. */
-    private static void forEachWorklistRow(
+    private void forEachWorklistRow(
             AdminClient admin, String repairId, String filterName, String filterValue, Consumer<JsonNode> action)
             throws InterruptedException {
         String cursor = null;
@@ -165,6 +170,11 @@ final class ResubmitCommand implements Callable<Integer> {
                         .add("cursor", cursor)
                         .toString());
                 page.path("items").forEach(action);
+                if (!incompleteWorklistIds.contains(repairId) && !WorklistCommand.checkComplete(options, page)) {
+                    incompleteWorklistIds.add(repairId);
+                    options.printNote("An effect may be open again. To check: "
+                            + options.formatCommand("repair worklist", repairId));
+                }
                 cursor = page.hasNonNull("next_cursor")
                         ? page.path("next_cursor").asString()
                         : null;
