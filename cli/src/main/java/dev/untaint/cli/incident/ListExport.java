@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
@@ -17,6 +18,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** Copies a whole list from the server to a file or to the terminal, in bounded memory. */
@@ -40,7 +42,7 @@ final class ListExport {
                 long byteCount = rows.transferTo(out);
                 Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
                 options.printNote("Wrote %,d bytes to %s.".formatted(byteCount, file));
-                return checkComplete(options, path, response);
+                return checkComplete(options, path, findIncompleteReasons(response));
             } finally {
                 Files.deleteIfExists(partial);
             }
@@ -52,17 +54,28 @@ final class ListExport {
     /** Prints each line after {@code convert}. The result is that of {@link #writeFile}. */
     static boolean printLines(ConnectionOptions options, AdminClient admin, String path, UnaryOperator<String> convert)
             throws InterruptedException {
+        PrintWriter out = options.getOut();
+        return checkComplete(
+                options, path, readLines(admin, path, line -> out.println(TerminalText.escape(convert.apply(line)))));
+    }
+
+    /** Passes each line to {@code action}, and returns the server's reasons if the list may lack rows. */
+    static Optional<String> readLines(AdminClient admin, String path, Consumer<String> action)
+            throws InterruptedException {
         HttpResponse<InputStream> response = admin.openListResponse(path);
         try (BufferedReader rows = new BufferedReader(new InputStreamReader(response.body(), StandardCharsets.UTF_8))) {
-            rows.lines().map(convert).map(TerminalText::escape).forEach(options.getOut()::println);
-            return checkComplete(options, path, response);
+            rows.lines().forEach(action);
+            return findIncompleteReasons(response);
         } catch (IOException e) {
             throw new UncheckedIOException("the list " + path + " is incomplete: " + e, e);
         }
     }
 
-    private static boolean checkComplete(ConnectionOptions options, String path, HttpResponse<?> response) {
-        Optional<String> reasons = response.headers().firstValue("Untaint-Incomplete-Reasons");
+    private static Optional<String> findIncompleteReasons(HttpResponse<?> response) {
+        return response.headers().firstValue("Untaint-Incomplete-Reasons");
+    }
+
+    private static boolean checkComplete(ConnectionOptions options, String path, Optional<String> reasons) {
         reasons.ifPresent(text -> options.printNote("warning: the list " + path + " is incomplete: " + text));
         return reasons.isEmpty();
     }

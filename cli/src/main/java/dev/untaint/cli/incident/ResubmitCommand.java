@@ -3,12 +3,9 @@ package dev.untaint.cli.incident;
 import dev.untaint.cli.terminal.Table;
 import dev.untaint.cli.terminal.TerminalText;
 import dev.untaint.client.AdminClient;
-import dev.untaint.client.ApiException;
-import dev.untaint.client.Query;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
-import java.net.HttpURLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -125,12 +122,13 @@ final class ResubmitCommand implements Callable<Integer> {
     private boolean reportReopenedEffects(AdminClient admin) throws InterruptedException {
         boolean hasReopened = reportOpenRows(
                 admin, id, row -> row.hasNonNull("sign_off"), "Effects that were signed off and are open again");
-        Set<String> sharedIds = new HashSet<>();
-        forEachWorklistRow(admin, id, "status", "undone_effect", row -> {
-            if (row.path("repeated").asBoolean()) {
-                sharedIds.add(row.path("effect_id").asString());
-            }
-        });
+        Set<String> sharedIds = findEffectIds(
+                admin,
+                new WorklistSearch(
+                        id,
+                        "status",
+                        "undone_effect",
+                        row -> row.path("repeated").asBoolean()));
         if (!sharedIds.isEmpty()) {
             for (JsonNode repair : admin.getList("/v1/repairs")) {
                 String otherId = repair.path("id").asString();
@@ -148,43 +146,23 @@ final class ResubmitCommand implements Callable<Integer> {
 
     private boolean reportOpenRows(AdminClient admin, String repairId, Predicate<JsonNode> filter, String description)
             throws InterruptedException {
-        long[] count = {0};
-        forEachWorklistRow(admin, repairId, "open", "true", row -> count[0] += filter.test(row) ? 1 : 0);
-        if (count[0] > 0) {
+        int count = findEffectIds(admin, new WorklistSearch(repairId, "open", "true", filter))
+                .size();
+        if (count > 0) {
             options.printNote("%s: %,d. To list them: %s"
-                    .formatted(description, count[0], options.formatCommand("repair worklist", repairId)));
+                    .formatted(description, count, options.formatCommand("repair worklist", repairId)));
         }
-        return count[0] > 0;
+        return count > 0;
     }
 
-    /** Reads pages, because a stream would be audited as an export. */
-    private void forEachWorklistRow(
-            AdminClient admin, String repairId, String filterName, String filterValue, Consumer<JsonNode> action)
-            throws InterruptedException {
-        String cursor = null;
-        try {
-            do {
-                JsonNode page = admin.get(new Query(AdminClient.getRepairPath(repairId) + "/worklist")
-                        .add(filterName, filterValue)
-                        .add("limit", ListOptions.MAX_PAGE_ROWS)
-                        .add("cursor", cursor)
-                        .toString());
-                page.path("items").forEach(action);
-                if (!incompleteWorklistIds.contains(repairId) && !WorklistCommand.checkComplete(options, page)) {
-                    incompleteWorklistIds.add(repairId);
-                    options.printNote("An effect may be open again. To check: "
-                            + options.formatCommand("repair worklist", repairId));
-                }
-                cursor = page.hasNonNull("next_cursor")
-                        ? page.path("next_cursor").asString()
-                        : null;
-            } while (cursor != null);
-        } catch (ApiException e) {
-            // Only an empty worklist expires.
-            if (e.getStatus() != HttpURLConnection.HTTP_GONE) {
-                throw e;
-            }
+    private Set<String> findEffectIds(AdminClient admin, WorklistSearch search) throws InterruptedException {
+        WorklistSearch.Result result = search.findEffects(admin);
+        if (!result.incompleteReasons().isEmpty() && incompleteWorklistIds.add(search.repairId())) {
+            options.printNote("warning: an effect may be open again on an incomplete worklist: "
+                    + String.join("; ", result.incompleteReasons()));
+            options.printNote("To check it: " + options.formatCommand("repair worklist", search.repairId()));
         }
+        return result.effectIds();
     }
 
     private static long countUnlistedRequests(JsonNode status) {
