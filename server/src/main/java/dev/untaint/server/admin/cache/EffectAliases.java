@@ -52,6 +52,7 @@ final class EffectAliases {
 
     private final Map<Long, Alias> aliasesById = new TreeMap<>();
     private final Map<Long, EqualEffects> effectsByContent = new HashMap<>();
+    private final Map<Long, Integer> firstEpochsByEffect = new HashMap<>();
     private final ReportMemory.Allocation allocation;
     private long byteCount;
     private boolean isIncomplete;
@@ -116,6 +117,7 @@ final class EffectAliases {
         if (equal != null) {
             addBytes(ENTRY_BYTES);
             var effect = new Effect(WorklistSection.getEffectId(row), firstEpoch);
+            firstEpochsByEffect.merge(effect.id, firstEpoch, Math::min);
             equal.all.add(effect);
             equal.byRequest
                     .computeIfAbsent(Json.getRequestId(row, "request_id"), _ -> new ArrayList<>(1))
@@ -128,7 +130,8 @@ final class EffectAliases {
         Map<RunContent, Integer> emitCounts = new HashMap<>();
         aliasesById.forEach((aliasId, alias) -> {
             long[] effectIds = listCandidateIds(alias);
-            if (effectIds.length > 0 && Arrays.binarySearch(effectIds, aliasId) < 0) {
+            boolean isEffectId = firstEpochsByEffect.getOrDefault(aliasId, Integer.MAX_VALUE) <= alias.epoch;
+            if (effectIds.length > 0 && !isEffectId) {
                 int emitCount =
                         emitCounts.merge(new RunContent(alias.originalId, alias.contentDigest), 1, Integer::sum);
                 repetitions.addAlias(aliasId, effectIds[Math.min(emitCount, effectIds.length) - 1]);

@@ -67,6 +67,16 @@ class EffectAliasesTest {
         assertThat(listResolvedIds()).containsExactly(11L);
     }
 
+    /** A command's new run has no list of the original's descendants. */
+    @Test
+    void keepsTheIdOfAChildsEffectThatEqualsItsParents() throws Exception {
+        effects.addAll(List.of(createRow(10, 1, "fee"), createRow(11, 2, "fee")));
+        addAlias(10, 1, "fee", 1);
+        addAlias(11, 1, "fee", 1);
+
+        assertThat(listResolvedIds()).containsExactly(10L, 11L);
+    }
+
     @Test
     void selectsTheOnlyEqualEffectUnlessRecordsAreMissing() throws Exception {
         effects.add(createRow(10, 2, "fee"));
