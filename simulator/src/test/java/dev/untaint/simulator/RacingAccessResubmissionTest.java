@@ -14,6 +14,8 @@ import dev.untaint.core.record.Op;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.record.WithheldKind;
+import dev.untaint.core.resubmission.TreeReads;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
 import java.util.ArrayList;
@@ -70,6 +72,64 @@ class RacingAccessResubmissionTest extends ForgedKeyTestBase {
         resubmitWithSlowCallee(4_000);
 
         assertThat(listWithheld()).containsExactly(WithheldKind.REORDERED_WRITE);
+    }
+
+    /** The second request's children start after the first one's wait for its omitted read has timed out. */
+    @Test
+    void ordersRacingWritesAfterAWaitForAReadHasTimedOut() {
+        var isForged = new Instruction.AtLeast(Scenario.FIELD, 1, true);
+        scenario.runCommand(
+                USER,
+                B,
+                new Instruction.Send(Program.createCommand(B, new Instruction.Add("count", 1)), 500),
+                call(Program.createCommand(A, isForged, call(Program.createCommand(B, new Instruction.Get("count"))))));
+        Program lastWriter = Program.createCommand(
+                B, call(Program.createCommand(A, isForged, new Instruction.Sleep(1_000))), set(2));
+        scenario.runCommand(
+                USER,
+                A,
+                GET,
+                new Instruction.Send(Program.createCommand(B, new Instruction.Sleep(500), set(1)), 4_000),
+                new Instruction.Send(lastWriter, 4_000));
+        scenario.runFor(6_000);
+
+        startRepairAndResubmission();
+
+        scenario.assertPromisesHold();
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(2));
+        assertThat(listWithheld()).containsExactly(WithheldKind.REORDERED_WRITE);
+    }
+
+    @Test
+    void listsAReadThatFollowsALaterWriteIfTheNextWriteIsOmitted() {
+        Program child = Program.createCommand(B, call(SET_IF_FORGED), set(2));
+        scenario.runCommand(FORGER, A, new Instruction.Add("limit", -1));
+        Program sleepIfClean =
+                Program.createCommand(A, new Instruction.AtLeast("limit", 0, true), new Instruction.Sleep(1_500));
+        scenario.runCommand(
+                USER, A, new Instruction.Send(child, 500), call(sleepIfClean), call(Program.createCommand(B, GET)));
+        scenario.runFor(1_000);
+
+        startRepairAndResubmission();
+
+        scenario.assertPromisesHold();
+        assertThat(listWithheld()).containsExactly(WithheldKind.REORDERED_WRITE);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the row of the reversed race")
+    void listsAReversedRaceAfterManyReadsOfOtherFields() {
+        List<Instruction> instructions = new ArrayList<>();
+        for (int index = 0; index < TreeReads.MAX_ORDERED_READS; index++) {
+            instructions.add(new Instruction.Get("option" + index));
+        }
+        instructions.add(new Instruction.Send(Program.createCommand(B, set(1)), 500));
+        instructions.addAll(List.of(call(Program.createCommand(A, GET)), GET));
+        scenario.runCommand(USER, B, instructions.toArray(Instruction[]::new));
+
+        resubmitWithSlowCallee(4_000);
+
+        assertThat(listWithheld()).as("the row of the reversed race").containsExactly(WithheldKind.REORDERED_WRITE);
     }
 
     private void runReadBeforeWrite(Instruction read) {

@@ -290,14 +290,9 @@ class RecurringJobResubmissionTest extends ResubmissionTestBase {
     void skipsARestoredPeriodThatPrecedesASurvivingWriteOfItsOwnJob() {
         Program second = createCommand(B, Scenario.call(createCommand(A, Scenario.GET)), set(2));
         runTainted(B, set(1), sendNext(second), new Instruction.Send(createCommand(B, set(3)), PERIOD_MILLIS + 500));
-        scenario.runFor(PERIOD_MILLIS + 1_000);
-        scenario.runCommand("eve", A, set(1));
-        repairAndResubmit(FORGER);
-        scenario.runFor(PERIOD_MILLIS + 1_000);
 
-        repairAndResubmit("eve");
+        resubmitTreesThenChildren();
 
-        scenario.assertPromisesHold();
         assertValue(B, 3);
         assertThat(scenario.listDurableRecords(B, StreamRecord.Resubmitted.class)
                         .getLast()
@@ -305,19 +300,50 @@ class RecurringJobResubmissionTest extends ResubmissionTestBase {
                 .isInstanceOf(ResubmissionResult.Skipped.class);
     }
 
+    /** The forged limit keeps the first child from writing in the first run. */
+    @Test
+    void skipsARestoredChildWhoseNewWritePrecedesASurvivingWriteOfItsSibling() {
+        scenario.runCommand(FORGER, A, new Instruction.Add("limit", -1));
+        Program setIfClean = createCommand(
+                A, Scenario.GET, new Instruction.AtLeast("limit", 0, true), Scenario.call(createCommand(B, set(2))));
+        runTainted(B, sendNext(setIfClean), new Instruction.Send(createCommand(B, set(3)), PERIOD_MILLIS + 500));
+
+        resubmitTreesThenChildren();
+
+        assertValue(B, 3);
+    }
+
+    @Test
+    void doesNotWaitForARacingAddOfAParentThatSurvives() {
+        Program child = createCommand(
+                B, Scenario.call(createCommand(A, Scenario.GET)), new Instruction.AtLeast("count", -1, false));
+        for (int count = 0; count < 2; count++) {
+            runTainted(B, sendNext(child), new Instruction.Sleep(10), new Instruction.Add("count", 1));
+        }
+
+        resubmitTreesThenChildren();
+
+        assertThat(listWithheld()).isEmpty();
+    }
+
+    /** The second repair undoes only the restored children that read {@code A}. */
+    private void resubmitTreesThenChildren() {
+        scenario.runFor(PERIOD_MILLIS + 1_000);
+        scenario.runCommand("eve", A, set(1));
+        repairAndResubmit(FORGER);
+        scenario.runFor(PERIOD_MILLIS + 1_000);
+        repairAndResubmit("eve");
+        scenario.assertPromisesHold();
+    }
+
     /** The parent reads the field after its send, so that the child's write can race with that read. */
     @Test
     void doesNotWaitForARacingReadOfAPeriodThatSurvives() {
         Program second = createCommand(B, Scenario.call(createCommand(A, Scenario.GET)), set(2));
         runTainted(B, sendNext(second), new Instruction.Sleep(10), Scenario.GET);
-        scenario.runFor(PERIOD_MILLIS + 1_000);
-        scenario.runCommand("eve", A, set(1));
-        repairAndResubmit(FORGER);
-        scenario.runFor(PERIOD_MILLIS + 1_000);
 
-        repairAndResubmit("eve");
+        resubmitTreesThenChildren();
 
-        scenario.assertPromisesHold();
         assertValue(B, 2);
         assertThat(listWithheld()).isEmpty();
     }

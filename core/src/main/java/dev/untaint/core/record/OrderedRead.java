@@ -11,4 +11,8 @@ package dev.untaint.core.record;
  * @param nextPosition that of the first later {@link OrderedWrite} that can race with this read, or 0
  */
 public record OrderedRead(
-        long requestSite, long stepSite, long keyTerm, long term, long previousPosition, long nextPosition) {}
+        long requestSite, long stepSite, long keyTerm, long term, long previousPosition, long nextPosition) {
+    public OrderedRead withPreviousPosition(long otherPosition) {
+        return new OrderedRead(requestSite, stepSite, keyTerm, term, otherPosition, nextPosition);
+    }
+}

@@ -134,8 +134,9 @@ public record FieldWrites(
         long originalId = origin.originalId();
         long originMillis = origin.timeMillis();
         if (origin.position() > 0) {
+            // Two writes of one tree share a position only if one has none of its own, so their order is unknown.
             return Math.max(position, restoredPosition.getValueExcluding(origin.treeId())) > origin.position()
-                    || stepPosition.getValueExcluding(originalId) > origin.position()
+                    || stepPosition.getValueExcluding(originalId) >= origin.position()
                     || unpositionedMillis.getValueExcluding(originalId) > originMillis;
         }
         // Within one repair, a write that ran preceded each dropped request, however long that was overdue. So a

@@ -1,7 +1,6 @@
 package dev.untaint.core.resubmission;
 
 import dev.untaint.core.record.Ids;
-import dev.untaint.core.record.OrderedRead;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.ResubmissionResult.SkipReason;
@@ -180,18 +179,17 @@ public final class TreeFootprint {
         return descendants;
     }
 
-    /** If the root is a descendant of an earlier resubmission, no write must wait for a request that survives. */
-    private List<OrderedRead> listInheritedReads(Rerun earlier) {
+    /** If the root is a descendant of an earlier resubmission, no step must wait for a request that survives. */
+    private TreeWrites.Order inheritOrder(Rerun earlier) {
+        var order = new TreeWrites.Order(earlier.orderedWrites(), earlier.orderedReads());
         if (earlier.requestId() == rootId) {
-            return earlier.orderedReads();
+            return order;
         }
         Set<Long> sites = Stream.concat(
                         Stream.of(rootId), pairableDescendants.stream().map(Rerun.PriorDescendant::id))
                 .map(effects::findRequestSite)
                 .collect(Collectors.toSet());
-        return earlier.orderedReads().stream()
-                .filter(read -> sites.contains(read.requestSite()))
-                .toList();
+        return order.restrictToRequests(sites);
     }
 
     private Rerun createRerun(int epoch, Footprint.Start start) {
@@ -200,9 +198,8 @@ public final class TreeFootprint {
         laterPositions.entrySet().removeAll(positions.entrySet());
         // A root has due times if it is a descendant of an earlier resubmission.
         Rerun earlier = start.request().rerun();
-        TreeWrites.Order order = earlier == null
-                ? writes.computeOrder(effects::findRequestSite)
-                : new TreeWrites.Order(earlier.orderedWrites(), listInheritedReads(earlier));
+        TreeWrites.Order order =
+                earlier == null ? writes.computeOrder(effects::findRequestSite) : inheritOrder(earlier);
         return new Rerun(
                 epoch,
                 rootId,

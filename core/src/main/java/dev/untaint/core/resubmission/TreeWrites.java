@@ -22,7 +22,32 @@ final class TreeWrites {
 
     record Entry(long requestId, Footprint.StepWrite write) {}
 
-    record Order(List<OrderedWrite> writes, List<OrderedRead> reads) {}
+    record Order(List<OrderedWrite> writes, List<OrderedRead> reads) {
+        /** Returns a copy in which the races of reads have only predecessors of the requests at {@code sites}. */
+        Order restrictToRequests(Set<Long> sites) {
+            List<OrderedRead> ownReads = reads.stream()
+                    .filter(read -> sites.contains(read.requestSite()))
+                    .map(read ->
+                            read.withPreviousPosition(findLastPosition(sites, read.term(), read.previousPosition())))
+                    .toList();
+            List<OrderedWrite> allWrites = writes.stream()
+                    .map(write -> ownReads.stream().anyMatch(read -> read.term() == write.term())
+                            ? write.withPreviousPosition(
+                                    findLastPosition(sites, write.term(), write.previousPosition()))
+                            : write)
+                    .toList();
+            return new Order(allWrites, ownReads);
+        }
+
+        private long findLastPosition(Set<Long> sites, long term, long maxPosition) {
+            return writes.stream()
+                    .filter(write -> write.term() == term && sites.contains(write.requestSite()))
+                    .mapToLong(OrderedWrite::position)
+                    .filter(position -> position <= maxPosition)
+                    .max()
+                    .orElse(0);
+        }
+    }
 
     private final Map<Long, List<Entry>> entriesByField = new LinkedHashMap<>();
     private final ProgramOrder programOrder = new ProgramOrder();
@@ -71,12 +96,12 @@ final class TreeWrites {
         List<OrderedWrite> ordered = new ArrayList<>();
         for (Entry entry : entries) {
             Footprint.StepWrite write = entry.write;
-            long stepSite = computeStepSite(
-                    findRequestSite.applyAsLong(entry.requestId), write.callDigest(), write.stepIndex());
+            long requestSite = findRequestSite.applyAsLong(entry.requestId);
+            long stepSite = computeStepSite(requestSite, write.callDigest(), write.stepIndex());
             if (order.writes.size() + ordered.size() < MAX_ORDERED_WRITES && stepSites.add(stepSite)) {
                 long previousPosition =
                         findPreviousPosition(programOrder, earlierEntries, entry.requestId, write.step());
-                ordered.add(new OrderedWrite(stepSite, write.term(), write.position(), previousPosition));
+                ordered.add(new OrderedWrite(stepSite, write.term(), write.position(), previousPosition, requestSite));
                 earlierEntries.add(entry);
             }
         }

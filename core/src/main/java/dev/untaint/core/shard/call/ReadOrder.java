@@ -8,6 +8,7 @@ import dev.untaint.core.record.Rerun;
 import dev.untaint.core.resubmission.KeyWrites;
 import dev.untaint.core.resubmission.TreeReads;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Orders one step of a resubmitted request in the races between a read and a write that its first run had. */
 final class ReadOrder {
@@ -62,8 +63,7 @@ final class ReadOrder {
      */
     private boolean hasRepeatedWrite(KeyWrites keyWrites, long term, long position) {
         return position == 0
-                || rerun.orderedWrites().stream()
-                        .filter(write -> write.term() == term && write.position() >= position)
+                || streamWritesFrom(term, position)
                         .anyMatch(write -> keyWrites.isLastRestoredWrite(write)
                                 || guards.hasRepeatedStep(rerun, write.stepSite()));
     }
@@ -75,6 +75,28 @@ final class ReadOrder {
                         .anyMatch(term -> rerun.orderedReads().stream()
                                 .filter(read -> read.term() == term || read.keyTerm() == term)
                                 .anyMatch(read -> !hasAccess(read.term())));
+    }
+
+    /** Returns whether {@code op} repeats a read after a write that followed it. Only the next write waits for it. */
+    boolean followsLaterWrite(long keyTerm, Op op) {
+        return TreeReads.findReadTerm(keyTerm, op).stream()
+                .anyMatch(term -> ownReads.stream()
+                        .filter(read -> read.nextPosition() > 0 && (read.term() == term || read.keyTerm() == term))
+                        .anyMatch(this::hasRepeatedLaterWrite));
+    }
+
+    /** The next write lists itself if it precedes the read. */
+    private boolean hasRepeatedLaterWrite(OrderedRead read) {
+        return streamWritesFrom(read.term(), read.nextPosition())
+                        .filter(write -> guards.hasRepeatedStep(rerun, write.stepSite()))
+                        .mapToLong(OrderedWrite::position)
+                        .min()
+                        .orElse(0)
+                > read.nextPosition();
+    }
+
+    private Stream<OrderedWrite> streamWritesFrom(long term, long position) {
+        return rerun.orderedWrites().stream().filter(write -> write.term() == term && write.position() >= position);
     }
 
     private boolean hasAccess(long term) {

@@ -57,6 +57,7 @@ final class RerunGuard {
 
     private int orderedStepIndex = -1;
     private long orderDeadlineMillis;
+    private boolean awaitsReadOrder;
 
     /** Whether that wait has timed out, and is not listed yet. The delay may have reversed another race. */
     private boolean hasUnlistedTimeout;
@@ -104,16 +105,20 @@ final class RerunGuard {
             long stepSite = keyWrites.computeStepSite(rerun, call.handler, call.path, orderedStepIndex);
             readOrder = new ReadOrder(guards, rerun, stepSite, orderedWrites);
             orderDeadlineMillis = nowMillis < guards.orderBackoffEndMillis ? NO_WAIT : nowMillis + ORDER_TIMEOUT_MILLIS;
+            awaitsReadOrder = nowMillis >= guards.readOrderBackoffEndMillis;
         }
         violatesReadOrder = !readOrder.hasPredecessors(keyWrites);
-        if (orderDeadlineMillis == NO_WAIT
-                || (!violatesReadOrder && orderedWrites.stream().allMatch(keyWrites::hasPreviousWrite))) {
+        boolean hasPreviousWrites = orderedWrites.stream().allMatch(keyWrites::hasPreviousWrite);
+        if (orderDeadlineMillis == NO_WAIT || (hasPreviousWrites && !(awaitsReadOrder && violatesReadOrder))) {
             return false;
         }
         if (nowMillis >= orderDeadlineMillis) {
             orderDeadlineMillis = NO_WAIT;
             hasUnlistedTimeout = true;
-            guards.orderBackoffEndMillis = nowMillis + ORDER_BACKOFF_MILLIS;
+            guards.readOrderBackoffEndMillis = nowMillis + ORDER_BACKOFF_MILLIS;
+            if (!hasPreviousWrites) {
+                guards.orderBackoffEndMillis = guards.readOrderBackoffEndMillis;
+            }
             return false;
         }
         call.deadlineMillis =
@@ -214,7 +219,7 @@ final class RerunGuard {
         if (readOrder != null) {
             long keyTerm = Terms.ofKey(context.info.service(), call.key);
             for (Op op : ops) {
-                if (readOrder.hasUnknownOrder(keyTerm, op)) {
+                if (readOrder.hasUnknownOrder(keyTerm, op) || readOrder.followsLaterWrite(keyTerm, op)) {
                     addRecord(WithheldKind.REORDERED_WRITE, op instanceof Op.FieldOp read ? read.field() : "");
                 }
             }

@@ -57,6 +57,9 @@ final class WriteGuards {
     /** The monotonic time before which no step starts to wait for an earlier write of its own request. */
     long orderBackoffEndMillis = Long.MIN_VALUE;
 
+    /** Like {@link #orderBackoffEndMillis}, for the predecessors of a {@link ReadOrder}. */
+    long readOrderBackoffEndMillis = Long.MIN_VALUE;
+
     WriteGuards(CallComponents parts) {
         this.parts = parts;
         session = parts.session;
