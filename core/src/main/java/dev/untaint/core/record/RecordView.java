@@ -332,6 +332,8 @@ public final class RecordView {
         for (OpCursor cursor = rewindOps(); cursor.next(); ) {
             if (isCompensated()) {
                 requirePut(cursor);
+            } else if (cursor.isDerivedRead()) {
+                var _ = cursor.decode();
             }
         }
         if (reader.hasRemaining()) {
