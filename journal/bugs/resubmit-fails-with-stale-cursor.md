@@ -10,4 +10,6 @@
 
 **Cost.** The audit log lists that stream as an export.
 
+**Not covered.** The other resubmission also outdates a computation that takes over 400 ms. The command then warns and exits with 3, although no effect has reopened: in 4 of 5 calls on shared cores.
+
 **Test.** `WorklistSearchTest.findsAllEffectsIfWorklistIsRecomputedBetweenPages`.
