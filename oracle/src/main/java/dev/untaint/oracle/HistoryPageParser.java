@@ -72,7 +72,7 @@ final class HistoryPageParser {
             ops.add(
                     switch (code) {
                         case 1 -> new Op.Get(readString(), readSigned());
-                        case 9 -> new Op.DerivedRead(readString(), readSigned());
+                        case 9 -> readDerivedRead();
                         case 2 -> new Op.GetAll();
                         case 3, 4 -> new Op.AtLeast(readString(), readSigned(), code == 3);
                         case 5 -> new Op.Set(readString(), readValue());
@@ -83,6 +83,26 @@ final class HistoryPageParser {
                     });
         }
         return ops;
+    }
+
+    private Op.DerivedRead readDerivedRead() {
+        String field = readString();
+        long version = readSigned();
+        List<Op.DiscardedUpdate> updates = new ArrayList<>();
+        for (long updateCount = readSigned(); updateCount > 0; updateCount--) {
+            String operation = readBoolean() ? readString() : null;
+            Value argument = readValue();
+            List<Op.AtLeast> checks = new ArrayList<>();
+            for (long checkCount = readSigned(); checkCount > 0; checkCount--) {
+                checks.add(new Op.AtLeast(field, readSigned(), readBoolean()));
+            }
+            updates.add(new Op.DiscardedUpdate(operation, argument, checks, readBoolean() ? readValue() : null));
+        }
+        return new Op.DerivedRead(field, version, updates);
+    }
+
+    private boolean readBoolean() {
+        return input.get() != 0;
     }
 
     private Value readValue() {

@@ -54,15 +54,9 @@ final class HistoryParser {
     private static Op parseOp(JsonNode op) {
         return switch (getString(op, "op")) {
             case "get" ->
-                op.has("derived")
-                        ? new Op.DerivedRead(getString(op, "field"), getLong(op, "version"))
-                        : new Op.Get(getString(op, "field"), getLong(op, "version"));
+                op.has("derived") ? parseDerivedRead(op) : new Op.Get(getString(op, "field"), getLong(op, "version"));
             case "get_all" -> new Op.GetAll();
-            case "at_least" ->
-                new Op.AtLeast(
-                        getString(op, "field"),
-                        getLong(op, "value"),
-                        op.required("result").booleanValue());
+            case "at_least" -> parseAtLeast(getString(op, "field"), op);
             case "set" -> new Op.Set(getString(op, "field"), JsonValues.parse(op.required("value")));
             case "delete" -> new Op.Set(getString(op, "field"), Value.ABSENT);
             case "add" -> new Op.Add(getString(op, "field"), getLong(op, "delta"));
@@ -76,6 +70,28 @@ final class HistoryParser {
             case "emit" -> new Op.Emit(getString(op, "effect_id"), getString(op, "type"));
             default -> throw new IllegalArgumentException("history line has an unknown op: " + op);
         };
+    }
+
+    private static Op.AtLeast parseAtLeast(String field, JsonNode check) {
+        return new Op.AtLeast(
+                field, getLong(check, "value"), check.required("result").booleanValue());
+    }
+
+    private static Op.DerivedRead parseDerivedRead(JsonNode op) {
+        String field = getString(op, "field");
+        List<Op.DiscardedUpdate> updates = new ArrayList<>();
+        for (JsonNode update : op.required("updates")) {
+            List<Op.AtLeast> checks = new ArrayList<>();
+            for (JsonNode check : update.required("checks")) {
+                checks.add(parseAtLeast(field, check));
+            }
+            updates.add(new Op.DiscardedUpdate(
+                    update.required("operation").isNull() ? null : getString(update, "operation"),
+                    JsonValues.parse(update.required("argument")),
+                    checks,
+                    update.has("read_value") ? JsonValues.parse(update.required("read_value")) : null));
+        }
+        return new Op.DerivedRead(field, getLong(op, "version"), updates);
     }
 
     private static String getString(JsonNode object, String name) {

@@ -6,6 +6,7 @@ import java.util.Objects;
 final class HullFold {
     private final ShardHistory shard;
     private final OperationEvaluator evaluator;
+    private final PossibleValues possibleValues;
     private Hull hull = Hull.ABSENT;
 
     /** The depth of the member that explains a difference, or 0 if no optional write follows the last overwrite. */
@@ -14,10 +15,12 @@ final class HullFold {
     HullFold(ShardHistory shard, OperationEvaluator evaluator) {
         this.shard = shard;
         this.evaluator = evaluator;
+        possibleValues = new PossibleValues(shard, evaluator);
     }
 
     boolean canChangeObservation(int op) {
-        return hull.canChangeObservation(shard.getKind(op), shard.getArgument(op));
+        return hull.canChangeObservation(shard.getKind(op), shard.getArgument(op))
+                && (shard.getKind(op) != OpKind.DERIVED_READ || possibleValues.canChangeDerivedRead(op));
     }
 
     int getWriterDepth() {
@@ -30,6 +33,7 @@ final class HullFold {
             writerDepth = 0;
         }
         hull = computeHullAfter(op);
+        possibleValues.addWrite(op, false);
     }
 
     /** Applies a write that may be left out, because a member at {@code depth} made it. */
@@ -37,6 +41,7 @@ final class HullFold {
         OpKind kind = shard.getKind(op);
         writerDepth = kind.isOverwrite() || !hull.isVariable() ? depth : Math.min(writerDepth, depth);
         hull = kind == OpKind.APPLY ? Hull.OPAQUE : hull.merge(computeHullAfter(op));
+        possibleValues.addWrite(op, true);
     }
 
     private Hull computeHullAfter(int op) {

@@ -1,5 +1,8 @@
 package dev.untaint.oracle;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** One recorded operation of a step. */
 public sealed interface Op {
     /** Reads a field; {@code version} is the position of its last change, 0 if none. */
@@ -8,11 +11,20 @@ public sealed interface Op {
         public static final long UNKNOWN_VERSION = -1;
     }
 
+    /** What a failed step observed of a field after its own operation. {@code version} is as in {@link Get}. */
+    record DerivedRead(String field, long version, List<DiscardedUpdate> updates) implements Op {}
+
     /**
-     * A failed step's read after its own operation. The history lacks that operation, so a different value justifies
-     * the request's removal, but only a lost operation demands it.
+     * An operation or an add of a failed step, with the step's reads of its result.
+     *
+     * @param operation null for an add, whose delta is {@code argument}
+     * @param readValue the result, or null if no get has read it
      */
-    record DerivedRead(String field, long version) implements Op {}
+    record DiscardedUpdate(
+            @Nullable String operation,
+            Value argument,
+            List<AtLeast> checks,
+            @Nullable Value readValue) {}
 
     /** Reads every field of the key. */
     record GetAll() implements Op {}

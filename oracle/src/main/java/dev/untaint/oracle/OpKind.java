@@ -16,7 +16,7 @@ enum OpKind {
     ADD,
     /** The argument indexes the shard's service-defined operations. */
     APPLY,
-    /** The argument is the recorded version. */
+    /** The argument indexes the shard's derived reads. */
     DERIVED_READ;
 
     boolean isWrite() {

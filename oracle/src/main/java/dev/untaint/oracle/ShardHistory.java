@@ -199,6 +199,10 @@ final class ShardHistory {
         return records.applications.get((int) getArgument(op));
     }
 
+    Op.DerivedRead getDerivedRead(int op) {
+        return records.derivedReads.get((int) getArgument(op));
+    }
+
     /** Returns the value after {@code op} ran on {@code current}, or null if it is an add that does not apply. */
     @Nullable Value execute(int op, Value current, OperationEvaluator evaluator) {
         long argument = getArgument(op);

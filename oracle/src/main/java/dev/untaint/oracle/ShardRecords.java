@@ -33,6 +33,7 @@ final class ShardRecords {
     final Column opArguments = new Column();
     final List<Value> otherValues = new ArrayList<>();
     final List<Op.Apply> applications = new ArrayList<>();
+    final List<Op.DerivedRead> derivedReads = new ArrayList<>();
 
     final Column senderRequests = new Column();
     final Column childIds = new Column();
@@ -65,7 +66,10 @@ final class ShardRecords {
         for (Op op : step.ops()) {
             switch (op) {
                 case Op.Get get -> addFieldOp(get.field(), OpKind.GET, get.version());
-                case Op.DerivedRead read -> addFieldOp(read.field(), OpKind.DERIVED_READ, read.version());
+                case Op.DerivedRead read -> {
+                    addFieldOp(read.field(), OpKind.DERIVED_READ, derivedReads.size());
+                    derivedReads.add(read);
+                }
                 case Op.GetAll _ -> addOp(NO_NAME, OpKind.GET_ALL, 0);
                 case Op.AtLeast(String field, long threshold, boolean result) ->
                     addFieldOp(field, result ? OpKind.AT_LEAST_TRUE : OpKind.AT_LEAST_FALSE, threshold);

@@ -106,7 +106,10 @@ final class ShardReplay {
             Value value = values[epoch];
             long argument = shard.getArgument(op);
             boolean isConsistent = switch (shard.getKind(op)) {
-                case GET, DERIVED_READ -> isPossibleVersion(argument, shard.getPosition(shard.getStep(op)));
+                case GET -> isPossibleVersion(argument, shard.getPosition(shard.getStep(op)));
+                case DERIVED_READ ->
+                    isPossibleVersion(shard.getDerivedRead(op).version(), shard.getPosition(shard.getStep(op)))
+                            && DerivedReads.matchesRecord(shard, op, value, evaluator);
                 case AT_LEAST_TRUE -> Arithmetic.isAtLeast(value, argument);
                 case AT_LEAST_FALSE -> !Arithmetic.isAtLeast(value, argument);
                 case ADD -> Arithmetic.computeSum(value, argument) != null;
@@ -147,7 +150,7 @@ final class ShardReplay {
                 case AT_LEAST_TRUE, AT_LEAST_FALSE ->
                     Arithmetic.isAtLeast(before, argument) != Arithmetic.isAtLeast(after, argument);
                 case ADD -> Arithmetic.computeSum(after, argument) == null;
-                case DERIVED_READ -> false;
+                case DERIVED_READ -> !before.equals(after) && !DerivedReads.matchesRecord(shard, op, after, evaluator);
                 default -> !before.equals(after);
             };
         }

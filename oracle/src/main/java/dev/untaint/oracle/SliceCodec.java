@@ -3,6 +3,7 @@ package dev.untaint.oracle;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Encodes the fields that rule 4 needs from one slice of the keys. Each field becomes a key of its own. */
@@ -86,14 +87,53 @@ final class SliceCodec {
                 writeValue(output, shard.getApplication(op).argument());
                 writeValue(output, shard.getApplication(op).result());
             }
+            case DERIVED_READ -> writeDerivedRead(output, shard.getDerivedRead(op));
             default -> output.writeLong(shard.getArgument(op));
         }
+    }
+
+    private static void writeDerivedRead(DataOutput output, Op.DerivedRead read) throws IOException {
+        output.writeLong(read.version());
+        output.writeInt(read.updates().size());
+        for (Op.DiscardedUpdate update : read.updates()) {
+            String operation = update.operation();
+            output.writeBoolean(operation != null);
+            if (operation != null) {
+                output.writeUTF(operation);
+            }
+            writeValue(output, update.argument());
+            output.writeInt(update.checks().size());
+            for (Op.AtLeast check : update.checks()) {
+                output.writeLong(check.threshold());
+                output.writeBoolean(check.result());
+            }
+            Value readValue = update.readValue();
+            output.writeBoolean(readValue != null);
+            if (readValue != null) {
+                writeValue(output, readValue);
+            }
+        }
+    }
+
+    private static List<Op.DiscardedUpdate> readUpdates(DataInput input, String field) throws IOException {
+        List<Op.DiscardedUpdate> updates = new ArrayList<>();
+        for (int updateCount = input.readInt(); updateCount > 0; updateCount--) {
+            String operation = input.readBoolean() ? input.readUTF() : null;
+            Value argument = readValue(input);
+            List<Op.AtLeast> checks = new ArrayList<>();
+            for (int checkCount = input.readInt(); checkCount > 0; checkCount--) {
+                checks.add(new Op.AtLeast(field, input.readLong(), input.readBoolean()));
+            }
+            updates.add(
+                    new Op.DiscardedUpdate(operation, argument, checks, input.readBoolean() ? readValue(input) : null));
+        }
+        return updates;
     }
 
     private static Op readOp(DataInput input, OpKind kind, String field) throws IOException {
         return switch (kind) {
             case GET -> new Op.Get(field, input.readLong());
-            case DERIVED_READ -> new Op.DerivedRead(field, input.readLong());
+            case DERIVED_READ -> new Op.DerivedRead(field, input.readLong(), readUpdates(input, field));
             case GET_ALL -> {
                 long _ = input.readLong();
                 yield new Op.GetAll();

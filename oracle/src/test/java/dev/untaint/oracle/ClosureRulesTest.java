@@ -10,17 +10,17 @@ import org.junit.jupiter.api.Test;
 
 /** Plants errors in the reported closure. Request 1 is forged, and request 2 is the one in question. */
 class ClosureRulesTest {
-    private static void assertSecondIsTainted(Supplier<Evidence> history) {
+    static void assertSecondIsTainted(Supplier<Evidence> history) {
         assertThat(history.get().addRepair(1, 2).findFailedChecks()).isEmpty();
         assertThat(history.get().addRepair(1).findFailedChecks()).containsExactly(Check.CLOSED_UNDER_OBSERVATION);
     }
 
-    private static void assertSecondIsClean(Supplier<Evidence> history) {
+    static void assertSecondIsClean(Supplier<Evidence> history) {
         assertThat(history.get().addRepair(1).findFailedChecks()).isEmpty();
         assertThat(history.get().addRepair(1, 2).findFailedChecks()).containsExactly(Check.JUSTIFIED);
     }
 
-    private static Evidence forge(Op op) {
+    static Evidence forge(Op op) {
         return new Evidence().addStep(9, "k", set("a", 10)).addForgedStep(1, "k", op);
     }
 
@@ -47,16 +47,6 @@ class ClosureRulesTest {
         assertSecondIsTainted(() -> forge(set("a", 0)).addStep(2, "k", new Op.AtLeast("a", 10, false)));
         assertSecondIsClean(() -> forge(set("a", 99)).addStep(2, "k", new Op.AtLeast("a", 10, true)));
         assertSecondIsClean(() -> forge(set("a", 0)).addStep(2, "k", new Op.AtLeast("a", 11, false)));
-    }
-
-    @Test
-    void derivedReadJustifiesRemovalOnlyAfterAChangedValue() {
-        var read = new Op.DerivedRead("a", Op.Get.UNKNOWN_VERSION);
-        assertSecondIsClean(() -> forge(set("a", 10)).addStep(2, "k", read));
-        assertThat(forge(set("a", 99)).addStep(2, "k", read).addRepair(1).findFailedChecks())
-                .isEmpty();
-        assertThat(forge(set("a", 99)).addStep(2, "k", read).addRepair(1, 2).findFailedChecks())
-                .isEmpty();
     }
 
     @Test

@@ -13,6 +13,7 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.Value;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.ServiceOperation;
@@ -74,6 +75,17 @@ class DerivedReadTest {
         responses.discard();
 
         assertSurvivorCount(90);
+    }
+
+    @Test
+    @ExpectedFailure(message = "(?s).*the surviving requests.*")
+    void keepsRequestWhoseGetAllInAFailedStepHasTheSameResult() {
+        scenario.runCommand(USER, B, set(10));
+        scenario.runCommand(FORGER, B, set(11));
+        runFailingCall(List.of(keepMaximum(50), new Instruction.GetAll()));
+        scenario.startRepair();
+
+        assertSurvivorCount(1);
     }
 
     private static Instruction keepMaximum(long argument) {

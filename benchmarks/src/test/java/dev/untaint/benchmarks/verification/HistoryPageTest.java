@@ -31,7 +31,17 @@ class HistoryPageTest {
                 new Op.AtLeast("a", Long.MIN_VALUE, true),
                 new Op.Put("é", Value.ABSENT, new Value.Bytes(new byte[] {-1, 0})),
                 new Op.Put("b", new Value.Int(1), Value.ABSENT),
-                new Op.Add("c", Value.ABSENT, -3));
+                new Op.Add("c", Value.ABSENT, -3),
+                new Op.DerivedRead(
+                        "d",
+                        7,
+                        List.of(
+                                new Op.DiscardedUpdate(null, new Value.Int(-2), List.of(), null),
+                                new Op.DiscardedUpdate(
+                                        "clear",
+                                        Value.ABSENT,
+                                        List.of(new Op.AtLeast("d", -1, true), new Op.AtLeast("d", 1, false)),
+                                        Value.ABSENT))));
         var request = new RequestInfo(REQUEST_ID, 9, "user", TRACE_ID);
         var page = new HistoryPageWriter(true);
         page.addRecord(
@@ -55,7 +65,20 @@ class HistoryPageTest {
                 new dev.untaint.oracle.Op.AtLeast("a", Long.MIN_VALUE, true),
                 new dev.untaint.oracle.Op.Set("é", dev.untaint.oracle.Value.of(new byte[] {-1, 0})),
                 new dev.untaint.oracle.Op.Set("b", dev.untaint.oracle.Value.ABSENT),
-                new dev.untaint.oracle.Op.Add("c", -3));
+                new dev.untaint.oracle.Op.Add("c", -3),
+                new dev.untaint.oracle.Op.DerivedRead(
+                        "d",
+                        7,
+                        List.of(
+                                new dev.untaint.oracle.Op.DiscardedUpdate(
+                                        null, dev.untaint.oracle.Value.of(-2), List.of(), null),
+                                new dev.untaint.oracle.Op.DiscardedUpdate(
+                                        "clear",
+                                        dev.untaint.oracle.Value.ABSENT,
+                                        List.of(
+                                                new dev.untaint.oracle.Op.AtLeast("d", -1, true),
+                                                new dev.untaint.oracle.Op.AtLeast("d", 1, false)),
+                                        dev.untaint.oracle.Value.ABSENT))));
         assertThat(parsePage(writePage()))
                 .containsExactly(
                         new Step(new ShardId("s", 2), 1L << 40, "k", REQUEST_ID, 9, "user", TRACE_ID.toString(), ops));

@@ -18,6 +18,9 @@ import java.util.Map;
  * op         1 get: field, version          2 get_all          3, 4 at_least (true, false): field, threshold
  *            5 set: field, value            6 add: field, delta
  *            7 apply: field, operation, argument, result       8 send: child id - the step's id
+ *            9 derived read: field, version, update count, update...
+ * update     | 0 for an add, or 1 and the operation | argument | check count | check... | 0, or 1 and the value read |
+ * check      | threshold | result, 0 or 1 |                          each 0 or 1 in these two rows is one byte
  * value      0 absent                       1 integer          2 bytes with a length prefix
  * </pre>
  */
@@ -103,7 +106,7 @@ public final class HistoryPageWriter {
     private static void writeOp(ByteWriter out, Op op, long requestId) {
         switch (op) {
             case Op.Get get -> startOp(out, GET, get).writeSigned(get.version());
-            case Op.DerivedRead read -> startOp(out, DERIVED_READ, read).writeSigned(read.version());
+            case Op.DerivedRead read -> writeDerivedRead(out, read);
             case Op.GetAll _ -> out.writeByte(GET_ALL);
             case Op.AtLeast check ->
                 startOp(out, check.result() ? AT_LEAST_TRUE : AT_LEAST_FALSE, check)
@@ -120,6 +123,29 @@ public final class HistoryPageWriter {
                 out.writeSigned(send.childId() - requestId);
             }
             case Op.Emit _ -> {}
+        }
+    }
+
+    private static void writeDerivedRead(ByteWriter out, Op.DerivedRead read) {
+        startOp(out, DERIVED_READ, read).writeSigned(read.version());
+        out.writeSigned(read.updates().size());
+        for (Op.DiscardedUpdate update : read.updates()) {
+            String operation = update.operation();
+            out.writeByte(operation == null ? 0 : 1);
+            if (operation != null) {
+                out.writeString(operation);
+            }
+            writeValue(out, update.argument());
+            out.writeSigned(update.checks().size());
+            for (Op.AtLeast check : update.checks()) {
+                out.writeSigned(check.threshold());
+                out.writeByte(check.result() ? 1 : 0);
+            }
+            Value readValue = update.readValue();
+            out.writeByte(readValue == null ? 0 : 1);
+            if (readValue != null) {
+                writeValue(out, readValue);
+            }
         }
     }
 

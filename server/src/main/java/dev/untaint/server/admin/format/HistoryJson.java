@@ -121,6 +121,11 @@ public final class HistoryJson {
     /** Ends the open array. The member {@code omittedName} counts the elements for which a detailed row has no room. */
     private <T> void writeElements(List<T> elements, String omittedName, Consumer<T> writer) {
         rowBytes = 0;
+        writeNestedElements(elements, omittedName, writer);
+    }
+
+    /** Like {@link #writeElements}, but continues the byte count of the current row. */
+    private <T> void writeNestedElements(List<T> elements, String omittedName, Consumer<T> writer) {
         int count = 0;
         while (count < elements.size() && (!detailed || rowBytes < MAX_DETAILED_BYTES)) {
             rowBytes += OP_BYTES;
@@ -168,10 +173,13 @@ public final class HistoryJson {
     private void writeOp(Op op) {
         switch (op) {
             case Op.Get get -> startOp("get", get).writeNumberProperty("version", get.version());
-            case Op.DerivedRead read ->
+            case Op.DerivedRead read -> {
                 startOp("get", read)
                         .writeNumberProperty("version", read.version())
-                        .writeBooleanProperty("derived", true);
+                        .writeBooleanProperty("derived", true)
+                        .writeArrayPropertyStart("updates");
+                writeNestedElements(read.updates(), "omitted_updates", this::writeUpdate);
+            }
             case Op.GetAll _ -> json.writeStringProperty("op", "get_all");
             case Op.AtLeast check ->
                 startOp("at_least", check)
@@ -196,6 +204,26 @@ public final class HistoryJson {
                         .writeStringProperty("effect_id", Ids.formatEffectId(emit.effectId()))
                         .writeStringProperty("type", emit.type());
         }
+    }
+
+    private void writeUpdate(Op.DiscardedUpdate update) {
+        json.writeStartObject();
+        String operation = update.operation();
+        json.writeStringProperty("operation", operation == null ? null : countText(operation));
+        writeValue("argument", update.argument());
+        json.writeArrayPropertyStart("checks");
+        writeNestedElements(
+                update.checks(),
+                "omitted_checks",
+                check -> json.writeStartObject()
+                        .writeNumberProperty("value", check.threshold())
+                        .writeBooleanProperty("result", check.result())
+                        .writeEndObject());
+        Value readValue = update.readValue();
+        if (readValue != null) {
+            writeValue("read_value", readValue);
+        }
+        json.writeEndObject();
     }
 
     private void writeOpDetails(Op op) {

@@ -15,13 +15,15 @@ import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Timestamps;
 import dev.untaint.core.record.TraceId;
+import dev.untaint.core.record.Value;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tools.jackson.core.JsonGenerator;
 
-/** The export has a deferred emit once, in the step of its handler. */
+/** The export has a deferred emit once, in the step of its handler, and the updates of a derived read. */
 class HistoryJsonTest {
     private static final long EFFECT_ID = 9;
     private static final List<Op> READS = List.of(new Op.Get("rate", 0), new Op.GetAll());
@@ -43,6 +45,35 @@ class HistoryJsonTest {
 
         assertThat(exportOps(createStep(StreamRecord.EmitsDeferred.EMIT_PATH, ops, List.of())))
                 .isEmpty();
+    }
+
+    @Test
+    void derivedReadHasItsUpdatesAndReads() {
+        String json = formatDerivedRead(List.of(
+                new Op.DiscardedUpdate(null, new Value.Int(-2), List.of(), null),
+                new Op.DiscardedUpdate("clear", Value.ABSENT, List.of(new Op.AtLeast("a", 1, false)), Value.ABSENT)));
+
+        assertThat(json).isEqualToIgnoringWhitespace("""
+                {"op": "get", "field": "a", "version": 7, "derived": true, "updates": [
+                 {"operation": null, "argument": -2, "checks": []},
+                 {"operation": "clear", "argument": null, "checks": [{"value": 1, "result": false}],
+                  "read_value": null}]}
+                """);
+    }
+
+    @Test
+    void detailedDerivedReadIsBounded() {
+        var update = new Op.DiscardedUpdate(null, new Value.Int(1), List.of(new Op.AtLeast("a", 1, true)), null);
+
+        assertThat(formatDerivedRead(Collections.nCopies(100_000, update)))
+                .contains("omitted_updates")
+                .hasSizeLessThan(4 << 20);
+    }
+
+    private static String formatDerivedRead(List<Op.DiscardedUpdate> updates) {
+        var topology = new Topology(1, List.of(new ShardInfo(0, "s0", 0, 0)));
+        return HistoryJson.describeOp(topology, new Op.DerivedRead("a", 7, updates))
+                .toString();
     }
 
     private static StreamRecord.Step createStep(
