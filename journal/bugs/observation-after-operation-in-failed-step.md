@@ -6,6 +6,17 @@
   apply those updates to it. The request joins if an update fails or a read differs.
 - **Rejected.** Dropping the `add` would miss a forgery without which it does not apply.
 - **Cost.** The record has the operations' arguments, and the result of a `get`. Such a trace needs the shard and the operation, and one round trip for up to 64 steps.
-  The exported history lacks the updates, so the oracle accepts both outcomes for a changed value. The simulator's `TaintBounds` evaluates them.
-- **Unchanged.** Containments, reports and resubmissions treat it as a `get`. Older records have a `get`. A failed step's `get_all` observes the key before the step.
-- **Test.** `DerivedReadTest`, and the tests of derived reads in `LargeValueEvaluationTest`.
+  A model-written test measured, in single runs on busy cores:
+
+  | case | before | after |
+  |---|---|---|
+  | 700 failed append-and-get steps on a 1 MB value | 4.1 s | 30.3 s |
+  | about 5,000 members that also write the field, under live traffic | 2.1 s | 14.6 s |
+
+- **The fix first weakened the oracle.** The exported history lacked the updates, so the oracle accepted a repair that kept a request whose derived read would differ. Both export formats now
+  have the updates and reads. The oracle evaluates them with its own code, and rejects a wrongly kept request and, [within its bounds](../../docs/simulator.md#the-oracle), a wrongly undone one.
+  The simulator's `TaintBounds` evaluates them too.
+- **Unchanged.** Containments, reports and resubmissions treat it as a `get`. Older records have a `get`.
+- **Open.** A failed step's `get_all` observes the key before the step, so its request can be undone although the result is the same. No fix has been tried.
+  `DerivedReadTest.keepsRequestWhoseGetAllInAFailedStepHasTheSameResult` is expected to fail.
+- **Test.** `DerivedReadTest`, the oracle's `DerivedReadRulesTest`, and the tests of derived reads in `LargeValueEvaluationTest`.
