@@ -199,6 +199,7 @@ class CutoverScheduleTest {
                 envelope.receiver() == SHARD_A && closed.writerEpoch() == writerEpoch;
             case StreamMessage.ShardDirective directive ->
                 envelope.receiver() == SHARD_A && directive.writerEpoch() == writerEpoch;
+            case CallMessage.Forward _ -> true; // An answer must come from the old owner's store, not its successor's.
             default -> false;
         });
         scenario.getShard(A).startReplacement();

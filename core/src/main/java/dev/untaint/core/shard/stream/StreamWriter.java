@@ -50,6 +50,9 @@ public final class StreamWriter {
     private long resendMillis;
     private long ackMillis = Long.MIN_VALUE;
     private boolean leaderChanged;
+    /** Whether the presumed leader was lost since the last acknowledgement. */
+    private boolean searchingLeader;
+
     private boolean flushScheduled;
     private boolean releasing;
     private boolean releaseSent;
@@ -200,6 +203,7 @@ public final class StreamWriter {
             context.group.changeLeader(suggestedReplica);
         }
         leaderChanged = true;
+        searchingLeader = true;
     }
 
     public void resendAppends() {
@@ -214,6 +218,7 @@ public final class StreamWriter {
     public void onAck(long sequence) {
         while (!inFlight.isEmpty() && inFlight.getFirst().message().sequence() <= sequence) {
             SentAppend sent = inFlight.removeFirst();
+            searchingLeader = false;
             RecordBatch batch = sent.batch();
             durablePosition = batch.getLastPosition();
             backlogBytes -= batch.encoded.size();
@@ -242,6 +247,9 @@ public final class StreamWriter {
 
     /** A shard that gets no acknowledgements must not go on renewing a lease that it cannot use. */
     private boolean canSendAppend() {
+        if (searchingLeader && !inFlight.isEmpty()) {
+            return false; // A new append could first reach the leader much later, which counts the lease from then.
+        }
         if (inFlight.size() < UNSPACED_APPENDS_IN_FLIGHT) {
             return true;
         }
