@@ -7,6 +7,8 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
+import java.time.temporal.Temporal;
+import java.time.temporal.TemporalAmount;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
@@ -36,6 +38,8 @@ import tools.jackson.databind.introspect.BeanPropertyDefinition;
  */
 final class ReadBackComparison {
     private static final List<Object> EMPTY_VALUES = List.of("", false, 0, 0L, 0.0);
+    private static final List<Class<?>> SCALAR_TYPES =
+            List.of(String.class, Number.class, Boolean.class, Enum.class, Temporal.class, TemporalAmount.class);
 
     private static final ClassValue<Set<String>> DECLARED_NAMES = new ClassValue<>() {
         @Override
@@ -145,6 +149,9 @@ final class ReadBackComparison {
 
     private @Nullable String findLostField(Object value, Object copy) {
         Class<?> valueType = value.getClass();
+        if (value instanceof Enum || valueType.isArray()) {
+            return valueType.getSimpleName();
+        }
         try {
             if (isJdkClass(valueType)) {
                 if (value instanceof Number || value instanceof AtomicBoolean || value instanceof CharSequence) {
@@ -178,7 +185,7 @@ final class ReadBackComparison {
             return true;
         }
         boolean hasGainedScalar = value == null && isScalar(copy);
-        boolean hasGainedElements = hasElements(copy) && !hasElements(value);
+        boolean hasGainedElements = countElements(copy) > countElements(value);
         if (UNMAPPED_NAMES.get(owner.getClass()).contains(field.getName())) {
             if (value instanceof AtomicReference<?> reference && copy instanceof AtomicReference<?> other) {
                 return findLostState(reference.get(), other.get()) != null;
@@ -191,18 +198,24 @@ final class ReadBackComparison {
     }
 
     private static boolean isScalar(@Nullable Object value) {
-        return value instanceof String || value instanceof Number || value instanceof Boolean || value instanceof Enum;
+        return SCALAR_TYPES.stream().anyMatch(type -> type.isInstance(value));
     }
 
-    private static boolean hasElements(@Nullable Object value) {
-        return (value instanceof Collection<?> collection && !collection.isEmpty())
-                || (value instanceof Map<?, ?> map && !map.isEmpty());
+    private static int countElements(@Nullable Object value) {
+        return switch (value) {
+            case Collection<?> collection -> collection.size();
+            case Map<?, ?> map -> map.size();
+            case null, default -> 0;
+        };
     }
 
-    private static int countMembers(Object value) {
+    /** Does not count empty containers. */
+    private static long countMembers(Object value) {
         return JsonCodec.MAPPER
                 .readTree(JsonCodec.decodeText(JsonCodec.encode(value)))
-                .size();
+                .valueStream()
+                .filter(member -> member.isValueNode() || !member.isEmpty())
+                .count();
     }
 
     /** Returns the fields without a getter, or none if a getter has no field of its name and may return any. */
@@ -211,12 +224,13 @@ final class ReadBackComparison {
         for (Class<?> type = valueType; !isJdkClass(type); type = type.getSuperclass()) {
             Arrays.stream(type.getDeclaredFields()).map(Field::getName).forEach(names::add);
         }
-        for (BeanPropertyDefinition property : describeBean(valueType).findProperties()) {
+        BeanDescription bean = describeBean(valueType);
+        for (BeanPropertyDefinition property : bean.findProperties()) {
             if (!names.remove(property.getInternalName())) {
                 return Set.of();
             }
         }
-        return names;
+        return bean.findJsonValueAccessor() == null ? names : Set.of();
     }
 
     private static BeanDescription describeBean(Class<?> type) {

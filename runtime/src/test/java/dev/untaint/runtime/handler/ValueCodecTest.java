@@ -23,13 +23,16 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.sql.Timestamp;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -207,15 +210,20 @@ class ValueCodecTest {
 
     @TestFactory
     Stream<DynamicTest> refusesAChangeOfAFieldWithoutAGetter() {
-        Map<String, Consumer<Profile>> changes = Map.of(
-                "cents", profile -> profile.cents.set(500),
-                "isLocked", profile -> profile.isLocked.set(true),
-                "country", profile -> profile.country.set("NO"),
-                "notes", profile -> profile.notes.append("late"),
-                "coupon", profile -> profile.coupon = null,
-                "roles", profile -> profile.roles = List.of(),
-                "limit", profile -> profile.limit = 0L,
-                "ratio", profile -> profile.ratio = Double.NaN);
+        Map<String, Consumer<Profile>> changes = new LinkedHashMap<>();
+        changes.put("cents", profile -> profile.cents.set(500));
+        changes.put("isLocked", profile -> profile.isLocked.set(true));
+        changes.put("country", profile -> profile.country.set("NO"));
+        changes.put("notes", profile -> profile.notes.append("late"));
+        changes.put("coupon", profile -> profile.coupon = null);
+        changes.put("roles", profile -> profile.roles = List.of());
+        changes.put("limit", profile -> profile.limit = 0L);
+        changes.put("ratio", profile -> profile.ratio = Double.NaN);
+        changes.put("size", profile -> profile.size = Size.L);
+        changes.put("totals", profile -> profile.totals[1] = 7);
+        changes.put("tags", profile -> profile.tags = new String[] {"x"});
+        changes.put("stages", profile -> profile.stages.pop());
+        changes.put("timeout", profile -> profile.timeout = null);
         assertThat(readBack(ValueType.json(Profile.class), new Profile()).owner).isEqualTo("ada");
         return DynamicTest.stream(changes.keySet().stream(), name -> name, name -> {
             Profile profile = new Profile();
@@ -260,6 +268,10 @@ class ValueCodecTest {
         assertThat(StoredJson.encodeCallInput(price, Price.class)).asString().contains("1234.123456789012345678");
         assertThatThrownBy(() -> StoredJson.encodeCallInput(Map.of("price", price), Map.class))
                 .hasMessageContaining("digits of a decimal");
+        Preferences preferences = new Preferences();
+        preferences.details = Map.of("rate", price.amount);
+        assertThatThrownBy(() -> StoredJson.encodeCallInput(preferences, Preferences.class))
+                .hasMessageContaining("digits of a decimal");
     }
 
     @Test
@@ -271,9 +283,27 @@ class ValueCodecTest {
 
     record Price(BigDecimal amount, byte[] signature) {}
 
+    static final class Currency {
+        private final String code;
+
+        @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+        Currency(String text) {
+            code = text;
+        }
+
+        @JsonValue
+        String formatCode() {
+            return code == null ? "EUR" : code;
+        }
+    }
+
     static final class Listing {
         Boolean isActive;
         public OptionalLong stock;
+        public Currency unit = new Currency(null);
+
+        @JsonInclude(JsonInclude.Include.NON_NULL)
+        public List<String> tags;
 
         @JsonSetter(nulls = Nulls.SKIP)
         public String currency;
@@ -282,6 +312,7 @@ class ValueCodecTest {
         static Listing createWithDefaults() {
             Listing listing = new Listing();
             listing.currency = "EUR";
+            listing.tags = List.of();
             return listing;
         }
 
@@ -305,6 +336,11 @@ class ValueCodecTest {
         List<String> roles = List.of("buyer");
         Long limit;
         double ratio;
+        Size size = Size.S;
+        final long[] totals = new long[2];
+        String[] tags = {};
+        final Deque<String> stages = new ArrayDeque<>(List.of("pay", "ship"));
+        Duration timeout = Duration.ofDays(1);
     }
 
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
