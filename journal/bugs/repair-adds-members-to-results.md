@@ -21,3 +21,5 @@ that has a recorded shape [at the same path](repair-takes-shape-of-another-class
 **Cost.** Up to 64 hashes for each operation in a feed or an evaluation, which changes protocol 6 and no stored format. The tracer and the shard scan each result once. An earlier version's result is decoded and encoded several more times.
 
 **Tests.** `AddedMembersTest`, `TracerTest.feedHasTheShapesOfEachOperationsResult`. `AddedMembersTest.unchangedResultHasTheRecordedBytesOfALaterVersion` is an expected failure.
+
+A model-written test timed the first version of the fix, `4cee5a96`, in single runs on busy cores. After three classes had gained a member, repairing 10,000 operations took 78 s instead of 14 s. Without a deployment it took 10-15% longer.

@@ -18,6 +18,7 @@ import dev.untaint.api.HandlerFailedException;
 import dev.untaint.api.UntaintException;
 import dev.untaint.api.ValueType;
 import dev.untaint.core.record.Value;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.runtime.json.StoredJson;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -279,6 +280,35 @@ class ValueCodecTest {
         assertThat(StoredJson.encodeCallInput(new Listing(), Listing.class))
                 .asString()
                 .contains("\"active\":true", "\"currency\":null");
+    }
+
+    @Test
+    @ExpectedFailure(message = "(?s).*Expecting code to raise a throwable.*")
+    void refusesACallInputWhoseOmittedArrayReturnsToItsInitializer() {
+        Subscription subscription = new Subscription();
+        subscription.channels = null;
+
+        assertThatThrownBy(() -> StoredJson.encodeCallInput(subscription, Subscription.class))
+                .hasMessageContaining("Subscription.channels");
+    }
+
+    @Test
+    @ExpectedFailure(message = "(?s).*Expecting code to raise a throwable.*")
+    void refusesANullWithoutAGetterBesideAComputedGetter() {
+        Subscription subscription = new Subscription();
+        subscription.coupon = null;
+
+        assertRefused(Subscription.class, subscription, "Subscription.coupon");
+    }
+
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    static final class Subscription {
+        public String[] channels = {"email"};
+        String coupon = "WELCOME";
+
+        public boolean isMuted() {
+            return channels == null;
+        }
     }
 
     record Price(BigDecimal amount, byte[] signature) {}
