@@ -10,4 +10,4 @@ Found by the model-written report `resubmit6`, on real processes. It is a gap in
 
 **Open.** The footprint keeps a request's first 256 reads of any field in each group, because it is built before the descendants' writes are known. A fix needs a second pass over the tree, and was not attempted.
 
-**Tests.** `RacingAccessResubmissionTest.listsAReadThatFollowsALaterWriteIfTheNextWriteIsOmitted`. `listsAReversedRaceAfterManyReadsOfOtherFields` is expected to fail.
+**Tests.** `RacingAccessResubmissionTest.listsAReadThatFollowsALaterWriteIfTheNextWriteIsOmitted`. `listsAReversedRaceAfterManyReadsOfOtherFields` and `listsAReadThatFollowsALaterWriteAndARestart` are expected to fail.

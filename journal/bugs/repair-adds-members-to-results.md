@@ -9,7 +9,7 @@ that has a recorded shape [at the same path](repair-takes-shape-of-another-class
 
 **Rejected.** Omitting what the operation's input lacks would misrepresent the operations from after the deployment. A sort order that ignores default members would reorder existing data.
 
-**What remains.** Only the first case has a test. The others follow from the code.
+**What remains.** Each case has a test that is expected to fail.
 
 - After a rollback, the result lacks a null member of the recorded one, unless the input has it, so its readers are undone. The running version knows neither the member's name nor its default, so it cannot prove equality.
 - A forged `set` that writes an equal value with another version's members counts as a change, since no shard evaluates it.
@@ -20,6 +20,7 @@ that has a recorded shape [at the same path](repair-takes-shape-of-another-class
 
 **Cost.** Up to 64 hashes for each operation in a feed or an evaluation, which changes protocol 6 and no stored format. The tracer and the shard scan each result once. An earlier version's result is decoded and encoded several more times.
 
-**Tests.** `AddedMembersTest`, `TracerTest.feedHasTheShapesOfEachOperationsResult`. `AddedMembersTest.unchangedResultHasTheRecordedBytesOfALaterVersion` is an expected failure.
+**Tests.** `AddedMembersTest`, `TracerTest.feedHasTheShapesOfEachOperationsResult`. The expected failures are `TracerTest.readerOfAnEqualValueWithAnAddedMemberSurvives`,
+`AddedMembersTest.unchangedResultHasTheRecordedBytesOfALaterVersion`, `omitsTheAddedMembersOfAnyClass` and `keepsAnAddedMemberOfAClassThatALaterRecordedResultLacks`.
 
 A model-written test timed the first version of the fix, `4cee5a96`, in single runs on busy cores. After three classes had gained a member, repairing 10,000 operations took 78 s instead of 14 s. Without a deployment it took 10-15% longer.

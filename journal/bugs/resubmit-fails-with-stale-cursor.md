@@ -12,4 +12,6 @@
 
 **Not covered.** The other resubmission also outdates a computation that takes over 400 ms. The command then warns and exits with 3, although no effect has reopened: in 4 of 5 calls on shared cores.
 
-**Test.** `WorklistSearchTest.findsAllEffectsIfWorklistIsRecomputedBetweenPages`.
+**Open.** If the version changes during two computations in a row, the worklist is marked as outdated, so the command warns and exits with 3. A fix needs a version that ignores unrelated resubmissions, and was not attempted.
+
+**Tests.** `WorklistSearchTest.findsAllEffectsIfWorklistIsRecomputedBetweenPages`. `RepeatedEffectsTest.worklistVersionIgnoresAnUnrelatedResubmission` is expected to fail. It shows the cause; the exit code depends on timing, and has no test.

@@ -16,6 +16,7 @@ import dev.untaint.core.record.Value;
 import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.resubmission.TreeReads;
 import dev.untaint.faults.ExpectedFailure;
+import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
 import java.util.ArrayList;
@@ -102,18 +103,47 @@ class RacingAccessResubmissionTest extends ForgedKeyTestBase {
 
     @Test
     void listsAReadThatFollowsALaterWriteIfTheNextWriteIsOmitted() {
+        resubmitWithoutNextWrite(1_500);
+
+        scenario.assertPromisesHold();
+        assertThat(listWithheld()).containsExactly(WithheldKind.REORDERED_WRITE);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the row of the read after a restart")
+    void listsAReadThatFollowsALaterWriteAndARestart() {
+        resubmitWithoutNextWrite(10_000);
+        scenario.runFor(2_000);
+        assertThat(listResubmittedOps()).hasExactlyElementsOfTypes(Op.Put.class);
+
+        scenario.getShard(B).getProcess().crash();
+        scenario.getShard(B).restart(SimulatedStore.Recovery.INTACT);
+
+        scenario.assertPromisesHold();
+        assertThat(listResubmittedOps()).hasExactlyElementsOfTypes(Op.Put.class, Op.Get.class);
+        assertThat(listWithheld())
+                .as("the row of the read after a restart")
+                .containsExactly(WithheldKind.REORDERED_WRITE);
+    }
+
+    private List<Op> listResubmittedOps() {
+        return scenario.listDurableRecords(B, StreamRecord.Step.class).stream()
+                .filter(step -> step.request().rerun() != null)
+                .flatMap(step -> step.ops().stream())
+                .toList();
+    }
+
+    /** A read precedes two writes in the first run. The new run omits the first write, and delays the read. */
+    private void resubmitWithoutNextWrite(long readDelayMillis) {
         Program child = Program.createCommand(B, call(SET_IF_FORGED), set(2));
         scenario.runCommand(FORGER, A, new Instruction.Add("limit", -1));
-        Program sleepIfClean =
-                Program.createCommand(A, new Instruction.AtLeast("limit", 0, true), new Instruction.Sleep(1_500));
+        Program sleepIfClean = Program.createCommand(
+                A, new Instruction.AtLeast("limit", 0, true), new Instruction.Sleep(readDelayMillis));
         scenario.runCommand(
                 USER, A, new Instruction.Send(child, 500), call(sleepIfClean), call(Program.createCommand(B, GET)));
         scenario.runFor(1_000);
 
         startRepairAndResubmission();
-
-        scenario.assertPromisesHold();
-        assertThat(listWithheld()).containsExactly(WithheldKind.REORDERED_WRITE);
     }
 
     @Test

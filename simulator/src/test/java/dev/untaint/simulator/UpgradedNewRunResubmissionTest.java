@@ -19,6 +19,7 @@ import dev.untaint.core.resubmission.Question;
 import dev.untaint.core.store.KeyedEffect;
 import dev.untaint.core.store.Mutation;
 import dev.untaint.core.store.Table;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.environment.Envelope;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.Instruction;
@@ -45,7 +46,7 @@ class UpgradedNewRunResubmissionTest {
                 new Instruction.Sleep(10_000));
         incidents.abortRun(program, "first");
         incidents.completeRun(program);
-        incidents.scenario.getCluster().getNetwork().addFilter(envelope -> replaceDecisions(envelope, false));
+        incidents.scenario.getCluster().getNetwork().addFilter(envelope -> replaceDecisions(envelope, false, 1));
 
         incidents.runResubmission(incidents.runRepair("second"));
 
@@ -71,8 +72,28 @@ class UpgradedNewRunResubmissionTest {
         resubmitInstalments(sendChild(A, 0, emitPayout("pay", 20_000))).assertEffects(List.of("pay"), List.of("pay"));
     }
 
-    /** The aborted run pays the first instalment, and its entry in the store gets the digest of schema version 4. */
+    @Test
+    @ExpectedFailure(message = "the partners of the instalments.*duplicate")
+    void pairsEachOfTwoEqualInstalmentsOfTheAbortedRun() {
+        EffectScenario incidents = resubmitNewRun(sendChild(A, 0, emitPayout("pay", 0)), new Instruction.Sleep(10_000));
+        incidents.scenario.runFor(2_000);
+
+        assertThat(incidents.streamRecords(StreamRecord.Withheld.class))
+                .filteredOn(withheld -> withheld.epoch() == 2)
+                .extracting(StreamRecord.Withheld::effectId)
+                .hasSize(2)
+                .as("the partners of the instalments")
+                .doesNotHaveDuplicates();
+        incidents.assertEffects(List.of("pay", "pay"), List.of());
+    }
+
+    /** The aborted run pays only the first instalment. */
     private static EffectScenario resubmitInstalments(Instruction secondInstalment) {
+        return resubmitNewRun(new Instruction.Sleep(10_000), secondInstalment);
+    }
+
+    /** Both instructions follow the first instalment. The aborted run's entries get the digest of schema version 4. */
+    private static EffectScenario resubmitNewRun(Instruction nextInstruction, Instruction lastInstruction) {
         var incidents = new EffectScenario();
         List.of("first", "second").forEach(forger -> incidents.scenario.runCommand(forger, A, setFlag(forger, true)));
         Program program = Program.createCommand(
@@ -80,18 +101,23 @@ class UpgradedNewRunResubmissionTest {
                 new Instruction.Get("first"),
                 new Instruction.Get("second"),
                 emitPayout("pay", 0),
-                new Instruction.Sleep(10_000),
-                secondInstalment);
+                nextInstruction,
+                lastInstruction);
         SimulatedStore store =
                 incidents.scenario.getShard(A).getNewestInstance().store();
         store.setWriteFilter(mutations -> mutations.stream()
                 .map(UpgradedNewRunResubmissionTest::replaceDigest)
                 .toList());
         incidents.abortRun(program, "first");
+        int repeatedCount = incidents.listExecutedPayloads().size();
         store.setWriteFilter(UnaryOperator.identity());
         incidents.completeRun(program);
         incidents.scenario.runFor(2_000);
-        incidents.scenario.getCluster().getNetwork().addFilter(envelope -> replaceDecisions(envelope, true));
+        incidents
+                .scenario
+                .getCluster()
+                .getNetwork()
+                .addFilter(envelope -> replaceDecisions(envelope, true, repeatedCount));
         incidents.runResubmission(incidents.runRepair("second"));
         return incidents;
     }
@@ -111,13 +137,13 @@ class UpgradedNewRunResubmissionTest {
     }
 
     /** An undescribed effect has no scope if a release of schema version 6 has planned the resubmission. */
-    private static Envelope replaceDecisions(Envelope envelope, boolean keepsScope) {
+    private static Envelope replaceDecisions(Envelope envelope, boolean keepsScope, int repeatedCount) {
         if (envelope.message() instanceof ControlMessage.ResubmissionQuestion message
                 && message.question() instanceof Question.ExecuteDecisions question) {
             var replacement = new Question.ExecuteDecisions(
                     question.policyVersion(),
                     question.decisions().stream()
-                            .map(decision -> replaceEffects(decision, keepsScope))
+                            .map(decision -> replaceEffects(decision, keepsScope, repeatedCount))
                             .toList());
             return envelope.withMessage(new ControlMessage.ResubmissionQuestion(
                     message.id(), message.policyVersion(), message.committedEpoch(), replacement));
@@ -125,14 +151,16 @@ class UpgradedNewRunResubmissionTest {
         return envelope;
     }
 
-    private static Decision replaceEffects(Decision decision, boolean keepsScope) {
+    private static Decision replaceEffects(Decision decision, boolean keepsScope, int repeatedCount) {
         if (!(decision instanceof Decision.Run run)) {
             return decision;
         }
         Rerun rerun = run.rerun();
         List<Rerun.PriorEffect> effects = new ArrayList<>(rerun.effects());
-        long scope = keepsScope ? effects.getFirst().scope() : 0;
-        effects.set(0, new Rerun.PriorEffect(EffectRule.ANY_TYPE, 0, EffectStatus.UNKNOWN, Ids.NONE, 0, scope));
+        for (int index = 0; index < repeatedCount; index++) {
+            long scope = keepsScope ? effects.get(index).scope() : 0;
+            effects.set(index, new Rerun.PriorEffect(EffectRule.ANY_TYPE, 0, EffectStatus.UNKNOWN, Ids.NONE, 0, scope));
+        }
         return new Decision.Run(
                 run.originalId(),
                 run.shardId(),

@@ -21,6 +21,7 @@ import dev.untaint.core.repair.TraceCounts;
 import dev.untaint.core.report.scan.MemoryBudgetException;
 import dev.untaint.core.report.scan.ReportMemory;
 import dev.untaint.core.trace.closure.TraceOutput;
+import dev.untaint.faults.ExpectedFailure;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -210,6 +211,20 @@ class TracerTest {
                         .toList())
                 .startsWith(
                         ObjectShapes.computeShape(List.of("id")), ObjectShapes.computeShape(List.of("seats", "title")));
+    }
+
+    @Test
+    @ExpectedFailure(message = "the closure of a set with an added null member")
+    void readerOfAnEqualValueWithAnAddedMemberSurvives() {
+        Value earlier = new Value.Bytes("{\"rate\":85}".getBytes(StandardCharsets.UTF_8));
+        Value later = new Value.Bytes("{\"rate\":85,\"note\":null}".getBytes(StandardCharsets.UTF_8));
+        runUser(step -> step.put("terms", earlier));
+        RequestInfo attack = runAttack(step -> step.put("terms", later));
+        runUser(step -> step.get("terms"));
+
+        assertThat(TestRun.traceAttacker(cluster).getMemberIds())
+                .as("the closure of a set with an added null member")
+                .containsExactly(attack.id());
     }
 
     @Test

@@ -2,10 +2,12 @@ package dev.untaint.runtime.handler;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.untaint.api.Operation;
 import dev.untaint.api.Service;
 import dev.untaint.api.ValueType;
@@ -26,6 +28,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A repair runs operations again that a version with fewer members has recorded. */
 class AddedMembersTest {
@@ -55,6 +60,41 @@ class AddedMembersTest {
     sealed interface Payment {}
 
     record Card(long number, @Nullable String note) implements Payment {}
+
+    record Catalog(List<Map<String, Long>> counts, Show show) {}
+
+    record Season(Map<String, Terms> terms, Show show) {}
+
+    record Gate(
+            long number,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String label,
+
+            @Nullable String note) {}
+
+    record Ticket(long price, @JsonUnwrapped Seat seat) {}
+
+    record Bench(long number, @Nullable String note) {}
+
+    record Balcony(Bench bench, Seat seat) {}
+
+    record Festival(List<Show> shows) {}
+
+    record Tour(Set<Seat> free, @Nullable String note) {}
+
+    record Survey(
+            @Nullable String a,
+            @Nullable String b,
+            @Nullable String c,
+            @Nullable String d,
+            @Nullable String e,
+            @Nullable String f,
+            long g,
+            long h,
+            long i,
+            long j,
+            long k,
+            long l) {}
 
     private final NodeEventLoop loop = new NodeEventLoop("test");
 
@@ -188,6 +228,84 @@ class AddedMembersTest {
         assertThat(evaluateOperations(Row.class, _ -> new Row(2), "{'number':1}", later))
                 .as("the result after a rollback")
                 .containsExactly(later);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listUnrecognizedResults")
+    @ExpectedFailure(message = "the result without the added members")
+    <T> void omitsTheAddedMembersOfAnyClass(Class<T> type, T value, String base, String recorded) {
+        String result = evaluateOperations(type, _ -> value, base, recorded).getFirst();
+
+        assertThat(removeNullMembers(result)).isEqualTo(removeNullMembers(recorded));
+        assertThat(result).as("the result without the added members").isEqualTo(recorded);
+    }
+
+    static List<Arguments> listUnrecognizedResults() {
+        var seat = new Seat(1, null);
+        var show = new Show(Set.of(seat));
+        List<String> names = IntStream.range(100, 140).mapToObj(String::valueOf).toList();
+        String catalog = names.stream()
+                .map(name -> "{'" + name + "':0}")
+                .collect(Collectors.joining(",", "{'counts':[", "],'show':{'free':[{'number':1}]}}"));
+        String season = names.stream()
+                .map(name -> "'" + name + "':{'rate':85,'note':'x','fee':0}")
+                .collect(Collectors.joining(",", "{'terms':{", "},'show':{'free':[{'number':1}]}}"));
+        List<Map<String, Long>> counts =
+                names.stream().map(name -> Map.of(name, 0L)).toList();
+        Map<String, Terms> terms = names.stream().collect(Collectors.toMap(name -> name, _ -> new Terms(85, "x", 0)));
+        String ticket = "{'price':5,'number':1}";
+        String balcony = "{'bench':{'number':1,'note':null},'seat':{'number':1}}";
+        String legacySeat = "{'number':1,'legacy':'x'}";
+        String festival = "{'shows':[{'free':[{'number':1}],'legacy':'x'}]}";
+        return List.of(
+                argumentSet("over 32 shapes", Catalog.class, new Catalog(counts, show), catalog, catalog),
+                argumentSet("over 32 paths", Season.class, new Season(terms, show), "null", season),
+                argumentSet("JsonInclude", Gate.class, new Gate(1, null, null), "{'number':1}", "{'number':1}"),
+                argumentSet("JsonUnwrapped", Ticket.class, new Ticket(5, seat), ticket, ticket),
+                argumentSet(
+                        "another class has the same names",
+                        Balcony.class,
+                        new Balcony(new Bench(1, null), seat),
+                        balcony,
+                        balcony),
+                argumentSet(
+                        "another class has the earlier names",
+                        Hall.class,
+                        new Hall(List.of(), List.of(seat)),
+                        "{'rows':[],'seats':[]}",
+                        "{'rows':[],'seats':[{'number':1}]}"),
+                argumentSet(
+                        "over 1,024 subsets",
+                        Survey.class,
+                        new Survey(null, null, null, null, null, null, 1, 1, 1, 1, 1, 1),
+                        "null",
+                        "{'g':1,'h':1,'i':1,'j':1,'k':1,'l':1}"),
+                argumentSet("the class has lost a member", Seat.class, seat, legacySeat, legacySeat),
+                argumentSet(
+                        "the list element has lost a member",
+                        Festival.class,
+                        new Festival(List.of(show)),
+                        festival,
+                        festival));
+    }
+
+    /** One deployment has added {@code note} to both classes, and the recorded result is from after it. */
+    @Test
+    @ExpectedFailure(message = "the result of an operation after the deployment")
+    void keepsAnAddedMemberOfAClassThatALaterRecordedResultLacks() {
+        String base = "{'free':[{'number':1}]}";
+
+        String result = evaluateOperations(Tour.class, tour -> tour, base, "{'free':[],'note':null}")
+                .getFirst();
+
+        assertThat(removeNullMembers(result)).isEqualTo(base);
+        assertThat(result)
+                .as("the result of an operation after the deployment")
+                .isEqualTo("{'free':[{'number':1,'note':null}],'note':null}");
+    }
+
+    private static String removeNullMembers(String json) {
+        return json.replaceAll(",'[a-z]+':null|'[a-z]+':null,", "");
     }
 
     /** Runs {@code body} once for each of {@code recordedResults}, starting from {@code base}. */
