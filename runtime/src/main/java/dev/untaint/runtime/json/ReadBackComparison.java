@@ -7,7 +7,6 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
-import java.time.temporal.Temporal;
 import java.time.temporal.TemporalAmount;
 import java.util.Arrays;
 import java.util.Collection;
@@ -39,7 +38,7 @@ import tools.jackson.databind.introspect.BeanPropertyDefinition;
 final class ReadBackComparison {
     private static final List<Object> EMPTY_VALUES = List.of("", false, 0, 0L, 0.0);
     private static final List<Class<?>> SCALAR_TYPES =
-            List.of(String.class, Number.class, Boolean.class, Enum.class, Temporal.class, TemporalAmount.class);
+            List.of(String.class, Number.class, Boolean.class, Enum.class, TemporalAmount.class);
 
     private static final ClassValue<Set<String>> DECLARED_NAMES = new ClassValue<>() {
         @Override
@@ -149,9 +148,6 @@ final class ReadBackComparison {
 
     private @Nullable String findLostField(Object value, Object copy) {
         Class<?> valueType = value.getClass();
-        if (value instanceof Enum || valueType.isArray()) {
-            return valueType.getSimpleName();
-        }
         try {
             if (isJdkClass(valueType)) {
                 if (value instanceof Number || value instanceof AtomicBoolean || value instanceof CharSequence) {
@@ -189,6 +185,12 @@ final class ReadBackComparison {
         if (UNMAPPED_NAMES.get(owner.getClass()).contains(field.getName())) {
             if (value instanceof AtomicReference<?> reference && copy instanceof AtomicReference<?> other) {
                 return findLostState(reference.get(), other.get()) != null;
+            }
+            if (value instanceof Object[] array && copy instanceof Object[] other) {
+                return array.length != other.length;
+            }
+            if (value instanceof Enum || (value != null && value.getClass().isArray())) {
+                return copy != null && !Objects.deepEquals(value, copy);
             }
             // A null container may be an index that a setter builds.
             return hasGainedScalar || (hasGainedElements && value != null) || (isScalar(value) && copy == null);

@@ -346,6 +346,17 @@ class ValueCodecTest {
             return listing;
         }
 
+        Size size = Size.S;
+        int[] prices = new int[4];
+
+        public Size getSize() {
+            return size == Size.S ? Size.M : size;
+        }
+
+        public int[] getPrices() {
+            return IntStream.of(prices).filter(price -> price > 0).toArray();
+        }
+
         public boolean isActive() {
             return isActive == null || isActive;
         }
