@@ -7,3 +7,5 @@
 - **Failed attempt.** Waiting after every retransmission. If only an append is lost, the next one tells the leader that the owner is alive, so a repair closed its stream. `CutoverScheduleTest` showed that.
 - **Cost.** After a change of leader, new records can wait for one more commit. Not measured.
 - **Test.** The same, with `ACKNOWLEDGEMENT_LOSS`.
+- **What remains.** On real processes under load, with the leader's packets to the owner dropped, a model-written test saw commands in flight fail only after 2.2-2.7 s, much as before. It did not time the takeover.
+  Two appends may be in flight before the owner notices the loss.
