@@ -9,4 +9,4 @@ Open. Found by a model-written test, without faults. The repair and the data are
 
 **No fix was attempted.** Untried suggestions: also append the check to the add's `checks`, or export the bounds that stand for a handler's `at_least`.
 
-This has no test.
+**Test.** `DerivedReadTest.recordsAnAtLeastAsACheckOfALeadingAdd` is expected to fail. It checks the record, not the export.

@@ -9,4 +9,4 @@ The repair changes the confirmed seats 1, 10 and 101 to 101, 102 and 103. With 5
 
 **No fix was attempted.** Untried suggestions: reserve one qualified entry for each distinct shape before adding further paths, or use the unqualified shapes if the table is full.
 
-This has no test.
+**Test.** `AddedMembersTest.usesTheRecordedShapeOfAClassAfterManyMapEntries` is expected to fail.

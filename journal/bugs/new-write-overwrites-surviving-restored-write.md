@@ -9,4 +9,4 @@ A second repair undoes only Ada's request. `repair resubmit 2` exits with 0 and 
 
 **No fix was attempted.** An untried suggestion: if the root has an earlier `Rerun`, use only the inherited positions, for fields and keys, and compare by time for a key that the first run did not visit.
 
-This has no test.
+**Test.** `RecurringJobResubmissionTest.skipsARestoredRequestWhoseNewWritePrecedesASurvivingWriteOfAnotherRequest` is expected to fail.

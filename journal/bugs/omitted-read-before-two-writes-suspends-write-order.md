@@ -8,4 +8,4 @@ Open. Found by a model-written test, without faults. It is a regression since `3
 
 **No fix was attempted.** An untried suggestion: do not suspend the shard's waits if the missing write is itself waiting for a read.
 
-This has no test.
+**Test.** `RacingAccessResubmissionTest.ordersRacingWritesAfterTwoWritesHaveWaitedForAnOmittedRead` is expected to fail.

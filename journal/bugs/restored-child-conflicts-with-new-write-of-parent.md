@@ -9,4 +9,4 @@ Open. Found by a model-written test, without faults. It passes on `3b0d6be5`. By
 
 **No fix was attempted.** An untried suggestion: at equal positions, use the order in which both writes ran in the first resubmission.
 
-This has no test.
+**Test.** `RecurringJobResubmissionTest.resubmitsARestoredChildAfterTheNewWriteOfItsSurvivingParent` is expected to fail.

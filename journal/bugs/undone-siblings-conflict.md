@@ -9,4 +9,4 @@ Open. Found by a model-written test, without faults. It passes on `3b0d6be5`. By
 
 **No fix was attempted.** An untried suggestion: equal positions should not conflict if the other write was restored in the same epoch, since the plan has ordered those.
 
-This has no test.
+**Test.** `RecurringJobResubmissionTest.resubmitsARestoredChildAfterTheNewWriteOfItsUndoneSibling` is expected to fail.

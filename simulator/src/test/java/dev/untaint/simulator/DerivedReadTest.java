@@ -12,6 +12,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.workload.Instruction;
@@ -86,6 +88,24 @@ class DerivedReadTest {
         scenario.startRepair();
 
         assertSurvivorCount(1);
+    }
+
+    /** The JSON export has the checks of each update, and omits implicit bounds. */
+    @Test
+    @ExpectedFailure(message = "the checks of the leading add")
+    void recordsAnAtLeastAsACheckOfALeadingAdd() {
+        scenario.runCommand(USER, B, set(2));
+
+        runFailingCall(List.of(add(-2), new Instruction.AtLeast(FIELD, 0, false), keepMaximum(50), GET));
+
+        List<Op.DiscardedUpdate> updates = scenario.listDurableRecords(B, StreamRecord.Step.class).stream()
+                .flatMap(step -> step.ops().stream())
+                .flatMap(op -> op instanceof Op.DerivedRead read ? read.updates().stream() : Stream.empty())
+                .toList();
+        assertThat(updates).hasSize(2);
+        assertThat(updates.getFirst().checks())
+                .as("the checks of the leading add")
+                .containsExactly(new Op.AtLeast(FIELD, 0, true));
     }
 
     private static Instruction keepMaximum(long argument) {

@@ -27,6 +27,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A resubmitted request repeats the order of its racing reads and writes of {@code B}, or is listed. */
 class RacingAccessResubmissionTest extends ForgedKeyTestBase {
+    private static final Program SLEEP_IF_FORGED =
+            Program.createCommand(A, new Instruction.AtLeast(Scenario.FIELD, 1, true), new Instruction.Sleep(1_000));
+
     /** The second request's add follows the parent's, precedes the child's read, and is restored before both. */
     @Test
     void waitsForARacingAddAfterAnotherRequestHasRestoredALaterOne() {
@@ -78,14 +81,37 @@ class RacingAccessResubmissionTest extends ForgedKeyTestBase {
     /** The second request's children start after the first one's wait for its omitted read has timed out. */
     @Test
     void ordersRacingWritesAfterAWaitForAReadHasTimedOut() {
+        resubmitRaceAfterOmittedRead(
+                new Instruction.Send(Program.createCommand(B, new Instruction.Add("count", 1)), 500));
+
+        scenario.assertPromisesHold();
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(2));
+        assertThat(listWithheld()).containsExactly(WithheldKind.REORDERED_WRITE);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the last write of the other request")
+    void ordersRacingWritesAfterTwoWritesHaveWaitedForAnOmittedRead() {
+        resubmitRaceAfterOmittedRead(
+                new Instruction.Send(Program.createCommand(B, new Instruction.Put("count", new Value.Int(1))), 500),
+                new Instruction.Send(
+                        Program.createCommand(B, call(SLEEP_IF_FORGED), new Instruction.Put("count", new Value.Int(2))),
+                        400));
+
+        scenario.assertPromisesHold();
+        assertThat(scenario.readField(B))
+                .as("the last write of the other request")
+                .isEqualTo(new Value.Int(2));
+    }
+
+    /** The first request runs {@code sends}, and reads {@code count} only in its first run. */
+    private void resubmitRaceAfterOmittedRead(Instruction... sends) {
         var isForged = new Instruction.AtLeast(Scenario.FIELD, 1, true);
-        scenario.runCommand(
-                USER,
-                B,
-                new Instruction.Send(Program.createCommand(B, new Instruction.Add("count", 1)), 500),
+        List<Instruction> instructions = new ArrayList<>(List.of(sends));
+        instructions.add(
                 call(Program.createCommand(A, isForged, call(Program.createCommand(B, new Instruction.Get("count"))))));
-        Program lastWriter = Program.createCommand(
-                B, call(Program.createCommand(A, isForged, new Instruction.Sleep(1_000))), set(2));
+        scenario.runCommand(USER, B, instructions.toArray(Instruction[]::new));
+        Program lastWriter = Program.createCommand(B, call(SLEEP_IF_FORGED), set(2));
         scenario.runCommand(
                 USER,
                 A,
@@ -95,10 +121,6 @@ class RacingAccessResubmissionTest extends ForgedKeyTestBase {
         scenario.runFor(6_000);
 
         startRepairAndResubmission();
-
-        scenario.assertPromisesHold();
-        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(2));
-        assertThat(listWithheld()).containsExactly(WithheldKind.REORDERED_WRITE);
     }
 
     @Test

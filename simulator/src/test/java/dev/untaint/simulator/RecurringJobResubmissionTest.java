@@ -27,6 +27,8 @@ import org.junit.jupiter.api.Test;
 class RecurringJobResubmissionTest extends ResubmissionTestBase {
     private static final long PERIOD_MILLIS = 5_000;
     private static final int PERIOD_COUNT = 10;
+    private static final Instruction READ_A = Scenario.call(createCommand(A, Scenario.GET));
+    private static final Instruction REQUIRE_CLEAN_LIMIT = new Instruction.AtLeast("limit", 0, true);
     private static final Instruction COUNT_ATTEMPT = new Instruction.Add("attempts", 1);
 
     @Test
@@ -311,6 +313,47 @@ class RecurringJobResubmissionTest extends ResubmissionTestBase {
         resubmitTreesThenChildren();
 
         assertValue(B, 3);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the surviving write")
+    void skipsARestoredRequestWhoseNewWritePrecedesASurvivingWriteOfAnotherRequest() {
+        scenario.runCommand(FORGER, B, new Instruction.Add("limit", -1));
+        scenario.runCommand(USER, B, READ_A, REQUIRE_CLEAN_LIMIT, set(2));
+        scenario.runFor(2_000);
+        runTainted(B, set(3));
+
+        resubmitTreesThenChildren();
+
+        assertThat(scenario.readField(B)).as("the surviving write").isEqualTo(new Value.Int(3));
+    }
+
+    @Test
+    @ExpectedFailure(message = "the write of the second child")
+    void resubmitsARestoredChildAfterTheNewWriteOfItsUndoneSibling() {
+        scenario.runCommand(FORGER, B, new Instruction.Add("limit", -1));
+        runTainted(
+                B,
+                sendNext(createCommand(B, READ_A, REQUIRE_CLEAN_LIMIT, set(2))),
+                new Instruction.Send(createCommand(B, READ_A, set(3)), PERIOD_MILLIS + 500));
+
+        resubmitTreesThenChildren();
+
+        assertThat(scenario.readField(B)).as("the write of the second child").isEqualTo(new Value.Int(3));
+    }
+
+    @Test
+    @ExpectedFailure(message = "the write of the child")
+    void resubmitsARestoredChildAfterTheNewWriteOfItsSurvivingParent() {
+        scenario.runCommand(FORGER, B, new Instruction.Add("limit", -1));
+        runTainted(
+                CONFIG,
+                Scenario.call(createCommand(B, REQUIRE_CLEAN_LIMIT, set(2))),
+                sendNext(createCommand(B, READ_A, set(3))));
+
+        resubmitTreesThenChildren();
+
+        assertThat(scenario.readField(B)).as("the write of the child").isEqualTo(new Value.Int(3));
     }
 
     @Test

@@ -51,6 +51,8 @@ class AddedMembersTest {
     @JsonInclude(JsonInclude.Include.NON_NULL)
     record Aisle(long number, @Nullable String label) {}
 
+    record Stadium(Map<String, Seat> seats, Map<String, Set<Box>> boxes) {}
+
     record Arena(List<Aisle> aisles, Set<Box> boxes) {}
 
     record Stock(List<Map<String, Long>> counts, @Nullable String note) {}
@@ -302,6 +304,22 @@ class AddedMembersTest {
         assertThat(result)
                 .as("the result of an operation after the deployment")
                 .isEqualTo("{'free':[{'number':1,'note':null}],'note':null}");
+    }
+
+    /** The input precedes two deployments, and the recorded result is from between them. */
+    @Test
+    @ExpectedFailure(message = "the result after 40 map entries")
+    void usesTheRecordedShapeOfAClassAfterManyMapEntries() {
+        for (int seatCount : List.of(5, 40)) {
+            String base = IntStream.range(100, 100 + seatCount)
+                    .mapToObj(index -> "'" + index + "':{'number':1,'note':'x'}")
+                    .collect(Collectors.joining(",", "{'seats':{", "},'boxes':{'a':[{'number':1}]}}"));
+            String recorded = base.replace("1}]", "1,'vip':false}]");
+
+            assertThat(evaluateOperations(Stadium.class, value -> value, base, recorded))
+                    .as("the result after %d map entries", seatCount)
+                    .containsExactly(recorded);
+        }
     }
 
     private static String removeNullMembers(String json) {
