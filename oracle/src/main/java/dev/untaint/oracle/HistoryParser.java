@@ -36,6 +36,9 @@ final class HistoryParser {
 
     private static Step parseStep(JsonNode line, ShardId shard, long position) {
         List<Op> ops = new ArrayList<>();
+        for (JsonNode op : line.path("implicit_ops")) {
+            ops.add(parseOp(op));
+        }
         for (JsonNode op : line.required("ops")) {
             ops.add(parseOp(op));
         }

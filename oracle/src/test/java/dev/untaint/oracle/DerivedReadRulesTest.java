@@ -39,9 +39,12 @@ class DerivedReadRulesTest {
     }
 
     private static Set<Check> verifyExport(String reads, OperationEvaluator evaluator, long... members) {
+        return verifyLines(EXPORT.formatted(RequestIds.format(1), RequestIds.format(2), reads), evaluator, members);
+    }
+
+    private static Set<Check> verifyLines(String export, OperationEvaluator evaluator, long... members) {
         Selector selector = Selector.ofPrincipal("forger", Long.MIN_VALUE, Long.MAX_VALUE);
         var oracle = new Oracle(List.of(new Repair(selector, members, new long[] {1})), evaluator);
-        String export = EXPORT.formatted(RequestIds.format(1), RequestIds.format(2), reads);
         oracle.readHistory(new ByteArrayInputStream(export.getBytes(StandardCharsets.UTF_8)));
         return Evidence.findFailedChecks(oracle.replay());
     }
@@ -108,6 +111,20 @@ class DerivedReadRulesTest {
             assertThat(verifyExport(different, Evidence.KEEP_MAXIMUM, 1))
                     .containsExactly(Check.CLOSED_UNDER_OBSERVATION);
         }
+    }
+
+    @Test
+    void decidesImplicitBoundsOfJsonExport() {
+        String export = """
+                {"type": "step", "service": "bank", "shard": 0, "position": 1, "key": "k", "request_id": "%s",
+                 "principal": "forger", "ops": [{"op": "set", "field": "a", "value": 11}]}
+                {"type": "step", "service": "bank", "shard": 0, "position": 2, "key": "k", "request_id": "%s",
+                 "ops": [], "implicit_ops": [{"op": "at_least", "field": "a", "value": 11, "result": true}]}
+                {"type": "activation", "service": "bank", "shard": 0, "position": 3, "epoch": 1}
+                """.formatted(RequestIds.format(1), RequestIds.format(2));
+
+        assertThat(verifyLines(export, OperationEvaluator.NONE, 1, 2)).isEmpty();
+        assertThat(verifyLines(export, OperationEvaluator.NONE, 1)).containsExactly(Check.CLOSED_UNDER_OBSERVATION);
     }
 
     @Test

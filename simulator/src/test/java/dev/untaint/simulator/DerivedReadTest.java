@@ -90,9 +90,7 @@ class DerivedReadTest {
         assertSurvivorCount(1);
     }
 
-    /** The JSON export has the checks of each update, and omits implicit bounds. */
     @Test
-    @ExpectedFailure(message = "the checks of the leading add")
     void recordsAnAtLeastAsACheckOfALeadingAdd() {
         scenario.runCommand(USER, B, set(2));
 

@@ -9,7 +9,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -70,8 +69,10 @@ final class Observations {
                 addBoundsOfAdd(add.field(), BigInteger.valueOf(add.delta()));
             }
             case Op.AtLeast check
-            when addedSums.containsKey(check.field()) ->
+            when addedSums.containsKey(check.field()) -> {
+                getUpdates(check.field()).getLast().checks().add(check);
                 addBound(check.field(), BigInteger.valueOf(check.threshold()).subtract(addedSums.get(check.field())));
+            }
             case Op.Get get when addedSums.containsKey(get.field()) -> addGet(get.field());
             case Op.Get get -> {
                 readFields.add(get.field());
@@ -83,14 +84,16 @@ final class Observations {
     }
 
     private void addUpdate(String field, @Nullable String operation, Value argument) {
-        updatesByField
-                .computeIfAbsent(field, _ -> new ArrayList<>())
-                .add(new Op.DiscardedUpdate(operation, argument, new ArrayList<>(), null));
+        getUpdates(field).add(new Op.DiscardedUpdate(operation, argument, new ArrayList<>(), null));
+    }
+
+    private List<Op.DiscardedUpdate> getUpdates(String field) {
+        return updatesByField.computeIfAbsent(field, _ -> new ArrayList<>());
     }
 
     private void addObservationOfResult(Op.FieldOp op) {
         String field = op.field();
-        List<Op.DiscardedUpdate> updates = Objects.requireNonNull(updatesByField.get(field));
+        List<Op.DiscardedUpdate> updates = getUpdates(field);
         switch (op) {
             case Op.Add add -> addUpdate(field, null, new Value.Int(add.delta()));
             case Op.AtLeast check -> updates.getLast().checks().add(check);
@@ -106,7 +109,7 @@ final class Observations {
 
     private void addDerivedRead(String field, int updateCount) {
         if (!readFields.contains(field)) {
-            List<Op.DiscardedUpdate> updates = Objects.requireNonNull(updatesByField.get(field));
+            List<Op.DiscardedUpdate> updates = getUpdates(field);
             reads.add(new Op.DerivedRead(field, key.getVersion(field), List.copyOf(updates.subList(0, updateCount))));
         }
     }

@@ -111,11 +111,20 @@ public final class HistoryJson {
         }
         json.writeArrayPropertyStart("ops");
         writeElements(ops, "omitted_ops", op -> {
-            if (detailed || !(op instanceof Op.AtLeast check && check.implicit())) {
+            if (detailed || !isImplicit(op)) {
                 writeOpObject(op);
             }
         });
+        if (!detailed && ops.stream().anyMatch(HistoryJson::isImplicit)) {
+            json.writeArrayPropertyStart("implicit_ops");
+            ops.stream().filter(HistoryJson::isImplicit).forEach(this::writeOpObject);
+            json.writeEndArray();
+        }
         Json.endLine(json);
+    }
+
+    private static boolean isImplicit(Op op) {
+        return op instanceof Op.AtLeast check && check.implicit();
     }
 
     /** Ends the open array. The member {@code omittedName} counts the elements for which a detailed row has no room. */
@@ -229,7 +238,7 @@ public final class HistoryJson {
     private void writeOpDetails(Op op) {
         if (op instanceof Op.Write write) {
             writeValue("before", write.before());
-        } else if (op instanceof Op.AtLeast check && check.implicit()) {
+        } else if (isImplicit(op)) {
             json.writeBooleanProperty("implicit", true);
         } else if (op instanceof Op.Send send) {
             json.writeStringProperty("service", send.service())

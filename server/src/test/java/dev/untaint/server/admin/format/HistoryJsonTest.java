@@ -20,8 +20,10 @@ import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.JsonNode;
 
 /** The export has a deferred emit once, in the step of its handler, and the updates of a derived read. */
 class HistoryJsonTest {
@@ -70,6 +72,19 @@ class HistoryJsonTest {
                 .hasSizeLessThan(4 << 20);
     }
 
+    @Test
+    void exportsImplicitBoundsSeparatelyFromTheHandlersOps() {
+        List<Op> ops = List.of(new Op.AtLeast("a", 2, true, true), new Op.GetAll());
+
+        JsonNode line = exportLines(createStep("0", ops, List.of())).findFirst().orElseThrow();
+
+        assertThat(line.path("ops").findValuesAsString("op")).containsExactly("get_all", "emit");
+        assertThat(line.path("implicit_ops").toString()).isEqualToIgnoringWhitespace("""
+                [{"op": "at_least", "field": "a", "value": 2, "result": true}]
+                """);
+        assertThat(exportLines(createStep("0", READS, List.of()))).noneMatch(other -> other.has("implicit_ops"));
+    }
+
     private static String formatDerivedRead(List<Op.DiscardedUpdate> updates) {
         var topology = new Topology(1, List.of(new ShardInfo(0, "s0", 0, 0)));
         return HistoryJson.describeOp(topology, new Op.DerivedRead("a", 7, updates))
@@ -108,16 +123,19 @@ class HistoryJsonTest {
     }
 
     private static List<String> exportOps(StreamRecord.Step step) {
+        return exportLines(step)
+                .flatMap(line -> line.path("ops").valueStream())
+                .map(op -> op.path("op").asString())
+                .toList();
+    }
+
+    private static Stream<JsonNode> exportLines(StreamRecord.Step step) {
         StreamRecord decoded = StreamRecord.CODEC.decode(StreamRecord.CODEC.encode(step));
         var bytes = new ByteArrayOutputStream();
         try (JsonGenerator json = Json.MAPPER.createGenerator(bytes)) {
             new HistoryJson(json, new Topology(1, List.of(new ShardInfo(0, "s0", 0, 0))), false)
                     .writeRecord(new StoredRecord(0, 0, 1, decoded));
         }
-        return bytes.toString(StandardCharsets.UTF_8)
-                .lines()
-                .flatMap(line -> Json.MAPPER.readTree(line).path("ops").valueStream())
-                .map(op -> op.path("op").asString())
-                .toList();
+        return bytes.toString(StandardCharsets.UTF_8).lines().map(Json.MAPPER::readTree);
     }
 }
