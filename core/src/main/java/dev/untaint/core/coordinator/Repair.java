@@ -3,6 +3,7 @@ package dev.untaint.core.coordinator;
 import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.codec.Since;
 import dev.untaint.core.codec.Tag;
+import dev.untaint.core.repair.ChildFilter;
 import dev.untaint.core.repair.IdCounts;
 import dev.untaint.core.repair.Inclusion;
 import dev.untaint.core.repair.Selector;
@@ -119,6 +120,8 @@ public record Repair(
             return this;
         }
         Inclusion include = selector.include();
+        // The status still warns of excluded handlers.
+        ChildFilter filter = selector.childFilter();
         Selector description = new Selector(
                 selector.principal(),
                 selector.fromMillis(),
@@ -127,7 +130,10 @@ public record Repair(
                 selector.traceIds() == null ? null : List.of(),
                 state instanceof Done ? selector.excludedIds() : null,
                 include == null ? null : new Inclusion(new long[0], List.of(), include.toMillis()),
-                selector.defaultFromMillis());
+                selector.defaultFromMillis(),
+                filter != null && filter.hasExcludedHandlers()
+                        ? new ChildFilter(filter.rootCall(), List.of(), filter.excludedHandlers())
+                        : null);
         return new Repair(
                 id,
                 description,

@@ -14,9 +14,13 @@ import java.util.List;
  *     of an expired ancestor.
  */
 public record ChildFilter(RootCallFilter rootCall, List<TraceId> excludedTraceIds, List<String> excludedHandlers) {
+    public boolean hasExcludedHandlers() {
+        return !excludedHandlers.isEmpty();
+    }
+
     boolean matchesChild(TraceId traceId, String service, String handler) {
         return rootCall.matches(service, handler)
-                && excludedHandlers.isEmpty()
+                && !hasExcludedHandlers()
                 && Collections.binarySearch(excludedTraceIds, traceId) < 0;
     }
 }

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  *     them, and what replaces one does not match. Once the repair commits, no containment marks them.
  * @param defaultFromMillis the start of the retained history, if the selector starts there because the administrator
  *     gave no start; else 0. Included traces have no other start.
- * @param childFilter present if the selector has a default start, and was resolved to {@code requestIds}
+ * @param childFilter present if the selector was resolved to {@code requestIds}, and has a default start or omits a
+ *     descendant of an expired request
  */
 public record Selector(
         @Nullable String principal,

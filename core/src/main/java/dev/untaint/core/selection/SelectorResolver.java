@@ -1,5 +1,6 @@
 package dev.untaint.core.selection;
 
+import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.repair.ChildFilter;
@@ -55,6 +56,17 @@ public final class SelectorResolver {
                         + " although applying it can stop those");
     }
 
+    /** Returns the warning for a resolved selector whose {@code exclude.handlers} may concern expired requests. */
+    public static Optional<String> describeHandlerExclusion(Selector selector) {
+        return Optional.ofNullable(selector.childFilter())
+                .filter(ChildFilter::hasExcludedHandlers)
+                .map(_ -> "with exclude.handlers, the repair neither marks nor drops"
+                        + " a descendant of a command that is past retention,"
+                        + " since that command's handler is unknown;"
+                        + " if such requests may be forged, plan another repair"
+                        + " without exclude.handlers");
+    }
+
     /** Returns the selector for the tracer. It searches the history only if the criteria need that. */
     public Selector createSelector(Selection selection) throws InterruptedException {
         return selection.needsResolution() ? resolve(selection).selector() : addDefaultStart(selection.selector());
@@ -82,11 +94,17 @@ public final class SelectorResolver {
             warnings.add("only the added ids match: no command satisfies the other terms");
         }
 
-        LongSet excludedIds = findExcludedIds(selection.exclusions(), candidates, included);
+        Selection.Exclusions exclusions = selection.exclusions();
+        Map<Long, FoundRequest> requests = exclusions == null ? new TreeMap<>() : finder.addAncestors(candidates);
+        requests.putAll(included);
+        LongSet excludedIds = findExcludedIds(exclusions, requests, candidates.keySet());
         addWarning(
                 "excluded requests that are marked because they are among the added ids",
                 formatIds(excludedIds.longStream().filter(included::containsKey)));
         excludedIds.removeAll(new LongOpenHashSet(included.keySet()));
+        boolean hasExpiredAncestors = exclusions != null
+                && !exclusions.handlers().isEmpty()
+                && removeUndecidedMatches(matches, findDescendantsOfExpired(requests, included.keySet()), excludedIds);
         long[] matchedIds =
                 streamIds(matches).filter(id -> !excludedIds.contains(id)).toArray();
         if (!selection.rootCall().equals(RootCallFilter.NONE)) {
@@ -120,7 +138,12 @@ public final class SelectorResolver {
                                 .map(TraceId::toString)));
         return new Resolution(
                 selection.needsResolution()
-                        ? replaceIds(base, matchedIds, unknownIds, excludedIds, createChildFilter(base, selection))
+                        ? replaceIds(
+                                base,
+                                matchedIds,
+                                unknownIds,
+                                excludedIds,
+                                createChildFilter(base, selection, hasExpiredAncestors))
                         : base,
                 markedIds,
                 selectedIds.length - (long) markedIds.length,
@@ -149,6 +172,38 @@ public final class SelectorResolver {
             LongSet writerIds = new LongOpenHashSet(source.selectWriterIds(ids));
             Arrays.stream(ids).filter(id -> !writerIds.contains(id)).forEach(matches::remove);
         }
+    }
+
+    /** Returns the requests with an ancestor whose root call has expired, unless an included request lies between. */
+    private LongSet findDescendantsOfExpired(Map<Long, FoundRequest> requests, Set<Long> includedIds)
+            throws InterruptedException {
+        long coveredFromMillis = source.findCoveredFromMillis(defaultStartMillis);
+        Map<Long, FoundRequest> others = new TreeMap<>(requests);
+        includedIds.forEach(others::remove);
+        return findDescendants(others, found -> {
+            long parentId = found.request().parentId();
+            FoundRequest parent = requests.get(parentId);
+            return parentId != Ids.NONE
+                    && (parent == null || parent.rootCall() == null)
+                    && Ids.getTimeMillis(parentId) - ClusterClock.MAX_SKEW_MILLIS < coveredFromMillis;
+        });
+    }
+
+    /**
+     * Removes the matches that an excluded handler may cover, and returns whether there were any. A later repair can
+     * still mark them, whereas marking is final. They do not join {@code excludedIds}, so containments keep them.
+     */
+    private boolean removeUndecidedMatches(Map<Long, FoundRequest> matches, LongSet undecidedIds, LongSet excludedIds) {
+        Map<Long, FoundRequest> undecided = matches.values().stream()
+                .filter(found -> undecidedIds.contains(found.getId()) && !excludedIds.contains(found.getId()))
+                .collect(Collectors.toMap(FoundRequest::getId, found -> found));
+        undecided.keySet().forEach(matches::remove);
+        addWarning(
+                "child requests that are not marked because an ancestor is past retention,"
+                        + " and may have an excluded handler",
+                formatIds(streamIds(undecided)));
+        addWarning("the handlers of those child requests", listHandlers(undecided));
+        return !undecided.isEmpty();
     }
 
     /** Returns those of {@code requests} that replace an excluded request, which only their records can tell. */
@@ -209,8 +264,11 @@ public final class SelectorResolver {
                 childFilter);
     }
 
-    private static @Nullable ChildFilter createChildFilter(Selector base, Selection selection) {
-        if (base.requestIds() != null || !base.hasDefaultStart() || base.fromMillis() != base.defaultFromMillis()) {
+    private static @Nullable ChildFilter createChildFilter(
+            Selector base, Selection selection, boolean hasExpiredAncestors) {
+        boolean startsAtRetention =
+                base.requestIds() == null && base.hasDefaultStart() && base.fromMillis() == base.defaultFromMillis();
+        if (!startsAtRetention && !hasExpiredAncestors) {
             return null;
         }
         Selection.Exclusions exclusions = selection.exclusions();
@@ -249,15 +307,11 @@ public final class SelectorResolver {
 
     /** A mistyped exclusion would undo the work that it was meant to keep, so one that names nothing is refused. */
     private LongSet findExcludedIds(
-            Selection.@Nullable Exclusions exclusions,
-            Map<Long, FoundRequest> candidates,
-            Map<Long, FoundRequest> included)
+            Selection.@Nullable Exclusions exclusions, Map<Long, FoundRequest> requests, Set<Long> candidateIds)
             throws InterruptedException {
         if (exclusions == null) {
             return new LongOpenHashSet();
         }
-        Map<Long, FoundRequest> requests = finder.addAncestors(candidates);
-        requests.putAll(included);
         Set<String> knownHandlers = listHandlers(requests).collect(Collectors.toSet());
         refuseUnknown(
                 "request_ids",
@@ -279,7 +333,7 @@ public final class SelectorResolver {
                                 && handlers.contains(found.rootCall().getQualifiedHandler())));
         // A containment may mark a named request that lies outside the selection.
         Arrays.stream(exclusions.requestIds()).forEach(excludedIds::add);
-        excludeReplacements(requests, candidates.keySet(), excludedIds);
+        excludeReplacements(requests, candidateIds, excludedIds);
         return excludedIds;
     }
 

@@ -43,6 +43,7 @@ public final class RepairStatusJson {
         }
         List<String> warnings = new ArrayList<>(activityWarnings);
         SelectorResolver.describeDefaultStart(repair.selector()).ifPresent(warnings::add);
+        SelectorResolver.describeHandlerExclusion(repair.selector()).ifPresent(warnings::add);
         if (commit != null && commit.isAdopted()) {
             COUNT_NAMES.stream()
                     .filter(name -> json.required(name).longValue() == 0)
