@@ -10,4 +10,4 @@
 
 **Cost.** A search caches about 262,144 accesses at most, without values. Lookups may wait for each other, within the same 3 s. Neither was measured.
 
-**Tests.** `DependentSearchTest.readsALargeStepOnceForAllOfItsFields`, which read 6,498,002 operations before the fix and now allows 20,000, and `stopsAtTheDeadlineWithAnIncompleteResult`. The share of the pool has no test.
+**Tests.** `DependentSearchTest.readsALargeStepOnceForAllOfItsFields`, which read 6,498,002 operations before the fix and now allows 20,000, and `stopsAtTheDeadlineWithAnIncompleteResult`. `DependentLookupsTest` checks the share of the pool.

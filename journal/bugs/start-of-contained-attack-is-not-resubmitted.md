@@ -10,4 +10,4 @@
 
 **Cost.** 2 s more history.
 
-**Test.** `ContainedHistoryTest.resubmitsATaintedRequestThatIsPastRetention`.
+**Test.** `ContainedHistoryTest.resubmitsATaintedRequestAfterTheContainmentsRunHasRestarted`.

@@ -63,9 +63,15 @@ public final class ServiceClient implements AutoCloseable {
     private final Map<String, Long> timeoutNanosByAddress = new ConcurrentHashMap<>();
 
     public ServiceClient(ClusterFile cluster) {
-        this.http = HttpClients.createIngressBuilder(cluster)
-                .connectTimeout(CONNECT_TIMEOUT)
-                .build();
+        this(
+                cluster,
+                HttpClients.createIngressBuilder(cluster)
+                        .connectTimeout(CONNECT_TIMEOUT)
+                        .build());
+    }
+
+    ServiceClient(ClusterFile cluster, HttpClient http) {
+        this.http = http;
         this.firstNode = cluster.getServiceNodes().getFirst();
         this.nodesByService = cluster.getServiceNodes().stream()
                 .sorted(Comparator.comparingInt(ServiceNodeConfig::shard))

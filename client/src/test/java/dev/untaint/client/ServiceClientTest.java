@@ -2,6 +2,7 @@ package dev.untaint.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.untaint.config.ClusterFile;
@@ -68,6 +69,28 @@ class ServiceClientTest {
                     .as("the call has ended")
                     .isTrue();
             assertThat(call.exceptionNow()).isInstanceOf(ApiException.class);
+        }
+    }
+
+    @Test
+    void callWithoutAnIdempotencyKeyEndsAfterOneHealthCheckOf12Seconds() {
+        var http = new TimingOutHttpClient();
+        try (var client = new ServiceClient(createCluster(7201, 7202), http)) {
+            assertThatThrownBy(() -> client.callWithJson("ada", "ledger", "key", "pay", "{}"))
+                    .isInstanceOf(ApiException.class);
+
+            assertThat(http.getElapsedTimeouts()).containsExactly(Duration.ofSeconds(12));
+        }
+    }
+
+    @Test
+    void attemptWithAnIdempotencyKeyEndsAfterOneHealthCheckOf3Seconds() {
+        var http = new TimingOutHttpClient();
+        try (var client = new ServiceClient(createCluster(7201, 7202), http)) {
+            assertThatThrownBy(() -> client.callIdempotently("ada", "ledger", "key", "pay", "{}", "1", Duration.ZERO))
+                    .isInstanceOf(ApiException.class);
+
+            assertThat(http.getElapsedTimeouts()).containsExactly(Duration.ofSeconds(3));
         }
     }
 

@@ -257,18 +257,33 @@ class ContainmentHoldTest {
     }
 
     @Test
+    void effectHasNoAttemptIfARunningWriterTaintsItsRequest() {
+        startScenario(ClusterOptions.LONG_RETENTION_MILLIS);
+        runAsForger(A, set(99));
+        containPrincipal(FORGER);
+        ClientRequest writer = scenario.startCommand(USER, B, set(1), SLEEP, GET_A);
+        scenario.runFor(100);
+        scenario.runCommand(USER, B, GET, EMIT);
+        scenario.waitForOutcome(writer);
+
+        assertEffects(0, 1);
+        liftAndVerify(1);
+    }
+
+    @Test
     void failedEffectIsNotRetriedOnceItsRequestIsTainted() {
         startScenario(ClusterOptions.LONG_RETENTION_MILLIS);
         runAsForger(A, set(99));
         containPrincipal(FORGER);
         EffectSink sink = scenario.getSimulation().getSink();
         sink.setFailureProbability(1);
-        // Otherwise the effect would wait for the writer, and have no attempt.
-        scenario.getCluster().getNetwork().addFilter(Tampering::hideRunningRequests);
-        ClientRequest writer = scenario.startCommand(USER, A, EffectScenario.callKey(B, set(1)), SLEEP, GET);
+        var relayKey = new ServiceKey(A.service(), "relay");
+        scenario.startCommand(USER, B, set(1), SLEEP, EffectScenario.callKey(relayKey, GET));
         scenario.runFor(100);
         scenario.runCommand(USER, B, GET, EMIT);
-        scenario.waitForOutcome(writer);
+        scenario.runFor(1_000);
+        // The effect does not wait for this writer, which starts after its first check.
+        scenario.runCommand(USER, relayKey, set(2), SLEEP, SLEEP, GET_A);
         scenario.runFor(1_000);
         int attemptCount = sink.getDeliveries().size();
         sink.setFailureProbability(0);

@@ -3,10 +3,8 @@ package dev.untaint.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.message.CallMessage;
-import dev.untaint.core.message.EndedRequest;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.EffectStatus;
-import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.simulator.cluster.Cluster;
@@ -77,20 +75,13 @@ class PlantedBugTest {
                         : envelope));
     }
 
-    /** The search for the dependents of a running sender would hold the effect too, so it is disabled. */
+    /** The dependency check would hold the effect too. {@link RunningSenderHoldTest} keeps it enabled. */
     @Test
     void endedRequestWithoutItsSenderBreaksContainment() {
         assertDetected(
                 "containment",
                 "the tainted effect",
-                plantFilter(envelope -> envelope.message() instanceof StreamMessage.SenderResult result
-                        ? envelope.withMessage(new StreamMessage.SenderResult(
-                                result.requesterId(),
-                                result.layoutVersion(),
-                                result.requests().stream()
-                                        .map(ended -> new EndedRequest(ended.id(), Ids.NONE, false))
-                                        .toList()))
-                        : Tampering.hideRunningRequests(envelope)));
+                plantFilter(envelope -> Tampering.hideRunningRequests(Tampering.hideSenders(envelope))));
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.repair.LiveLoad;
 import dev.untaint.core.repair.LiveLoad.Totals;
+import dev.untaint.core.repair.WorkShare;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -92,17 +93,26 @@ class ThroughputControllerTest {
         assertThat(runController(Totals.ZERO, _ -> Totals.ZERO).share()).isEqualTo(1);
     }
 
-    /** The trace and the sweep each reach full speed within 1.5 s. */
+    /** No start can have full speed: until the first measurement, the input equals that of a repair with a loss. */
     private static void assertFullSpeedAfterEachStart(Totals actual) {
-        int startSteps = (int) (1_500 / STEP_MILLIS);
         List<Double> shares = new ArrayList<>();
         runController(BASELINE, share -> {
             shares.add(share);
             return actual;
         });
 
-        assertThat(shares.subList(startSteps, TRACE_STEPS)).containsOnly(1.0);
-        assertThat(shares.subList(TRACE_STEPS + startSteps, shares.size())).containsOnly(1.0);
+        assertRampUp(shares.subList(0, TRACE_STEPS), 1_450);
+        assertRampUp(shares.subList(TRACE_STEPS, shares.size()), 950);
+    }
+
+    /** Each share is at least that of an exponential rise from 0.25 to 1 in {@code rampMillis}. */
+    private static void assertRampUp(List<Double> shares, double rampMillis) {
+        for (int step = 0; step < shares.size(); step++) {
+            WorkShare minShare = WorkShare.FULL.multiply(0.25 * Math.pow(4, step * STEP_MILLIS / rampMillis));
+            assertThat(shares.get(step))
+                    .as("the share after %d ms", step * STEP_MILLIS)
+                    .isBetween(minShare.permille() / 1e3, 1.0);
+        }
     }
 
     @Test

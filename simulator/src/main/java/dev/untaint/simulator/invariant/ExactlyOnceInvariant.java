@@ -87,7 +87,9 @@ public final class ExactlyOnceInvariant implements Invariant {
             Administrator.Poll first = firstEqualPolls.merge(
                     poll.process(),
                     poll,
-                    (old, next) -> old.statuses().equals(next.statuses()) && old.shardProgress() == next.shardProgress()
+                    (old, next) -> old.statuses().equals(next.statuses())
+                                    && old.shardProgress() == next.shardProgress()
+                                    && old.commitReportCount() == next.commitReportCount()
                             ? old
                             : next);
             for (RepairStatus status : poll.statuses()) {

@@ -39,15 +39,22 @@ public final class Administrator {
      * One look at a node of the metadata group.
      *
      * @param statuses empty if the node did not lead or run
-     * @param shardProgress increases when a log group learns of a commit, and when a shard recovers or takes its feed,
-     *     which no status shows
+     * @param shardProgress increases when a shard recovers or takes its feed, which no status shows
+     * @param commitReportCount the log groups that have reported the commit of the repair that {@code statuses} shows
+     *     as applying
      */
-    public record Poll(long timeMillis, SimulatedProcess process, List<RepairStatus> statuses, int shardProgress) {}
+    public record Poll(
+            long timeMillis,
+            SimulatedProcess process,
+            List<RepairStatus> statuses,
+            int shardProgress,
+            int commitReportCount) {}
 
     private final Cluster cluster;
     private final EventQueue events;
     private final List<Poll> polls = new ArrayList<>();
     private final Set<List<?>> shardStates = new HashSet<>();
+    private final Map<Integer, Set<Integer>> groupsByReportedEpoch = new HashMap<>();
     private final Set<String> shardProblems = new TreeSet<>();
     private final Map<String, Long> submissionMillis = new HashMap<>();
 
@@ -62,8 +69,9 @@ public final class Administrator {
                         envelope.sender(), status.feedId(), status.feedChunkCount(), status.repairProgress()));
                 shardProblems.add(status.problem());
             } else if (envelope.message() instanceof ControlMessage.GroupReport report) {
-                shardStates.add(List.of(
-                        NodeIds.getGroup(envelope.sender()), report.finish().epoch()));
+                groupsByReportedEpoch
+                        .computeIfAbsent(report.finish().epoch(), _ -> new HashSet<>())
+                        .add(NodeIds.getGroup(envelope.sender()));
             }
             return envelope;
         });
@@ -149,8 +157,22 @@ public final class Administrator {
                     isLeading(node) ? node.getCoordinator().listStatuses() : List.of();
             statuses.forEach(status -> events.log(() -> node.getNodeId() + " shows repair "
                     + status.repair().id() + " " + status.phase() + " " + status.blockedOn() + " " + status.counts()));
-            polls.add(new Poll(events.getMillis(), node.getProcess(), statuses, shardStates.size()));
+            polls.add(new Poll(
+                    events.getMillis(), node.getProcess(), statuses, shardStates.size(), countCommitReports(statuses)));
         }
+    }
+
+    private int countCommitReports(List<RepairStatus> statuses) {
+        int reportCount = 0;
+        for (RepairStatus status : statuses) {
+            if (status.phase() == RepairStatus.Phase.APPLYING
+                    && status.repair().state() instanceof Repair.Committed commit) {
+                reportCount += groupsByReportedEpoch
+                        .getOrDefault(commit.epoch(), Set.of())
+                        .size();
+            }
+        }
+        return reportCount;
     }
 
     private final class Submission implements Runnable {
