@@ -8,6 +8,6 @@ Found by the model-written report `resubmit6`, on real processes. It was a regre
 
 **Fix.** They conflict.
 
-**Cost.** Such a child is also skipped as `write_conflict` if its write had followed the surviving one.
+**Cost.** Such a child is also skipped as `write_conflict` if its write had followed the surviving one. [A later fix](restored-child-conflicts-with-new-write-of-parent.md) narrows that.
 
 **Test.** `RecurringJobResubmissionTest.skipsARestoredChildWhoseNewWritePrecedesASurvivingWriteOfItsSibling`.

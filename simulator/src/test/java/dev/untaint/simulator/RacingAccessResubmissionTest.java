@@ -19,6 +19,7 @@ import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
+import dev.untaint.simulator.workload.ServiceKey;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -90,7 +91,6 @@ class RacingAccessResubmissionTest extends ForgedKeyTestBase {
     }
 
     @Test
-    @ExpectedFailure(message = "the last write of the other request")
     void ordersRacingWritesAfterTwoWritesHaveWaitedForAnOmittedRead() {
         resubmitRaceAfterOmittedRead(
                 new Instruction.Send(Program.createCommand(B, new Instruction.Put("count", new Value.Int(1))), 500),
@@ -132,7 +132,6 @@ class RacingAccessResubmissionTest extends ForgedKeyTestBase {
     }
 
     @Test
-    @ExpectedFailure(message = "the row of the read after a restart")
     void listsAReadThatFollowsALaterWriteAndARestart() {
         resubmitWithoutNextWrite(10_000);
         scenario.runFor(2_000);
@@ -146,6 +145,44 @@ class RacingAccessResubmissionTest extends ForgedKeyTestBase {
         assertThat(listWithheld())
                 .as("the row of the read after a restart")
                 .containsExactly(WithheldKind.REORDERED_WRITE);
+    }
+
+    /** The second request's add commutes with the child's, and replaces its position in the key's durable writes. */
+    @Test
+    @ExpectedFailure(message = "the row of the read after a restart")
+    void listsAReadThatFollowsALaterAddOfItsOwnAndOfAnotherRequestAndARestart() {
+        Program addIfForged = Program.createCommand(
+                A, new Instruction.AtLeast(Scenario.FIELD, 1, true), call(Program.createCommand(B, add(1))));
+        Program check = Program.createCommand(B, new Instruction.AtLeast(Scenario.FIELD, -1, false));
+        Program sleepIfClean =
+                Program.createCommand(A, new Instruction.AtLeast("limit", 0, true), new Instruction.Sleep(10_000));
+        scenario.runCommand(FORGER, A, new Instruction.Add("limit", -1));
+        scenario.runCommand(USER, B, add(100));
+        var otherKey = new ServiceKey(A.service(), "other");
+        scenario.runCommand(FORGER, otherKey, new Instruction.Add("rate", 1));
+        scenario.runCommand(
+                USER,
+                A,
+                new Instruction.Send(Program.createCommand(B, call(addIfForged), add(1)), 500),
+                call(sleepIfClean),
+                call(check));
+        scenario.runFor(1_000);
+        scenario.runCommand(
+                USER,
+                otherKey,
+                new Instruction.Get("rate"),
+                new Instruction.Send(check, 100),
+                call(Program.createCommand(B, add(1))));
+        scenario.runFor(1_000);
+        startRepairAndResubmission();
+        scenario.runFor(2_000);
+        assertThat(listResubmittedOps()).filteredOn(Op.Add.class::isInstance).hasSize(2);
+
+        scenario.getShard(B).getProcess().crash();
+        scenario.getShard(B).restart(SimulatedStore.Recovery.INTACT);
+
+        scenario.assertPromisesHold();
+        assertThat(listWithheld()).as("the row of the read after a restart").contains(WithheldKind.REORDERED_WRITE);
     }
 
     private List<Op> listResubmittedOps() {
@@ -169,19 +206,41 @@ class RacingAccessResubmissionTest extends ForgedKeyTestBase {
     }
 
     @Test
-    @ExpectedFailure(message = "the row of the reversed race")
     void listsAReversedRaceAfterManyReadsOfOtherFields() {
+        runRaceAfterOtherReads(TreeReads.MAX_ORDERED_READS);
+
+        resubmitWithSlowCallee(4_000);
+
+        assertThat(listWithheld()).as("the row of the reversed race").containsExactly(WithheldKind.REORDERED_WRITE);
+    }
+
+    @Test
+    void ordersARaceAfterManyReadsOfOtherFields() {
+        runRaceAfterOtherReads(1_000);
+
+        resubmitWithSlowCallee(1_000);
+
+        assertThat(listResubmittedOps().getLast()).isInstanceOf(Op.Put.class);
+        assertThat(listWithheld()).isEmpty();
+    }
+
+    @Test
+    void listsARequestWhoseReadsExceedItsFootprint() {
+        runRaceAfterOtherReads(1_024);
+
+        resubmitWithSlowCallee(1_000);
+
+        assertThat(listWithheld()).containsExactly(WithheldKind.REORDERED_WRITE);
+    }
+
+    private void runRaceAfterOtherReads(int readCount) {
         List<Instruction> instructions = new ArrayList<>();
-        for (int index = 0; index < TreeReads.MAX_ORDERED_READS; index++) {
+        for (int index = 0; index < readCount; index++) {
             instructions.add(new Instruction.Get("option" + index));
         }
         instructions.add(new Instruction.Send(Program.createCommand(B, set(1)), 500));
         instructions.addAll(List.of(call(Program.createCommand(A, GET)), GET));
         scenario.runCommand(USER, B, instructions.toArray(Instruction[]::new));
-
-        resubmitWithSlowCallee(4_000);
-
-        assertThat(listWithheld()).as("the row of the reversed race").containsExactly(WithheldKind.REORDERED_WRITE);
     }
 
     private void runReadBeforeWrite(Instruction read) {

@@ -22,6 +22,9 @@ import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.ServiceKey;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each period of a job resets a field, charges, and sends the next one. The repair drops the first period. */
 class RecurringJobResubmissionTest extends ResubmissionTestBase {
@@ -316,7 +319,6 @@ class RecurringJobResubmissionTest extends ResubmissionTestBase {
     }
 
     @Test
-    @ExpectedFailure(message = "the surviving write")
     void skipsARestoredRequestWhoseNewWritePrecedesASurvivingWriteOfAnotherRequest() {
         scenario.runCommand(FORGER, B, new Instruction.Add("limit", -1));
         scenario.runCommand(USER, B, READ_A, REQUIRE_CLEAN_LIMIT, set(2));
@@ -329,7 +331,6 @@ class RecurringJobResubmissionTest extends ResubmissionTestBase {
     }
 
     @Test
-    @ExpectedFailure(message = "the write of the second child")
     void resubmitsARestoredChildAfterTheNewWriteOfItsUndoneSibling() {
         scenario.runCommand(FORGER, B, new Instruction.Add("limit", -1));
         runTainted(
@@ -343,7 +344,6 @@ class RecurringJobResubmissionTest extends ResubmissionTestBase {
     }
 
     @Test
-    @ExpectedFailure(message = "the write of the child")
     void resubmitsARestoredChildAfterTheNewWriteOfItsSurvivingParent() {
         scenario.runCommand(FORGER, B, new Instruction.Add("limit", -1));
         runTainted(
@@ -354,6 +354,81 @@ class RecurringJobResubmissionTest extends ResubmissionTestBase {
         resubmitTreesThenChildren();
 
         assertThat(scenario.readField(B)).as("the write of the child").isEqualTo(new Value.Int(3));
+    }
+
+    /** The first run writes nothing. The second repair undoes the child, whose write is 1 s after its send. */
+    @ParameterizedTest
+    @CsvSource({"false, 10, 2", "true, 10, 2", "false, 2000, 3", "true, 2000, 3"})
+    void keepsTheOrderOfTheNewWritesOfAChildAndItsSurvivingParent(
+            boolean visitsKey, long parentDelayMillis, int expectedValue) {
+        scenario.runCommand(FORGER, CONFIG, new Instruction.Add("limit", -1));
+        runTainted(
+                visitsKey ? B : A,
+                new Instruction.Send(createCommand(A, Scenario.GET, setIfClean(2)), 1_000),
+                new Instruction.Sleep(parentDelayMillis),
+                setIfClean(3));
+
+        resubmitTreesThenChildren();
+
+        assertValue(B, expectedValue);
+    }
+
+    /** The first two repairs undo the whole tree, and the third only the child. */
+    @ParameterizedTest
+    @CsvSource({"10, 2", "2000, 3"})
+    void keepsTheOrderOfNewWritesInAThirdResubmission(long parentDelayMillis, int expectedValue) {
+        scenario.runCommand(FORGER, CONFIG, new Instruction.Add("limit", -1));
+        scenario.runCommand("trudy", B, new Instruction.Add("fee", 1));
+        scenario.runCommand("eve", A, set(1));
+        runTainted(
+                B,
+                new Instruction.Get("fee"),
+                new Instruction.Send(createCommand(A, Scenario.GET, setIfClean(2)), 1_000),
+                new Instruction.Sleep(parentDelayMillis),
+                setIfClean(3));
+
+        for (String principal : List.of(FORGER, "trudy", "eve")) {
+            scenario.runFor(PERIOD_MILLIS);
+            repairAndResubmit(principal);
+        }
+
+        scenario.assertPromisesHold();
+        assertValue(B, expectedValue);
+    }
+
+    /** The second repair undoes only the child that is sent first, and writes last. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void resubmitsAChildWhoseNewWriteFollowedThatOfALaterSibling(boolean visitsKey) {
+        scenario.runCommand(FORGER, CONFIG, new Instruction.Add("limit", -1));
+        runTainted(
+                visitsKey ? B : A,
+                new Instruction.Send(createCommand(A, Scenario.GET, new Instruction.Sleep(3_000), setIfClean(3)), 0),
+                new Instruction.Send(createCommand(A, setIfClean(2)), 2_000));
+
+        resubmitTreesThenChildren();
+
+        assertValue(B, 3);
+    }
+
+    /** The first run does not visit {@code B}, the second only reads it, and the third writes it. */
+    @Test
+    void keepsALiveWriteToAKeyThatOnlyTheResubmissionsVisit() {
+        scenario.runCommand(FORGER, CONFIG, new Instruction.Add("limit", -1));
+        scenario.runCommand("eve", B, new Instruction.Add("limit", -1));
+        scenario.runCommand(
+                USER, CONFIG, REQUIRE_CLEAN_LIMIT, Scenario.call(createCommand(B, REQUIRE_CLEAN_LIMIT, set(2))));
+        scenario.runFor(2_000);
+        scenario.runCommand(USER, B, set(3));
+
+        resubmitTreesThenChildren();
+
+        assertValue(B, 3);
+        assertThat(listWithheld()).containsExactly(WithheldKind.CONFLICTING_WRITE);
+    }
+
+    private static Instruction setIfClean(int value) {
+        return Scenario.call(createCommand(CONFIG, REQUIRE_CLEAN_LIMIT, Scenario.call(createCommand(B, set(value)))));
     }
 
     @Test

@@ -19,7 +19,6 @@ import dev.untaint.core.resubmission.Question;
 import dev.untaint.core.store.KeyedEffect;
 import dev.untaint.core.store.Mutation;
 import dev.untaint.core.store.Table;
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.environment.Envelope;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.Instruction;
@@ -73,7 +72,6 @@ class UpgradedNewRunResubmissionTest {
     }
 
     @Test
-    @ExpectedFailure(message = "the partners of the instalments.*duplicate")
     void pairsEachOfTwoEqualInstalmentsOfTheAbortedRun() {
         EffectScenario incidents = resubmitNewRun(sendChild(A, 0, emitPayout("pay", 0)), new Instruction.Sleep(10_000));
         incidents.scenario.runFor(2_000);

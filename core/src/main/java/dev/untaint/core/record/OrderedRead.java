@@ -12,6 +12,9 @@ package dev.untaint.core.record;
  */
 public record OrderedRead(
         long requestSite, long stepSite, long keyTerm, long term, long previousPosition, long nextPosition) {
+    /** Stands for the reads that exceeded the limits of the footprints. It matches no step and no field. */
+    public static final OrderedRead OVERFLOW = new OrderedRead(0, 0, 0, 0, 0, 0);
+
     public OrderedRead withPreviousPosition(long otherPosition) {
         return new OrderedRead(requestSite, stepSite, keyTerm, term, otherPosition, nextPosition);
     }

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param emitSites the {@code requestSite} of each descendant of the original
  * @param requestSite identifies the request that has this copy within its tree, by the sends that lead to it
  * @param childSites only in the record of a step: those of its sends that the original also had, or with a delay
- * @param lastPositions that of the original's last write to each field, if it is not the one in {@code positions}
+ * @param lastPositions that of the original's last write to each field, if it is not the one in {@code positions}.
+ *     Entries with a flag above the bits of a field term have the log positions of the original's restored writes.
  * @param descendants those of {@code descendantIds} with which a new descendant can be paired
  * @param inputChanged the request that has this copy has another input than the original's descendant at its site
  * @param dueMillis {@code originalMillis} plus the delays that lead to the request that has this copy; 0 without any

@@ -16,6 +16,8 @@ import dev.untaint.core.record.OrderedWrite;
  * @param unpositionedMillis the last time of the restored writes that have no position, by original
  * @param scheduledMillis the last scheduled time of the restored writes, by original
  * @param orderedPosition the last position of the restored writes that repeat an {@link OrderedWrite}
+ * @param logPosition the last log position of the restored writes, by the epoch of their repair
+ * @param replacedPosition the last log position of the restored writes that they replace, or their own, by original
  */
 public record FieldWrites(
         long term,
@@ -27,7 +29,9 @@ public record FieldWrites(
         Maximum restoredMillis,
         Maximum unpositionedMillis,
         Maximum scheduledMillis,
-        long orderedPosition) {
+        long orderedPosition,
+        Maximum logPosition,
+        Maximum replacedPosition) {
     /** Stands for the fields that a {@link KeyWrites} has evicted. */
     static final long ANY_FIELD = 0;
 
@@ -64,10 +68,14 @@ public record FieldWrites(
                 Maximum.NONE,
                 Maximum.NONE,
                 Maximum.NONE,
-                0);
+                0,
+                Maximum.NONE,
+                Maximum.NONE);
     }
 
-    static FieldWrites createRestored(long term, String kind, WriteOrigin origin, long orderedPosition) {
+    static FieldWrites createRestored(
+            long term, String kind, WriteOrigin origin, long orderedPosition, long logPosition) {
+        long replacedPosition = origin.lastReplacedPosition() > 0 ? origin.lastReplacedPosition() : logPosition;
         return new FieldWrites(
                 term,
                 kind,
@@ -78,7 +86,9 @@ public record FieldWrites(
                 new Maximum(origin.lastMillis(), origin.epoch(), 0),
                 origin.position() > 0 ? Maximum.NONE : new Maximum(origin.lastMillis(), origin.originalId(), 0),
                 new Maximum(origin.scheduledMillis(), origin.originalId(), 0),
-                orderedPosition);
+                orderedPosition,
+                new Maximum(logPosition, origin.epoch(), 0),
+                new Maximum(replacedPosition, origin.originalId(), 0));
     }
 
     static String getKind(Op.Write write) {
@@ -112,7 +122,9 @@ public record FieldWrites(
                 restoredMillis,
                 unpositionedMillis,
                 scheduledMillis,
-                orderedPosition);
+                orderedPosition,
+                logPosition,
+                replacedPosition);
     }
 
     FieldWrites merge(FieldWrites other) {
@@ -126,7 +138,9 @@ public record FieldWrites(
                 restoredMillis.merge(other.restoredMillis),
                 unpositionedMillis.merge(other.unpositionedMillis),
                 scheduledMillis.merge(other.scheduledMillis),
-                Math.max(orderedPosition, other.orderedPosition));
+                Math.max(orderedPosition, other.orderedPosition),
+                logPosition.merge(other.logPosition),
+                replacedPosition.merge(other.replacedPosition));
     }
 
     /** Returns whether one of the writes follows {@code origin}. In the same millisecond, only a live write does. */
@@ -134,10 +148,16 @@ public record FieldWrites(
         long originalId = origin.originalId();
         long originMillis = origin.timeMillis();
         if (origin.position() > 0) {
-            // Two writes of one tree share a position only if one has none of its own, so their order is unknown.
+            // Two writes of one tree share a position only if one has none of its own.
+            long otherStepPosition = stepPosition.getValueExcluding(originalId);
             return Math.max(position, restoredPosition.getValueExcluding(origin.treeId())) > origin.position()
-                    || stepPosition.getValueExcluding(originalId) >= origin.position()
+                    || otherStepPosition > origin.position()
+                    || (otherStepPosition == origin.position() && !precedesReplacedWrite(origin))
                     || unpositionedMillis.getValueExcluding(originalId) > originMillis;
+        }
+        // Times cannot order the writes of one tree, but the run that origin replaces has done so.
+        if (origin.firstReplacedPosition() > 0 && findLastRunPosition(origin) > 0) {
+            return timeMillis >= originMillis || !precedesReplacedWrite(origin);
         }
         // Within one repair, a write that ran preceded each dropped request, however long that was overdue. So a
         // later time alone does not make it the later write.
@@ -146,5 +166,17 @@ public record FieldWrites(
                 || unpositionedMillis.getValueExcluding(originalId) > originMillis + SEND_JITTER_MILLIS
                 || (restoredMillis.value() > originMillis
                         && scheduledMillis.getValueExcluding(originalId) > origin.scheduledMillis());
+    }
+
+    /** Returns whether the restored writes are known to have run before the one that {@code origin} replaces. */
+    private boolean precedesReplacedWrite(WriteOrigin origin) {
+        long runPosition = findLastRunPosition(origin);
+        return runPosition > 0 && runPosition < origin.firstReplacedPosition();
+    }
+
+    /** A write with the epoch of {@code origin} counts at the one that it replaces: one repair undid both. */
+    private long findLastRunPosition(WriteOrigin origin) {
+        return Math.max(
+                logPosition.getValueExcluding(origin.epoch()), replacedPosition.getValueExcluding(origin.originalId()));
     }
 }

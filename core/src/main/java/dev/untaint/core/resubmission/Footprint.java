@@ -12,12 +12,13 @@ import org.jspecify.annotations.Nullable;
  * @param sender the request that sent it, if that happened in this group
  * @param start present if its first step is in this group
  * @param keyPositions at most {@link #MAX_KEYS}; writes to further keys are ordered by time
- * @param lastPositions that of its last write to each field, as {@code writePositions} has that of its first
+ * @param lastPositions that of its last write to each field, as {@code writePositions} has that of its first,
+ *     followed by its {@link RestoredPositions}
  * @param nonCommutingWrites for each field, the surviving writes that do not commute with one of its own
  * @param pairableChildren its children, except those of a rerun that had no counterpart. Their sites and
  *     starts are not filled in.
  * @param stepWrites its first {@link TreeWrites#MAX_ORDERED_WRITES} writes, unless it is a rerun
- * @param stepReads its first {@link TreeReads#MAX_ORDERED_READS} reads, unless it is a rerun
+ * @param stepReads its first {@link #MAX_ENTRIES} reads, unless it is a rerun
  * @param parallelCalls the first {@link #MAX_ENTRIES} steps that made several calls
  * @param tooLarge it exceeds {@link #MAX_ENTRIES}, so the lists are empty
  */

@@ -28,6 +28,7 @@ final class FootprintBuilder {
     private final LongArrayList childIds = new LongArrayList();
     private final Map<Long, Rerun.PriorPosition> positionsByField = new LinkedHashMap<>();
     private final Map<Long, Rerun.PriorPosition> lastPositionsByField = new LinkedHashMap<>();
+    private final RestoredPositions restoredPositions = new RestoredPositions();
     private final Set<FieldWrites> nonCommutingWrites = new LinkedHashSet<>();
     private final List<Rerun.PriorDescendant> pairableChildren = new ArrayList<>();
     private final Map<Long, Rerun.PriorPosition> positionsByKey = new LinkedHashMap<>();
@@ -39,6 +40,7 @@ final class FootprintBuilder {
     private final EffectFootprintBuilder effects;
     private @Nullable RequestInfo sender;
     private Footprint.@Nullable Start start;
+    private boolean hasSteps;
 
     FootprintBuilder(
             SurvivorHistory history,
@@ -82,14 +84,18 @@ final class FootprintBuilder {
         }
         addCalls(step);
         long keyTerm = Terms.ofKey(service, step.key());
-        positionsByKey.putIfAbsent(keyTerm, new Rerun.PriorPosition(keyTerm, position, step.timeMillis()));
+        hasSteps = true;
+        Rerun.PriorPosition keyPosition = findOriginalPosition(step, keyTerm, keyTerm, position);
+        if (keyPosition != null) {
+            positionsByKey.putIfAbsent(keyTerm, keyPosition);
+        }
         for (Op op : step.ops()) {
             if (op instanceof Op.Write write) {
                 addWrite(service, step, position, write, traits);
             } else if (op instanceof Op.Send send) {
                 addChild(step.request().createChild(send.childId()), send);
                 sendSteps.add(new Footprint.SendStep(send.childId(), createStepPoint(step)));
-            } else if (step.request().rerun() == null && stepReads.size() < TreeReads.MAX_ORDERED_READS) {
+            } else if (step.request().rerun() == null && stepReads.size() < Footprint.MAX_ENTRIES) {
                 TreeReads.findReadTerm(keyTerm, op)
                         .ifPresent(term -> stepReads.add(new Footprint.StepRead(
                                 TreeWrites.computeCallDigest(keyTerm, step.handler(), step.callPath()),
@@ -100,6 +106,27 @@ final class FootprintBuilder {
             }
         }
         effects.addStep(service, step);
+    }
+
+    /**
+     * Returns the position at which the access of {@code step} to the field or key {@code term} counts, or null if it
+     * counts by time. A restored step counts where its {@link WriteOrigin} did, not at its log {@code position}.
+     */
+    private static Rerun.@Nullable PriorPosition findOriginalPosition(
+            StreamRecord.Step step, long keyTerm, long term, long position) {
+        Rerun rerun = step.request().rerun();
+        Rerun.PriorPosition inherited = rerun == null ? null : rerun.findPosition(term);
+        if (inherited != null) {
+            return inherited;
+        }
+        // An unstarted delayed request ignores the result, but the ordinary periods that follow it do not.
+        if (rerun == null || rerun.isUnstartedDelayedRequest()) {
+            return new Rerun.PriorPosition(term, position, step.timeMillis());
+        }
+        Rerun.PriorPosition keyPosition = rerun.findPosition(keyTerm);
+        return keyPosition == null
+                ? null
+                : new Rerun.PriorPosition(term, keyPosition.position(), keyPosition.timeMillis());
     }
 
     private static Footprint.StepPoint createStepPoint(StreamRecord.Step step) {
@@ -137,12 +164,15 @@ final class FootprintBuilder {
     private void addWrite(String service, StreamRecord.Step step, long position, Op.Write write, ServiceTraits traits) {
         long term = Terms.ofField(service, step.key(), write.field());
         Rerun rerun = step.request().rerun();
-        Rerun.PriorPosition inherited = rerun == null ? null : rerun.findPosition(term);
-        Rerun.PriorPosition first =
-                inherited != null ? inherited : new Rerun.PriorPosition(term, position, step.timeMillis());
-        positionsByField.merge(term, first, Rerun.PriorPosition::selectEarlier);
-        lastPositionsByField.merge(
-                term, rerun == null ? first : rerun.findLastPosition(first), Rerun.PriorPosition::selectLater);
+        Rerun.PriorPosition first = findOriginalPosition(step, Terms.ofKey(service, step.key()), term, position);
+        if (first != null) {
+            positionsByField.merge(term, first, Rerun.PriorPosition::selectEarlier);
+            lastPositionsByField.merge(
+                    term, rerun == null ? first : rerun.findLastPosition(first), Rerun.PriorPosition::selectLater);
+        }
+        if (rerun != null) {
+            restoredPositions.addWrite(term, position);
+        }
         if (rerun == null && stepWrites.size() < TreeWrites.MAX_ORDERED_WRITES) {
             stepWrites.add(new Footprint.StepWrite(
                     TreeWrites.computeCallDigest(Terms.ofKey(service, step.key()), step.handler(), step.callPath()),
@@ -162,11 +192,12 @@ final class FootprintBuilder {
     }
 
     private boolean isTooLarge() {
-        return childIds.size() + positionsByField.size() + effects.getEffectCount() > Footprint.MAX_ENTRIES;
+        int fieldCount = Math.max(positionsByField.size(), restoredPositions.getFieldCount());
+        return childIds.size() + fieldCount + effects.getEffectCount() > Footprint.MAX_ENTRIES;
     }
 
     boolean isEmpty() {
-        return sender == null && positionsByKey.isEmpty() && effects.getEffectCount() == 0;
+        return sender == null && !hasSteps && effects.getEffectCount() == 0;
     }
 
     Footprint build() {
@@ -196,7 +227,7 @@ final class FootprintBuilder {
                 Footprint.listPositions(positionsByField, Footprint.MAX_ENTRIES),
                 Footprint.listPositions(positionsByKey, Footprint.MAX_KEYS),
                 effects.build(),
-                Footprint.listPositions(lastPositionsByField, Footprint.MAX_ENTRIES),
+                restoredPositions.appendEntries(Footprint.listPositions(lastPositionsByField, Footprint.MAX_ENTRIES)),
                 List.copyOf(nonCommutingWrites),
                 pairableChildren,
                 List.copyOf(stepWrites),

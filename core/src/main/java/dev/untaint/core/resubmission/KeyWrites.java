@@ -88,7 +88,11 @@ public final class KeyWrites {
                         rerun == null
                                 ? FieldWrites.createLive(term, kind, position, step.timeMillis())
                                 : FieldWrites.createRestored(
-                                        term, kind, findOrigin(rerun, term), findOrderedPosition(ordered, term)));
+                                        term,
+                                        kind,
+                                        findOrigin(rerun, term),
+                                        findOrderedPosition(ordered, term),
+                                        position));
             }
         }
     }
@@ -191,6 +195,6 @@ public final class KeyWrites {
 
     private WriteOrigin findOrigin(Rerun rerun, long term) {
         Rerun.PriorPosition prior = rerun.findPosition(term);
-        return WriteOrigin.create(rerun, prior != null ? prior : rerun.findPosition(keyTerm));
+        return WriteOrigin.create(rerun, term, prior != null ? prior : rerun.findPosition(keyTerm));
     }
 }

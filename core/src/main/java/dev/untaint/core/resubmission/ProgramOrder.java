@@ -22,6 +22,11 @@ final class ProgramOrder {
         }
     }
 
+    /** Returns whether the tree has a child request or parallel calls. */
+    boolean hasConcurrency() {
+        return !sendersByChild.isEmpty() || !parallelCallsByRequest.isEmpty();
+    }
+
     /** Returns {@code step} of {@code requestId}, and the step of each ancestor whose send led to it, by request. */
     Map<Long, Footprint.StepPoint> collectCauses(long requestId, Footprint.StepPoint step) {
         Map<Long, Footprint.StepPoint> causes = new HashMap<>();

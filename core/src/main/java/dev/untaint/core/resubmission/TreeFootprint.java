@@ -34,6 +34,7 @@ public final class TreeFootprint {
     private final Map<Long, Footprint.Start> startsByDescendant = new LinkedHashMap<>();
 
     private final List<Rerun.PriorDescendant> pairableDescendants = new ArrayList<>();
+    private final RestoredPositions restoredPositions = new RestoredPositions();
     private final TreeWrites writes = new TreeWrites();
     private final TreeEffects effects = new TreeEffects();
     private final Set<Long> descendantIds = new LinkedHashSet<>();
@@ -77,13 +78,15 @@ public final class TreeFootprint {
         effects.addFootprint(footprint.requestId(), footprint.outputs());
         Arrays.stream(footprint.childIds()).forEach(descendantIds::add);
         addLastPositions(footprint.lastPositions());
+        footprint.lastPositions().stream().filter(RestoredPositions::isEntry).forEach(restoredPositions::addEntry);
         nonCommutingWritesByRequest
                 .computeIfAbsent(footprint.requestId(), _ -> new HashSet<>())
                 .addAll(footprint.nonCommutingWrites());
         writes.addFootprint(footprint);
         pairableDescendants.addAll(footprint.pairableChildren());
+        int fieldCount = Math.max(writePositions.size(), restoredPositions.getFieldCount());
         tooLarge = footprint.tooLarge()
-                || writePositions.size() + effects.getEffectCount() + descendantIds.size() > Footprint.MAX_ENTRIES;
+                || fieldCount + effects.getEffectCount() + descendantIds.size() > Footprint.MAX_ENTRIES;
         return tooLarge ? new long[0] : footprint.childIds();
     }
 
@@ -103,7 +106,9 @@ public final class TreeFootprint {
     }
 
     private void addLastPositions(List<Rerun.PriorPosition> positions) {
-        positions.forEach(prior -> lastPositions.merge(prior.term(), prior, Rerun.PriorPosition::selectLater));
+        positions.stream()
+                .filter(prior -> !RestoredPositions.isEntry(prior))
+                .forEach(prior -> lastPositions.merge(prior.term(), prior, Rerun.PriorPosition::selectLater));
     }
 
     /** Returns the longest delay among the descendants that started. */
@@ -148,7 +153,8 @@ public final class TreeFootprint {
         return nonCommutingWritesByRequest.entrySet().stream().anyMatch(request -> {
             Rerun rerun = rerunsByRequest.getOrDefault(request.getKey(), rootRerun);
             return request.getValue().stream()
-                    .anyMatch(other -> other.isAfter(WriteOrigin.create(rerun, rerun.findPosition(other.term()))));
+                    .anyMatch(other ->
+                            other.isAfter(WriteOrigin.create(rerun, other.term(), rerun.findPosition(other.term()))));
         });
     }
 
@@ -213,7 +219,8 @@ public final class TreeFootprint {
                 effects.listDescendantSites(),
                 effects.findRequestSite(rootId),
                 List.of(),
-                Footprint.listPositions(laterPositions, Footprint.MAX_ENTRIES + Footprint.MAX_KEYS),
+                restoredPositions.appendEntries(
+                        Footprint.listPositions(laterPositions, Footprint.MAX_ENTRIES + Footprint.MAX_KEYS)),
                 listDescendants(start),
                 false,
                 earlier == null ? 0 : earlier.dueMillis(),

@@ -25,6 +25,7 @@ public final class TreeReads {
     private final Map<Long, List<Entry>> entriesByTerm = new HashMap<>();
     private final ProgramOrder programOrder;
     private int readCount;
+    private boolean hasFullFootprint;
 
     TreeReads(ProgramOrder programOrder) {
         this.programOrder = programOrder;
@@ -41,7 +42,13 @@ public final class TreeReads {
         };
     }
 
+    /** Returns whether a limit may have dropped a read. */
+    boolean hasOverflowed() {
+        return hasFullFootprint || readCount > MAX_READS;
+    }
+
     void addFootprint(Footprint footprint) {
+        hasFullFootprint |= footprint.stepReads().size() >= Footprint.MAX_ENTRIES;
         for (Footprint.StepRead read : footprint.stepReads()) {
             if (readCount++ < MAX_READS) {
                 entriesByTerm

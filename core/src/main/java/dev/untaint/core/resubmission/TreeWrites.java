@@ -26,7 +26,7 @@ final class TreeWrites {
         /** Returns a copy in which the races of reads have only predecessors of the requests at {@code sites}. */
         Order restrictToRequests(Set<Long> sites) {
             List<OrderedRead> ownReads = reads.stream()
-                    .filter(read -> sites.contains(read.requestSite()))
+                    .filter(read -> sites.contains(read.requestSite()) || read.equals(OrderedRead.OVERFLOW))
                     .map(read ->
                             read.withPreviousPosition(findLastPosition(sites, read.term(), read.previousPosition())))
                     .toList();
@@ -85,6 +85,9 @@ final class TreeWrites {
             for (List<Entry> entries : fields.getOrDefault(dependsOnOrder, List.of())) {
                 addField(order, entries, dependsOnOrder, findRequestSite);
             }
+        }
+        if (reads.hasOverflowed() && writeCount > 0 && programOrder.hasConcurrency()) {
+            order.reads.add(OrderedRead.OVERFLOW);
         }
         return order;
     }

@@ -19,6 +19,7 @@ public final class RunEffects {
     private final List<Entry> entries = new ArrayList<>();
     private final Map<Long, Boolean> consumedById = new HashMap<>();
     private final Set<Long> replacedIds = new HashSet<>();
+    private final Map<Long, Set<Long>> consumerIdsByEffect = new HashMap<>();
 
     private RunEffects(Store store, KeyedRun run, byte[] prefix, Predicate<String> keyFilter) {
         List<Map.Entry<byte[], KeyedEffect>> rows = new ArrayList<>();
@@ -29,6 +30,11 @@ public final class RunEffects {
             long id = JournalLayout.parseEffectId(row.getKey());
             long runId = JournalLayout.parseRunId(row.getKey());
             if (effect.isPairing()) {
+                if (runId != run.requestId() && effect.getConsumerRunId() == run.requestId()) {
+                    consumerIdsByEffect
+                            .computeIfAbsent(id, _ -> new HashSet<>())
+                            .add(runId);
+                }
                 // The entry of a resubmitted descendant has that request's id in place of the run's.
                 if (runId == run.requestId() || effect.getConsumerRunId() == run.requestId()) {
                     consumedById.merge(id, effect.getConsumerRunId() != Ids.NONE, Boolean::logicalOr);
@@ -65,6 +71,11 @@ public final class RunEffects {
     /** Returns the effects that the run has paired, and whether it has consumed them. */
     public Map<Long, Boolean> getConsumedById() {
         return consumedById;
+    }
+
+    /** Returns the resubmitted requests of the run that have consumed the effect, including undone ones. */
+    public Set<Long> getResubmittedConsumerIds(long effectId) {
+        return consumerIdsByEffect.getOrDefault(effectId, Set.of());
     }
 
     /** Returns whether the effect is attempted, and the run has not consumed it. */

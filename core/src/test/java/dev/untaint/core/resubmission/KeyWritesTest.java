@@ -68,16 +68,16 @@ class KeyWritesTest {
     }
 
     private static FieldWrites createRestored(WriteOrigin origin) {
-        return FieldWrites.createRestored(1, "put", origin, 0);
+        return FieldWrites.createRestored(1, "put", origin, 0, 1);
     }
 
     private static WriteOrigin createTimerOrigin(long originalId, long scheduledMillis, long dueMillis) {
-        return new WriteOrigin(1, originalId, originalId, 0, dueMillis, 0, dueMillis, scheduledMillis);
+        return new WriteOrigin(1, originalId, originalId, 0, dueMillis, 0, dueMillis, scheduledMillis, 0, 0);
     }
 
     private boolean hasConflict(String field, long position) {
         return writes.streamNonCommuting(new Op.Put(field, Value.ABSENT, Value.ABSENT), ServiceTraits.EMPTY)
                 .anyMatch(last ->
-                        last.isAfter(new WriteOrigin(1, 1, 1, position, position, position, position, position)));
+                        last.isAfter(new WriteOrigin(1, 1, 1, position, position, position, position, position, 0, 0)));
     }
 }

@@ -15,6 +15,7 @@ import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.store.KeyedEffect;
 import dev.untaint.core.store.RunEffects;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -184,10 +185,19 @@ final class EmitPairing {
         effects.addAll(
                 0,
                 entriesById.values().stream()
+                        .sorted(Comparator.comparing(entry -> !hasCurrentConsumer(rerun, stored, entry.id())))
                         .map(entry -> convertEntry(entry)
                                 .withSite(0, mayHaveRepeated || stored.isUnrepeated(entry) ? scope : 0))
                         .toList());
         return effects;
+    }
+
+    /** Returns whether a resubmitted request that {@code rerun} does not replace has consumed the effect. */
+    private static boolean hasCurrentConsumer(Rerun rerun, RunEffects stored, long effectId) {
+        return stored.getResubmittedConsumerIds(effectId).stream()
+                .anyMatch(id -> id != rerun.originalId()
+                        && !rerun.earlierIds().contains(id)
+                        && !rerun.descendantIds().contains(id));
     }
 
     /** Omits each cancelled effect in whose place a later run may have attempted another on this key. */

@@ -62,10 +62,11 @@ final class ReadOrder {
      * commuting write.
      */
     private boolean hasRepeatedWrite(KeyWrites keyWrites, long term, long position) {
-        return position == 0
-                || streamWritesFrom(term, position)
-                        .anyMatch(write -> keyWrites.isLastRestoredWrite(write)
-                                || guards.hasRepeatedStep(rerun, write.stepSite()));
+        return position == 0 || streamWritesFrom(term, position).anyMatch(write -> isRepeated(keyWrites, write));
+    }
+
+    private boolean isRepeated(KeyWrites keyWrites, OrderedWrite write) {
+        return keyWrites.isLastRestoredWrite(write) || guards.hasRepeatedStep(rerun, write.stepSite());
     }
 
     /** Returns whether {@code op} reads a field with a race that the step did not access in the first run. */
@@ -78,17 +79,17 @@ final class ReadOrder {
     }
 
     /** Returns whether {@code op} repeats a read after a write that followed it. Only the next write waits for it. */
-    boolean followsLaterWrite(long keyTerm, Op op) {
+    boolean followsLaterWrite(KeyWrites keyWrites, long keyTerm, Op op) {
         return TreeReads.findReadTerm(keyTerm, op).stream()
                 .anyMatch(term -> ownReads.stream()
                         .filter(read -> read.nextPosition() > 0 && (read.term() == term || read.keyTerm() == term))
-                        .anyMatch(this::hasRepeatedLaterWrite));
+                        .anyMatch(read -> hasRepeatedLaterWrite(keyWrites, read)));
     }
 
     /** The next write lists itself if it precedes the read. */
-    private boolean hasRepeatedLaterWrite(OrderedRead read) {
+    private boolean hasRepeatedLaterWrite(KeyWrites keyWrites, OrderedRead read) {
         return streamWritesFrom(read.term(), read.nextPosition())
-                        .filter(write -> guards.hasRepeatedStep(rerun, write.stepSite()))
+                        .filter(write -> isRepeated(keyWrites, write))
                         .mapToLong(OrderedWrite::position)
                         .min()
                         .orElse(0)

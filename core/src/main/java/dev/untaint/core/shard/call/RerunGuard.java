@@ -4,6 +4,7 @@ import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.Op;
+import dev.untaint.core.record.OrderedRead;
 import dev.untaint.core.record.OrderedWrite;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
@@ -116,7 +117,8 @@ final class RerunGuard {
             orderDeadlineMillis = NO_WAIT;
             hasUnlistedTimeout = true;
             guards.readOrderBackoffEndMillis = nowMillis + ORDER_BACKOFF_MILLIS;
-            if (!hasPreviousWrites) {
+            // The previous write may itself be waiting for a read. That is no evidence of omitted writes.
+            if (!hasPreviousWrites && (!awaitsReadOrder || rerun.orderedReads().isEmpty())) {
                 guards.orderBackoffEndMillis = guards.readOrderBackoffEndMillis;
             }
             return false;
@@ -219,18 +221,25 @@ final class RerunGuard {
         if (readOrder != null) {
             long keyTerm = Terms.ofKey(context.info.service(), call.key);
             for (Op op : ops) {
-                if (readOrder.hasUnknownOrder(keyTerm, op) || readOrder.followsLaterWrite(keyTerm, op)) {
+                if (readOrder.hasUnknownOrder(keyTerm, op) || readOrder.followsLaterWrite(keyWrites, keyTerm, op)) {
                     addRecord(WithheldKind.REORDERED_WRITE, op instanceof Op.FieldOp read ? read.field() : "");
                 }
             }
             readOrder.onStepEnded();
         }
-        if ((hasUnlistedTimeout || violatesReadOrder) && withheld.isEmpty()) {
+        if ((hasUnlistedTimeout || violatesReadOrder || startsTreeWithUnknownReads()) && withheld.isEmpty()) {
             addRecord(WithheldKind.REORDERED_WRITE, "");
         }
         hasUnlistedTimeout = false;
         List<StreamRecord.Withheld> records = List.copyOf(withheld);
         withheld.clear();
         return records;
+    }
+
+    private boolean startsTreeWithUnknownReads() {
+        return orderedStepIndex == 0
+                && call.path.isEmpty()
+                && call.request.id() == rerun.requestId()
+                && rerun.orderedReads().contains(OrderedRead.OVERFLOW);
     }
 }
