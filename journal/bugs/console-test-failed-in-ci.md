@@ -12,4 +12,4 @@ for a modal dialog to close, so it could type into an inert field. Also, the Lif
 
 **Cost.** None.
 
-**Tests.** None reproduces the failure.
+**Tests.** None reproduces the failure. A later failure of the same suite, on an idle machine, had [a cause](button-keeps-earlier-action.md) that is fixed and tested. It may have been the same one.
