@@ -15,17 +15,10 @@ that has a recorded shape [at the same path](repair-takes-shape-of-another-class
 - A forged `set` that writes an equal value with another version's members counts as a change, since no shard evaluates it.
 - A class keeps its present members if its shape is not among the 32 outermost ones, if `@JsonInclude` or `@JsonUnwrapped` varies its names, or if another class in the value has the same names.
   If the other class has its earlier names, they are used only if the input has such an object. The search covers about 1,024 subsets of a class's members, and all suffixes.
-- A class also keeps its present members if it has lost a member too, if a list element has both it and a removed member, or if its path is not among the 32 outermost ones and the input has no such object.
+- A class also keeps its present members if it has lost a member too, if a list element has both it and a removed member, or if [none of its paths is recorded](map-entries-exhaust-qualified-shapes.md) and the input has no such object.
 - If the recorded result has no object of a class, the input's members are used, even for an operation from after the deployment.
 
-Model-written tests found three more cases in which a repair reassigns seats, and ends as `done` without a warning. They also fail on `3b0d6be5`. They have no test, no fix was attempted, and the causes are from reading the code.
-
-- Seats are sold during a temporary rollback from `Seat(number, note)` to `Seat(number)`. The earlier version sorts the set without `note`, which `UnknownMembers.copy` then inserts. So the recorded result has the later shape in the earlier order.
-  An untried suggestion: sort sets after inserting unknown members.
-- `Seat(number, legacy)` only loses `legacy`, with `@JsonIgnoreProperties`. Here too, the set is sorted before the unknown member is inserted.
-- `Row(number, note)` gains `label`, and `Seat(number)` gains `note`. `omitFrom` removes recorded and input shapes without their paths, so the earlier shape of `Row` counts as the present one of `Seat`.
-
-[A map with many objects](map-entries-exhaust-qualified-shapes.md) has the same result.
+In these cases, a set with the recorded elements still [gets its recorded order](repair-sorts-set-by-other-members.md).
 
 **Cost.** Up to 64 hashes for each operation in a feed or an evaluation, which changes protocol 6 and no stored format. The tracer and the shard scan each result once. An earlier version's result is decoded and encoded several more times.
 

@@ -7,6 +7,7 @@ import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One change to what a shard must do when a repair commits. A shard applies the items of a feed in order. */
@@ -65,7 +66,7 @@ public sealed interface FeedItem {
      * A service-defined operation, or an add that follows one.
      *
      * @param usesStoredOrder that of its record
-     * @param resultShapes the {@link ObjectShapes} of its recorded result
+     * @param resultShapes what {@link #listResultShapes} returns for its recorded result
      */
     record OperationCall(String operation, Value argument, boolean usesStoredOrder, List<Long> resultShapes) {
         /** No service can give an operation this name. */
@@ -73,6 +74,14 @@ public sealed interface FeedItem {
 
         public OperationCall(String operation, Value argument) {
             this(operation, argument, true, List.of());
+        }
+
+        /** Returns the {@link ObjectShapes} of {@code result}, followed by its {@link ArrayDigests}. */
+        public static List<Long> listResultShapes(Value result) {
+            return result instanceof Value.Bytes(byte[] json)
+                    ? Stream.concat(ObjectShapes.listShapes(result).stream(), ArrayDigests.listDigests(json).stream())
+                            .toList()
+                    : List.of();
         }
 
         public static OperationCall createAdd(long delta) {

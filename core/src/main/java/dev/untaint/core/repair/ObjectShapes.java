@@ -38,6 +38,9 @@ public final class ObjectShapes {
     private final int[] depths = new int[MAX_SHAPE_COUNT];
     private int shapeCount;
 
+    /** The qualified shapes of the first and last occurrence of each shape. Map keys cannot displace these. */
+    private final long[] reservedShapes = new long[2 * MAX_SHAPE_COUNT];
+
     private ObjectShapes() {}
 
     /**
@@ -51,11 +54,14 @@ public final class ObjectShapes {
         var unqualified = new ObjectShapes();
         var qualified = new ObjectShapes();
         scanObjects(json, (occurrence, depth) -> {
-            unqualified.addShape(occurrence.shape, depth);
-            qualified.addShape(occurrence.computeQualifiedShape(), depth);
+            unqualified.addShape(occurrence.shape, occurrence, depth);
+            qualified.addShape(occurrence.computeQualifiedShape(), occurrence, depth);
         });
-        return Stream.of(unqualified, qualified)
-                .flatMapToLong(table -> Arrays.stream(table.shapes, 0, table.shapeCount))
+        return Stream.of(
+                        Arrays.stream(unqualified.shapes, 0, unqualified.shapeCount),
+                        Arrays.stream(qualified.shapes, 0, qualified.shapeCount),
+                        Arrays.stream(unqualified.reservedShapes, 0, 2 * unqualified.shapeCount))
+                .flatMapToLong(stream -> stream)
                 .boxed()
                 .distinct()
                 .toList();
@@ -77,7 +83,7 @@ public final class ObjectShapes {
                 .sum();
     }
 
-    private static boolean isContainer(byte[] json) {
+    static boolean isContainer(byte[] json) {
         return json.length > 0 && (json[0] == '{' || json[0] == '[');
     }
 
@@ -98,10 +104,8 @@ public final class ObjectShapes {
                 }
                 depth--;
             } else if (json[index] == '"') {
-                int start = ++index;
-                while (index < json.length && json[index] != '"') {
-                    index += json[index] == '\\' ? 2 : 1;
-                }
+                int start = index + 1;
+                index = findClosingQuote(json, start);
                 if (isTracked && index + 1 < json.length && json[index + 1] == ':') {
                     long nameHash = hashName(json, start, index);
                     openShapes[depth] += nameHash;
@@ -112,11 +116,12 @@ public final class ObjectShapes {
         }
     }
 
-    private void addShape(long shape, int depth) {
+    private void addShape(long shape, Occurrence occurrence, int depth) {
         int deepestIndex = 0;
         for (int index = 0; index < shapeCount; index++) {
             if (shapes[index] == shape) {
                 depths[index] = Math.min(depths[index], depth);
+                reservedShapes[2 * index + 1] = occurrence.computeQualifiedShape();
                 return;
             }
             deepestIndex = depths[index] >= depths[deepestIndex] ? index : deepestIndex;
@@ -125,10 +130,20 @@ public final class ObjectShapes {
             int index = shapeCount < MAX_SHAPE_COUNT ? shapeCount++ : deepestIndex;
             shapes[index] = shape;
             depths[index] = depth;
+            Arrays.fill(reservedShapes, 2 * index, 2 * index + 2, occurrence.computeQualifiedShape());
         }
     }
 
-    private static long hashName(byte[] bytes, int start, int end) {
+    /** Returns {@code json.length} or more if the string that continues at {@code start} does not end. */
+    static int findClosingQuote(byte[] json, int start) {
+        int index = start;
+        while (index < json.length && json[index] != '"') {
+            index += json[index] == '\\' ? 2 : 1;
+        }
+        return index;
+    }
+
+    static long hashName(byte[] bytes, int start, int end) {
         long hash = 1;
         for (int index = start; index < end; index++) {
             hash = 257 * hash + bytes[index];

@@ -41,9 +41,9 @@ public interface ServiceCode extends Operations {
 
     /**
      * Returns {@code result} of {@link #reapplyOperation} without the members that its types have gained since the
-     * operation was recorded, provided that it reads back the same.
+     * operation was recorded, and with the recorded order of unchanged sets, provided that it reads back the same.
      *
-     * @param recordedShapes the shapes of the JSON objects in the operation's recorded result
+     * @param recordedShapes the object shapes and array digests of the operation's recorded result
      */
     default Value omitAddedMembers(String name, Value current, Value result, List<Long> recordedShapes) {
         return result;

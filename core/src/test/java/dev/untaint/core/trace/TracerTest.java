@@ -13,6 +13,7 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.ArrayDigests;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.ObjectShapes;
@@ -205,7 +206,10 @@ class TracerTest {
                         .operations()
                         .getFirst()
                         .resultShapes())
-                .hasSize(3)
+                .hasSize(4)
+                .endsWith(ArrayDigests.listArrays(((Value.Bytes) result).value())
+                        .getFirst()
+                        .computeDigest())
                 .containsAll(ObjectShapes.listOccurrences(result).stream()
                         .map(ObjectShapes.Occurrence::computeQualifiedShape)
                         .toList())

@@ -19,6 +19,7 @@ import dev.untaint.runtime.json.AddedMembers;
 import dev.untaint.runtime.json.EarlierMapping;
 import dev.untaint.runtime.json.InputJson;
 import dev.untaint.runtime.json.JsonCodec;
+import dev.untaint.runtime.json.RecordedSetOrder;
 import dev.untaint.transport.NodeEventLoop;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -187,7 +188,10 @@ public final class ServiceHost implements ServiceCode {
         ValueType<?> type =
                 Objects.requireNonNull(service.operations().get(name)).valueType();
         return type.encoding() == ValueType.Encoding.JSON && result instanceof Value.Bytes json
-                ? AddedMembers.omitFrom(json, current, recordedShapes, type.javaType())
+                ? RecordedSetOrder.restoreOrder(
+                        AddedMembers.omitFrom(json, current, recordedShapes, type.javaType()),
+                        recordedShapes,
+                        type.javaType())
                 : result;
     }
 

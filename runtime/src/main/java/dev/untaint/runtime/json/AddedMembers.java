@@ -5,6 +5,7 @@ import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.ObjectShapes;
 import dev.untaint.core.repair.ObjectShapes.Occurrence;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -57,8 +58,11 @@ public final class AddedMembers {
         }
         newShapes.removeAll(ObjectShapes.listShapes(input)); // An earlier version keeps the input's members too.
         try {
+            Set<Occurrence> resultObjects = ObjectShapes.listOccurrences(result);
             List<StoredClass> classes = STORED_CLASSES.get(type).stream()
-                    .filter(stored -> newShapes.contains(stored.shape))
+                    .filter(stored -> newShapes.contains(stored.shape)
+                            || (hasOnlyEarlierShapes(stored, resultObjects, recordedShapes)
+                                    && !hasPresentShape(stored, input, type)))
                     .toList();
             if (classes.isEmpty()) {
                 return result;
@@ -85,6 +89,35 @@ public final class AddedMembers {
         }
     }
 
+    /** Returns whether the recorded result has an earlier but not the present shape at the paths of {@code stored}. */
+    private static boolean hasOnlyEarlierShapes(
+            StoredClass stored, Set<Occurrence> resultObjects, List<Long> recordedShapes) {
+        return streamRecordedObjects(stored, resultObjects, recordedShapes)
+                        .noneMatch(object -> object.shape() == stored.shape)
+                && streamRecordedObjects(stored, resultObjects, recordedShapes)
+                        .anyMatch(object ->
+                                stored.addedNames.containsKey(object.shape()) && !resultObjects.contains(object));
+    }
+
+    /** An object of another class does not count if that class has gained a member since. */
+    private static boolean hasPresentShape(StoredClass stored, Value input, Class<?> type) {
+        return input instanceof Value.Bytes(byte[] json)
+                && !Collections.disjoint(
+                        listPathHashes(stored, ObjectShapes.listOccurrences(input)),
+                        listPathHashes(stored, listPresentObjects(json, type)));
+    }
+
+    private static Set<Occurrence> listPresentObjects(byte[] json, Class<?> type) {
+        return ObjectShapes.listOccurrences(new Value.Bytes(UnknownMembers.encodeAgain(json, type)));
+    }
+
+    private static Stream<Occurrence> streamRecordedObjects(
+            StoredClass stored, Set<Occurrence> resultObjects, List<Long> recordedShapes) {
+        return listPathHashes(stored, resultObjects).stream()
+                .flatMap(pathHash ->
+                        recordedShapes.stream().map(shape -> Occurrence.fromQualifiedShape(pathHash, shape)));
+    }
+
     /** Returns {@code json} with what {@code result} has beyond {@code knownJson}, or {@code result} if any is lost. */
     private static Value restoreUnknownMembers(Value.Bytes result, byte[] knownJson, byte[] json, Class<?> type) {
         Set<String> lostNames = new HashSet<>();
@@ -101,14 +134,11 @@ public final class AddedMembers {
     private static List<String> findAddedNames(
             StoredClass stored, Value result, Value input, List<Long> recordedShapes, Class<?> type) {
         Set<Occurrence> resultObjects = ObjectShapes.listOccurrences(result);
-        Stream<Occurrence> earlierObjects = listPathHashes(stored, resultObjects).stream()
-                .flatMap(pathHash ->
-                        recordedShapes.stream().map(shape -> Occurrence.fromQualifiedShape(pathHash, shape)))
+        Stream<Occurrence> earlierObjects = streamRecordedObjects(stored, resultObjects, recordedShapes)
                 .filter(object -> stored.addedNames.containsKey(object.shape()) && !resultObjects.contains(object))
                 .filter(object -> STORED_CLASSES.get(type).stream().noneMatch(other -> other.shape == object.shape()));
         if (input instanceof Value.Bytes(byte[] json)) {
-            Set<Occurrence> presentObjects =
-                    ObjectShapes.listOccurrences(new Value.Bytes(UnknownMembers.encodeAgain(json, type)));
+            Set<Occurrence> presentObjects = listPresentObjects(json, type);
             Set<Long> pathHashes = listPathHashes(stored, presentObjects);
             earlierObjects = Stream.concat(
                     earlierObjects,
@@ -130,11 +160,11 @@ public final class AddedMembers {
                 .collect(Collectors.toSet());
     }
 
-    /** Considers the smallest subsets of {@code names} as added, and all suffixes. */
-    private static StoredClass createStoredClass(Class<?> type, List<String> names) {
+    /** Returns about {@code maxCount} of the smallest non-empty subsets of {@code names}, and all suffixes. */
+    static List<List<String>> listSubsets(List<String> names, int maxCount) {
         List<List<String>> subsets = new ArrayList<>();
         names.forEach(name -> subsets.add(List.of(name)));
-        for (int index = 0; index < subsets.size() && subsets.size() < MAX_SUBSET_COUNT; index++) {
+        for (int index = 0; index < subsets.size() && subsets.size() < maxCount; index++) {
             List<String> subset = subsets.get(index);
             for (String name : names.subList(names.lastIndexOf(subset.getLast()) + 1, names.size())) {
                 subsets.add(Stream.concat(subset.stream(), Stream.of(name)).toList());
@@ -143,9 +173,14 @@ public final class AddedMembers {
         for (int index = 1; index < names.size(); index++) {
             subsets.add(names.subList(index, names.size()));
         }
+        return subsets;
+    }
+
+    private static StoredClass createStoredClass(Class<?> type, List<String> names) {
         long shape = ObjectShapes.computeShape(names);
         Map<Long, List<String>> addedNames = new HashMap<>();
-        subsets.forEach(subset -> addedNames.put(shape - ObjectShapes.computeShape(subset), subset));
+        listSubsets(names, MAX_SUBSET_COUNT)
+                .forEach(subset -> addedNames.put(shape - ObjectShapes.computeShape(subset), subset));
         return new StoredClass(type, shape, addedNames);
     }
 

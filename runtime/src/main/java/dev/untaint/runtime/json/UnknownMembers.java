@@ -379,7 +379,7 @@ public final class UnknownMembers {
         return StoredJson.encode(JsonCodec.decode(json, type), type);
     }
 
-    private static JsonNode readTree(byte[] json) {
+    static JsonNode readTree(byte[] json) {
         try (JsonParser parser = new JsonParserDelegate(TREE_READER.createParser(JsonCodec.decodeText(json))) {
             // A BigDecimal keeps all digits, but has no negative zero.
             @Override

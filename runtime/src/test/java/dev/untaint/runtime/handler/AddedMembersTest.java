@@ -14,7 +14,6 @@ import dev.untaint.api.ValueType;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.Evaluation;
 import dev.untaint.core.repair.FeedItem.OperationCall;
-import dev.untaint.core.repair.ObjectShapes;
 import dev.untaint.core.shard.repair.CleanValues;
 import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.transport.NodeEventLoop;
@@ -83,6 +82,10 @@ class AddedMembersTest {
     record Festival(List<Show> shows) {}
 
     record Tour(Set<Seat> free, @Nullable String note) {}
+
+    record Stand(Set<Row> rows, List<Row> queue) {}
+
+    record Circuit(Set<Show> shows) {}
 
     record Survey(
             @Nullable String a,
@@ -249,19 +252,14 @@ class AddedMembersTest {
         String catalog = names.stream()
                 .map(name -> "{'" + name + "':0}")
                 .collect(Collectors.joining(",", "{'counts':[", "],'show':{'free':[{'number':1}]}}"));
-        String season = names.stream()
-                .map(name -> "'" + name + "':{'rate':85,'note':'x','fee':0}")
-                .collect(Collectors.joining(",", "{'terms':{", "},'show':{'free':[{'number':1}]}}"));
         List<Map<String, Long>> counts =
                 names.stream().map(name -> Map.of(name, 0L)).toList();
-        Map<String, Terms> terms = names.stream().collect(Collectors.toMap(name -> name, _ -> new Terms(85, "x", 0)));
         String ticket = "{'price':5,'number':1}";
         String balcony = "{'bench':{'number':1,'note':null},'seat':{'number':1}}";
         String legacySeat = "{'number':1,'legacy':'x'}";
         String festival = "{'shows':[{'free':[{'number':1}],'legacy':'x'}]}";
         return List.of(
                 argumentSet("over 32 shapes", Catalog.class, new Catalog(counts, show), catalog, catalog),
-                argumentSet("over 32 paths", Season.class, new Season(terms, show), "null", season),
                 argumentSet("JsonInclude", Gate.class, new Gate(1, null, null), "{'number':1}", "{'number':1}"),
                 argumentSet("JsonUnwrapped", Ticket.class, new Ticket(5, seat), ticket, ticket),
                 argumentSet(
@@ -308,7 +306,6 @@ class AddedMembersTest {
 
     /** The input precedes two deployments, and the recorded result is from between them. */
     @Test
-    @ExpectedFailure(message = "the result after 40 map entries")
     void usesTheRecordedShapeOfAClassAfterManyMapEntries() {
         for (int seatCount : List.of(5, 40)) {
             String base = IntStream.range(100, 100 + seatCount)
@@ -320,6 +317,105 @@ class AddedMembersTest {
                     .as("the result after %d map entries", seatCount)
                     .containsExactly(recorded);
         }
+    }
+
+    @Test
+    void omitsAnAddedMemberAfterMoreThan32Paths() {
+        List<String> names = IntStream.range(100, 140).mapToObj(String::valueOf).toList();
+        String season = names.stream()
+                .map(name -> "'" + name + "':{'rate':85,'note':'x','fee':0}")
+                .collect(Collectors.joining(",", "{'terms':{", "},'show':{'free':[{'number':1}]}}"));
+        Map<String, Terms> terms = names.stream().collect(Collectors.toMap(name -> name, _ -> new Terms(85, "x", 0)));
+        var value = new Season(terms, new Show(Set.of(new Seat(1, null))));
+
+        assertThat(evaluateOperations(Season.class, _ -> value, "null", season)).containsExactly(season);
+    }
+
+    @Test
+    void omitsAnAddedMemberOfAClassWithTheEarlierNamesOfAnother() {
+        String theater = "{'seats':{'a':{'number':1}},'boxes':[{'number':1,'note':'x'}]}";
+        String present = "{'seats':{'a':{'number':1,'note':null}},'boxes':[{'number':1,'vip':false,'note':'x'}]}";
+
+        assertThat(evaluateOperations(Theater.class, value -> value, theater, theater, present))
+                .containsExactly(theater, present);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSetsOfOtherVersions")
+    void setWithTheRecordedElementsHasTheRecordedOrder(String seats) {
+        String show = "{'free':[" + seats + "]}";
+
+        assertThat(evaluateOperations(Show.class, value -> value, show, show)).containsExactly(show);
+    }
+
+    static List<Arguments> listSetsOfOtherVersions() {
+        return List.of(
+                argumentSet("temporary rollback", "{'number':10,'note':null},{'number':1,'note':'],\\''}"),
+                argumentSet(
+                        "removed first member", "{'code':1,'number':3,'note':null},{'code':2,'number':2,'note':null}"),
+                argumentSet(
+                        "rollback and removed member",
+                        "{'number':10,'note':null,'code':1},{'number':1,'note':null,'code':2}"));
+    }
+
+    @Test
+    void keepsTheRecordedOrderAfterTheLastMemberWasRemoved() {
+        String stand = "{'rows':[{'number':1,'legacy':'x'},{'number':10,'legacy':'x'}],'queue':[]}";
+
+        assertThat(evaluateOperations(Stand.class, value -> value, stand, stand))
+                .containsExactly(stand);
+    }
+
+    @Test
+    void restoresTheOrderOfALaterVersionInASetButNotInAList() {
+        String base = "{'rows':[{'number':10},{'number':1}],'queue':[{'number':3},{'number':2}]}";
+        String recorded =
+                "{'rows':[{'number':1,'note':null},{'number':10,'note':null}],'queue':[{'number':2},{'number':3}]}";
+
+        assertThat(evaluateOperations(Stand.class, value -> value, base, recorded))
+                .containsExactly("{'rows':[{'number':1},{'number':10}],'queue':[{'number':3},{'number':2}]}");
+    }
+
+    @Test
+    void restoresTheOrderOfNestedSets() {
+        String circuit = "{'shows':[{'free':[{'number':100#},{'number':1#}]},{'free':[{'number':10#},{'number':1#}]}]}"
+                .replace("#", ",'note':null");
+
+        assertThat(evaluateOperations(Circuit.class, value -> value, circuit, circuit))
+                .containsExactly(circuit);
+    }
+
+    @Test
+    void ignoresARecordedResultThatIsNotJson() {
+        String show = "{'free':[{'number':1,'note':'\\''},{'number':2,'note':null}]}";
+        Stream<String> prefixes = IntStream.range(0, show.length()).mapToObj(length -> show.substring(0, length));
+
+        assertThat(Stream.concat(prefixes, Stream.of("[".repeat(100_000), "[}]", "{]}", "{,:}", "[,,]")))
+                .allSatisfy(recorded -> assertThat(evaluateOperations(Show.class, value -> value, show, recorded))
+                        .containsExactly(show));
+    }
+
+    /** The attacker has added seat 2, and the operation ran during a rollback to a version without {@code note}. */
+    @Test
+    @ExpectedFailure(message = "the order of a set that the repair changes")
+    void setWithOtherElementsHasTheOrderOfATemporaryRollback() {
+        String clean = "{'free':[{'number':10,'note':null},{'number':1,'note':null}]}";
+        String recorded = clean.replace("]", ",{'number':2,'note':null}]");
+
+        assertThat(evaluateOperations(Show.class, value -> value, clean, recorded))
+                .as("the order of a set that the repair changes")
+                .containsExactly(clean);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the order of a set that the repair changes")
+    void setWithOtherElementsHasTheOrderOfAVersionWithARemovedMember() {
+        String clean = "{'rows':[{'number':1,'legacy':'x'},{'number':10,'legacy':'x'}],'queue':[]}";
+        String recorded = clean.replace("}]", "},{'number':2,'legacy':'x'}]");
+
+        assertThat(evaluateOperations(Stand.class, value -> value, clean, recorded))
+                .as("the order of a set that the repair changes")
+                .containsExactly(clean);
     }
 
     private static String removeNullMembers(String json) {
@@ -337,7 +433,7 @@ class AddedMembersTest {
                 service, loop, new DefaultScheduler(), new ContextTickets(0, loop, null, _ -> null), false);
         List<OperationCall> calls = Stream.of(recordedResults)
                 .map(result -> new OperationCall(
-                        "update", new Value.Int(0), true, ObjectShapes.listShapes(createJson(result))))
+                        "update", new Value.Int(0), true, OperationCall.listResultShapes(createJson(result))))
                 .toList();
         return CleanValues.evaluateAll(host, List.of(new Evaluation(createJson(base), calls, 0)))
                 .getFirst()

@@ -4,7 +4,6 @@ import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.Evaluation;
 import dev.untaint.core.repair.FeedItem;
-import dev.untaint.core.repair.ObjectShapes;
 import dev.untaint.core.trace.fold.EventBlock;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,7 +70,9 @@ final class DerivedReadCheck {
                                     operation,
                                     update.argument(),
                                     true,
-                                    readValue == null ? List.of() : ObjectShapes.listShapes(readValue)));
+                                    readValue == null
+                                            ? List.of()
+                                            : FeedItem.OperationCall.listResultShapes(readValue)));
             byteCount += EventBlock.getCallBytes(calls.getLast());
         }
         request = new PendingEvaluation(shardId, new Evaluation(appliedCount == 0 ? base : value, calls, 0));

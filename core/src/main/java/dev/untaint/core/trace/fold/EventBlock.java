@@ -310,7 +310,10 @@ public final class EventBlock {
                                 apply.operation(),
                                 apply.argument(),
                                 apply.usesStoredOrder(),
-                                ObjectShapes.listShapes(apply.after())));
+                                // An earlier release may have stored a hash order, which no search finds.
+                                apply.usesStoredOrder()
+                                        ? FeedItem.OperationCall.listResultShapes(apply.after())
+                                        : ObjectShapes.listShapes(apply.after())));
             case Op.Send _, Op.Emit _ -> throw new IllegalArgumentException("op " + op + " has no field");
         }
     }
