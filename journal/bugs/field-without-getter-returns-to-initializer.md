@@ -5,6 +5,6 @@
 - **Cause.** `ReadBackComparison` accepted each JDK class without `equals`, each null, and each empty value.
 - **Fix.** It compares enums, arrays, JDK numbers, `AtomicBoolean`, `AtomicReference` and character sequences. A field outside the mapping must not gain or lose a scalar, or gain elements.
 - **Failed attempt.** Taking each field without a getter of its name for one outside the mapping. That refused `Boolean isActive` with `isActive()`. Comparing the enums and arrays of all fields refused getters that derive them.
-- **Limit.** Other JDK classes without `equals`, such as locks, are not taken for state. A null that reads back as a container, date or object may be a cache that a setter fills, and is accepted. Nulls and empty values are not compared in a class with a getter that has no field of its name. `refusesANullWithoutAGetterBesideAComputedGetter` is expected to fail.
+- **Limit.** Other JDK classes without `equals`, such as locks, are not taken for state. [A later fix](null-object-returns-to-initializer.md) covers null containers and objects, and classes with a computed getter.
 - **Cost.** A cache field that is not `transient` is refused even if it holds 0 or false. The time was not measured. Only a value that does not equal its copy is compared.
 - **Test.** `ValueCodecTest.refusesAChangeOfAFieldWithoutAGetter`.

@@ -177,7 +177,8 @@ final class ReadBackComparison {
     private boolean isFieldLost(Field field, Object owner, Object copiedOwner) throws IllegalAccessException {
         Object value = field.get(owner);
         Object copy = field.get(copiedOwner);
-        if (findLostState(value, copy) != null) {
+        if (findLostState(value, copy) != null
+                || (hasGainedState(value, copy) && InitializerCheck.returnsToInitializer(field, owner, copiedOwner))) {
             return true;
         }
         boolean hasGainedScalar = value == null && isScalar(copy);
@@ -197,6 +198,22 @@ final class ReadBackComparison {
         }
         // A getter's or setter's default is no loss, unlike the initializer of a member that @JsonInclude has omitted.
         return (hasGainedScalar || hasGainedElements) && countMembers(copiedOwner) > countMembers(owner);
+    }
+
+    private static boolean hasGainedState(@Nullable Object value, @Nullable Object copy) {
+        if (copy == null || Objects.deepEquals(value, copy)) {
+            return false;
+        }
+        if (copy.getClass().isArray()) {
+            int length = value != null && value.getClass().isArray() ? Array.getLength(value) : countElements(value);
+            return Array.getLength(copy) != length || (length > 0 && !(copy instanceof Object[]));
+        }
+        if (copy instanceof Collection || copy instanceof Map) {
+            return countElements(copy) > countElements(value);
+        }
+        return value == null
+                ? isScalar(copy) || !(isJdkClass(copy.getClass()) || copy instanceof JsonNode)
+                : copy instanceof Enum;
     }
 
     private static boolean isScalar(@Nullable Object value) {
@@ -220,12 +237,17 @@ final class ReadBackComparison {
                 .count();
     }
 
-    /** Returns the fields without a getter, or none if a getter has no field of its name and may return any. */
-    private static Set<String> listUnmappedNames(Class<?> valueType) {
+    static Set<String> listFieldNames(Class<?> valueType) {
         Set<String> names = new HashSet<>();
         for (Class<?> type = valueType; !isJdkClass(type); type = type.getSuperclass()) {
             Arrays.stream(type.getDeclaredFields()).map(Field::getName).forEach(names::add);
         }
+        return names;
+    }
+
+    /** Returns the fields without a getter, or none if a getter has no field of its name and may return any. */
+    private static Set<String> listUnmappedNames(Class<?> valueType) {
+        Set<String> names = listFieldNames(valueType);
         BeanDescription bean = describeBean(valueType);
         for (BeanPropertyDefinition property : bean.findProperties()) {
             if (!names.remove(property.getInternalName())) {
@@ -235,7 +257,7 @@ final class ReadBackComparison {
         return bean.findJsonValueAccessor() == null ? names : Set.of();
     }
 
-    private static BeanDescription describeBean(Class<?> type) {
+    static BeanDescription describeBean(Class<?> type) {
         return JsonCodec.MAPPER._serializationContext().introspectBeanDescription(JsonCodec.MAPPER.constructType(type));
     }
 

@@ -18,7 +18,6 @@ import dev.untaint.api.HandlerFailedException;
 import dev.untaint.api.UntaintException;
 import dev.untaint.api.ValueType;
 import dev.untaint.core.record.Value;
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.runtime.json.StoredJson;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -283,7 +282,6 @@ class ValueCodecTest {
     }
 
     @Test
-    @ExpectedFailure(message = "(?s).*Expecting code to raise a throwable.*")
     void refusesACallInputWhoseOmittedArrayReturnsToItsInitializer() {
         Subscription subscription = new Subscription();
         subscription.channels = null;
@@ -293,7 +291,6 @@ class ValueCodecTest {
     }
 
     @Test
-    @ExpectedFailure(message = "(?s).*Expecting code to raise a throwable.*")
     void refusesANullWithoutAGetterBesideAComputedGetter() {
         Subscription subscription = new Subscription();
         subscription.coupon = null;

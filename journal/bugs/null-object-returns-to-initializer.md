@@ -1,0 +1,12 @@
+# A null list, array or record read back as its initializer
+
+- **Found by** a model-written test on real processes.
+- **Symptom.** A `set` or a call got 200, and a cleared coupon or list of roles returned. The field had no getter, or `@JsonInclude` had omitted it.
+- **Cause.** `ReadBackComparison` took such an object for a cache that a setter fills. It also skipped classes with a computed getter, and compared the counts of members, in which two changes can cancel out.
+- **Fix.** `InitializerCheck` decodes the object without its members, which gives the initializers. A field is lost if it differs, the copy has its initializer, and the JSON lacks it. A class that reads an explicit null as that value has declared a default, and is accepted.
+- **What remains.** These are still accepted with the fix:
+  - A field without a getter, if a setter or creator parameter has no field of its name, and so may assign it. [Refusing those](field-without-getter-returns-to-initializer.md) refused correct values. `refusesANullWithoutAGetterBesideASetterWithoutAField` is expected to fail.
+  - A class that cannot be decoded without its members, whose initializers are therefore unknown. `refusesANullListWithoutAGetterInAClassWhoseCreatorRequiresAMember` is expected to fail.
+  - By the code, without a test: a null whose initializer is empty, a date or another JDK object, or differs each time; a class with `@JsonValue` or `@JsonAnyGetter`; and a call's value whose computed getter shows the field, since the other side's type may read that.
+- **Cost.** A cache field that is not `transient` is refused if it is null and reads back as a non-empty initializer. Each such differing field takes two more encodings of its object. The time was not measured.
+- **Tests.** `InitializerCheckTest`, `ValueCodecTest.refusesACallInputWhoseOmittedArrayReturnsToItsInitializer` and `refusesANullWithoutAGetterBesideAComputedGetter`.

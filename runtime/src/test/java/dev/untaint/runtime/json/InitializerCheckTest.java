@@ -1,0 +1,172 @@
+package dev.untaint.runtime.json;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import dev.untaint.faults.ExpectedFailure;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
+
+class InitializerCheckTest {
+    record Account(String owner, long cents) {}
+
+    enum Size {
+        S,
+        M,
+        L
+    }
+
+    @TestFactory
+    Stream<DynamicTest> refusesAFieldThatReturnsToItsInitializer() {
+        Map<String, Consumer<Membership>> changes = new LinkedHashMap<>();
+        changes.put("roles", membership -> membership.roles = null);
+        changes.put("limits", membership -> membership.limits = null);
+        changes.put("sponsor", membership -> membership.sponsor = null);
+        changes.put("regions", membership -> membership.regions = List.of());
+        changes.put("size", membership -> membership.size = Size.L);
+        changes.put("totals", membership -> membership.totals[0] = 1);
+        changes.put("payer", membership -> membership.payer = null);
+        changes.put("quota", membership -> membership.quota = null);
+        assertThat(StoredJson.encodeCallInput(new Membership(), Membership.class))
+                .isNotEmpty();
+        return DynamicTest.stream(changes.keySet().stream(), name -> name, name -> {
+            Membership membership = new Membership();
+            changes.get(name).accept(membership);
+            assertThatThrownBy(() -> StoredJson.encodeCallInput(membership, Membership.class))
+                    .hasMessageContaining("Membership." + name);
+            membership.tags = List.of();
+            assertThatThrownBy(() -> StoredJson.encodeVerified(membership, Membership.class))
+                    .hasMessageContaining("would not read back");
+        });
+    }
+
+    @Test
+    void passesACallInputWithDerivedFieldsAndDeclaredDefaults() {
+        Inventory inventory = new Inventory();
+        inventory.owner = null;
+        Inventory withoutImages = new Inventory();
+        withoutImages.imageUrls = null;
+
+        assertThat(StoredJson.encodeCallInput(withoutImages, Inventory.class)).isNotEmpty();
+        assertThat(StoredJson.encodeCallInput(inventory, Inventory.class)).isNotEmpty();
+        assertThat(StoredJson.encodeCallInput(new Parcel(), Parcel.class)).isNotEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(message = "(?s).*Expecting code to raise a throwable.*")
+    void refusesANullWithoutAGetterBesideASetterWithoutAField() {
+        Inventory inventory = new Inventory();
+        inventory.coupon = null;
+
+        assertThatThrownBy(() -> StoredJson.encodeVerified(inventory, Inventory.class))
+                .hasMessageContaining("Inventory.coupon");
+    }
+
+    @Test
+    void refusesANullListWithoutAGetterInAClassWithoutADefaultConstructor() {
+        Member member = new Member("ada");
+        member.roles = null;
+
+        assertThatThrownBy(() -> StoredJson.encodeVerified(member, Member.class))
+                .hasMessageContaining("Member.roles");
+    }
+
+    @Test
+    @ExpectedFailure(message = "(?s).*Expecting code to raise a throwable.*")
+    void refusesANullListWithoutAGetterInAClassWhoseCreatorRequiresAMember() {
+        NamedMember member = new NamedMember("ada");
+        member.roles = null;
+
+        assertThatThrownBy(() -> StoredJson.encodeVerified(member, NamedMember.class))
+                .hasMessageContaining("Member.roles");
+    }
+
+    static final class NamedMember extends Member {
+        @JsonCreator
+        NamedMember(@JsonProperty(value = "name", required = true) String name) {
+            super(name);
+        }
+    }
+
+    static class Member {
+        public final String name;
+        List<String> roles = List.of("admin");
+
+        @JsonCreator
+        Member(@JsonProperty("name") String name) {
+            this.name = name;
+        }
+    }
+
+    static final class Membership {
+        List<String> roles = List.of("admin");
+        long[] limits = {5};
+        Account sponsor = new Account("ada", 1);
+        List<String> regions = List.of("EU");
+        Size size = Size.S;
+        final long[] totals = new long[1];
+
+        @JsonInclude(JsonInclude.Include.NON_NULL)
+        public Account payer = new Account("bob", 1);
+
+        @JsonInclude(JsonInclude.Include.NON_NULL)
+        public Long quota = 100L;
+
+        @JsonSetter(nulls = Nulls.AS_EMPTY)
+        public List<String> tags;
+
+        public boolean isTagged() {
+            return tags != null && !tags.isEmpty();
+        }
+    }
+
+    static final class Inventory {
+        String coupon = "WELCOME";
+        List<String> imageUrls = List.of("default.png");
+
+        @JsonInclude(JsonInclude.Include.NON_NULL)
+        @JsonSetter(nulls = Nulls.SKIP)
+        public Account owner = new Account("ada", 1);
+
+        public List<String> getImages() {
+            return imageUrls == null ? List.of("default.png") : imageUrls;
+        }
+
+        public void setImages(List<String> images) {
+            imageUrls = images;
+        }
+    }
+
+    /** A getter computes {@code cachedSize}, and a setter builds {@code index}. */
+    static final class Parcel {
+        Size cachedSize = Size.S;
+        Set<String> index;
+        List<String> items = List.of("boots");
+
+        public Size getSize() {
+            cachedSize = items.isEmpty() ? Size.M : Size.L;
+            return cachedSize;
+        }
+
+        public List<String> getItems() {
+            return items;
+        }
+
+        public void setItems(List<String> items) {
+            this.items = items;
+            index = Set.copyOf(items);
+        }
+    }
+}
