@@ -11,8 +11,6 @@ The request keeps its writes, such as the debit of a payout, so the effect also 
 
 **Cost.** One component in `ShardDirective`, one `WithheldKind`, and one scan of each shard's pending effects in such a repair.
 
-**Limits.** A pending effect has no trace id and no root call. So a selector with `trace_ids` misses it, and `service` and `handler` do not narrow this. The plan omits it.
-No fix for `trace_ids` is possible with the stored data: only the expired steps had the trace id, and a `StoredEffect` has just the key, request id, principal and emit.
-Storing it for future effects would change the store's format, and was not attempted. `repairByTraceIdCancelsADelayedEffect` is an expected failure.
+**Limits.** A pending effect has no root call, so `service` and `handler` do not narrow this. The plan omits it. A selector with `trace_ids` needed [another fix](trace-selector-misses-expired-effect.md).
 
 **Tests.** `ExpiredSenderTest`, `LateWithheldEffectTest.worklistHasTheCancelledEffectOfAnExpiredRequest`.

@@ -47,6 +47,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A repair without {@code from} meets pending work of a request that is past the retention. */
@@ -417,18 +418,22 @@ class ExpiredSenderTest {
         assertThat(liftAndCountDeliveries()).as("the effects of the child").isZero();
     }
 
-    @Test
-    @ExpectedFailure(message = "the executed effects")
-    void repairByTraceIdCancelsADelayedEffect() {
-        scenario.runCommand(FORGER, A, emitPayout("receipt", DELAY_MILLIS));
+    @ParameterizedTest
+    @EnumSource(Event.class)
+    void repairByTraceIdCancelsADelayedEffect(Event event) {
+        scenario.runCommand(FORGER, B, emitPayout("receipt", DELAY_MILLIS));
         List<TraceId> traceIds = List.of(getFirstStep().request().traceId());
         containForgerAfterTheRetention();
+        runEvent(event);
         Selector base = resolveSelector(RootCallFilter.NONE, null);
 
         runRepair(new Selector(
                 FORGER, base.fromMillis(), base.toMillis(), null, traceIds, null, null, base.fromMillis()));
 
         assertThat(liftAndCountDeliveries()).as("the executed effects").isZero();
+        assertThat(streamRecords(StreamRecord.Withheld.class))
+                .extracting(StreamRecord.Withheld::kind)
+                .containsExactly(WithheldKind.EXPIRED_REQUEST_EFFECT);
     }
 
     @Test
@@ -472,8 +477,15 @@ class ExpiredSenderTest {
     }
 
     private void runRepair(Selector selector) {
+        int epoch = scenario.getCluster().getDurableState().getDoneEpoch() + 1;
         scenario.getSimulation().getAdministrator().createRepair(_ -> selector, true, _ -> {});
-        scenario.waitForDone();
+        waitForDoneEpoch(epoch);
+    }
+
+    private void waitForDoneEpoch(int epoch) {
+        scenario.waitUntil(
+                "the repair is done",
+                () -> scenario.getCluster().getDurableState().getDoneEpoch() == epoch);
     }
 
     private long countMembers() {
@@ -550,9 +562,7 @@ class ExpiredSenderTest {
     private void repairForger(boolean hasDefaultStart) {
         int epoch = scenario.getCluster().getDurableState().getDoneEpoch() + 1;
         createRepair(hasDefaultStart, null);
-        scenario.waitUntil(
-                "the repair is done",
-                () -> scenario.getCluster().getDurableState().getDoneEpoch() == epoch);
+        waitForDoneEpoch(epoch);
         scenario.runFor(1_000);
     }
 

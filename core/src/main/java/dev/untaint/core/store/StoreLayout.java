@@ -172,11 +172,7 @@ public final class StoreLayout {
                 case Op.Emit emit ->
                     sink.accept(new Mutation(
                             Table.EFFECT.createKey(emit.effectId()),
-                            StoredEffect.CODEC.encode(new StoredEffect(
-                                    step.key(),
-                                    step.request().id(),
-                                    step.request().principal(),
-                                    emit))));
+                            StoredEffect.CODEC.encode(new StoredEffect(step.key(), step.request(), emit))));
                 case Op.Get _, Op.GetAll _, Op.AtLeast _, Op.DerivedRead _ -> {}
             }
         }

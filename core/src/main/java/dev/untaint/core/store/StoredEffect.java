@@ -1,10 +1,48 @@
 package dev.untaint.core.store;
 
+import dev.untaint.core.codec.ByteReader;
+import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.record.Op;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.TraceId;
 
-/** An effect in the outbox. It belongs to the shard that owns {@code key}, on which it was emitted. */
-public record StoredEffect(String key, long requestId, String principal, Op.Emit emit) {
-    public static final Codec<StoredEffect> CODEC = Codecs.get(StoredEffect.class);
+/**
+ * An effect in the outbox. It belongs to the shard that owns {@code key}, on which it was emitted.
+ *
+ * @param traceId {@link TraceId#NONE} if the request had none, or if an earlier release has stored the effect
+ */
+public record StoredEffect(String key, long requestId, String principal, Op.Emit emit, TraceId traceId) {
+    /** {@code traceId} has no presence byte, so the encoding must end its input. */
+    public static final Codec<StoredEffect> CODEC = new Codec<>() {
+        private final Codec<Content> contentCodec = Codecs.get(Content.class);
+        private final Codec<TraceId> traceIdCodec = Codecs.get(TraceId.class);
+
+        @Override
+        public void write(ByteWriter writer, StoredEffect stored) {
+            contentCodec.write(writer, new Content(stored.key, stored.requestId, stored.principal, stored.emit));
+            if (!stored.traceId.equals(TraceId.NONE)) {
+                traceIdCodec.write(writer, stored.traceId);
+            }
+        }
+
+        @Override
+        public StoredEffect read(ByteReader reader) {
+            Content content = contentCodec.read(reader);
+            return new StoredEffect(
+                    content.key,
+                    content.requestId,
+                    content.principal,
+                    content.emit,
+                    reader.hasRemaining() ? traceIdCodec.read(reader) : TraceId.NONE);
+        }
+    };
+
+    /** The encoding starts with these components. */
+    public record Content(String key, long requestId, String principal, Op.Emit emit) {}
+
+    public StoredEffect(String key, RequestInfo request, Op.Emit emit) {
+        this(key, request.id(), request.principal(), emit, request.traceId());
+    }
 }

@@ -53,7 +53,7 @@ class SchemaCompatibilityTest {
                 FeedItem.class,
                 StreamState.class,
                 StoredField.class,
-                StoredEffect.class,
+                StoredEffect.Content.class,
                 StoredMarker.class,
                 StoredCall.class,
                 KeyedEffect.Content.class)) {

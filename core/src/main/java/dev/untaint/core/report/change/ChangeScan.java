@@ -92,7 +92,7 @@ public final class ChangeScan {
      */
     private void addUnfinishedShardGaps() {
         ExpiredScope scope = ExpiredScope.create(source.closure());
-        if (!kinds.contains(Kind.EFFECT) || scope == null || scope.principal() == null) {
+        if (!kinds.contains(Kind.EFFECT) || scope == null || !scope.canMatchEffects()) {
             return;
         }
         shards.listStreams().stream()

@@ -320,9 +320,7 @@ final class StepRecorder {
                 }
                 case Op.Send send ->
                     parts.outbox.add(new StoredSend(record.request(), call.epoch, send, call.keyedRun), position);
-                case Op.Emit emit ->
-                    parts.effects.add(
-                            new StoredEffect(call.key, call.request.id(), call.request.principal(), emit), position);
+                case Op.Emit emit -> parts.effects.add(new StoredEffect(call.key, call.request, emit), position);
                 case Op.Get _, Op.GetAll _, Op.AtLeast _, Op.DerivedRead _ -> {
                     continue;
                 }

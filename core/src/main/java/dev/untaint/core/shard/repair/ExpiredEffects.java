@@ -17,7 +17,7 @@ import dev.untaint.core.store.Table;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Removes the pending effects of the requests that a repair by principal omits only because they are past the
+ * Removes the pending effects of the requests that a repair omits only because they are past the
  * retention. Those requests keep their writes, so each effect goes on the worklist. After a crash the scan starts
  * again. It also runs while the shard serves nothing, since one that has missed several repairs must finish each.
  */
@@ -46,7 +46,7 @@ final class ExpiredEffects {
 
     boolean matchesEffect(StoredEffect effect) {
         return scope != null
-                && effect.principal().equals(scope.principal())
+                && scope.matchesTerms(effect.principal(), effect.traceId())
                 && Ids.getTimeMillis(effect.requestId()) < scope.beforeMillis()
                 && Ids.getTimeMillis(effect.emit().effectId()) <= commit.selectorEndMillis();
     }

@@ -297,7 +297,7 @@ public final class RepairFollower {
         }
         loadedEpoch = next;
         ExpiredScope scope = current.expiredScopes().stream()
-                .filter(candidate -> candidate.epoch() == next && candidate.principal() != null)
+                .filter(candidate -> candidate.epoch() == next && candidate.canMatchEffects())
                 .findFirst()
                 .orElse(null);
         work = new RepairWork(this, commit, scope, committed);

@@ -1,0 +1,81 @@
+package dev.untaint.simulator;
+
+import static dev.untaint.simulator.Scenario.A;
+import static dev.untaint.simulator.Scenario.FORGER;
+import static dev.untaint.simulator.Scenario.USER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.TraceId;
+import dev.untaint.core.repair.ExpiredScope;
+import dev.untaint.core.repair.Selector;
+import dev.untaint.faults.ExpectedFailure;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** A repair by trace ids meets the pending effect of a request that is past the retention. */
+class ExpiredTraceTest {
+    private static final long RETENTION_MILLIS = 20_000;
+
+    private final Scenario scenario = new Scenario(RETENTION_MILLIS);
+    private final TraceId traceId = createExpiredRequest();
+
+    @Test
+    void selectorWithoutAPrincipalCancelsTheEffect() {
+        assertThat(repairAndCountDeliveries(null, List.of(traceId))).isZero();
+    }
+
+    @Test
+    void selectorWithAnotherPrincipalKeepsTheEffect() {
+        assertThat(repairAndCountDeliveries(USER, List.of(traceId))).isOne();
+    }
+
+    @Test
+    void selectorWithAnotherTraceIdKeepsTheEffect() {
+        assertThat(repairAndCountDeliveries(FORGER, List.of(new TraceId(-1, 0))))
+                .isOne();
+    }
+
+    @Test
+    @ExpectedFailure(message = "the executed effects")
+    void selectorWithManyTraceIdsCancelsTheEffect() {
+        Stream<TraceId> otherIds =
+                IntStream.range(0, ExpiredScope.MAX_TRACE_IDS).mapToObj(index -> new TraceId(-1, index));
+        List<TraceId> traceIds =
+                Stream.concat(Stream.of(traceId), otherIds).sorted().toList();
+
+        assertThat(repairAndCountDeliveries(FORGER, traceIds))
+                .as("the executed effects")
+                .isZero();
+    }
+
+    private TraceId createExpiredRequest() {
+        scenario.runCommand(FORGER, A, EffectScenario.emitPayout("receipt", 2 * RETENTION_MILLIS));
+        scenario.runFor(RETENTION_MILLIS + 10_000);
+        return scenario.getCluster().getDurableState().getRecords().stream()
+                .flatMap(durable -> durable.record() instanceof StreamRecord.Step step
+                        ? Stream.of(step.request().traceId())
+                        : Stream.empty())
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private int repairAndCountDeliveries(@Nullable String principal, List<TraceId> traceIds) {
+        scenario.getSimulation()
+                .getAdministrator()
+                .createRepair(
+                        nowMillis -> {
+                            long fromMillis = nowMillis - RETENTION_MILLIS + 1_000;
+                            return new Selector(
+                                    principal, fromMillis, nowMillis, null, traceIds, null, null, fromMillis);
+                        },
+                        true,
+                        _ -> {});
+        scenario.waitForDone();
+        scenario.runFor(RETENTION_MILLIS);
+        return scenario.getSimulation().getSink().getDeliveries().size();
+    }
+}
