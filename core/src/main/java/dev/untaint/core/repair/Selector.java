@@ -193,13 +193,23 @@ public record Selector(
                 && rerun.earlierIds().stream().noneMatch(this::isExcluded)
                 && rerun.listCounterpartIds().stream().noneMatch(this::isExcluded)
                 && (matchesId(request.id())
-                        || request.listReplacedIds().stream().anyMatch(this::matchesId));
+                        || request.listReplacedIds().stream().anyMatch(id -> matchesReplacedId(request, id)));
+    }
+
+    /** A default start only bounds the history, and a retained request can replace a child that was sent before it. */
+    private boolean matchesReplacedId(RequestInfo request, long replacedId) {
+        boolean hasNoStart = fromMillis == defaultFromMillis && Ids.getTimeMillis(request.id()) >= fromMillis;
+        return matchesId(replacedId, hasNoStart ? 0 : fromMillis);
     }
 
     /** Evaluates the components that depend on the id alone. */
     public boolean matchesId(long requestId) {
+        return matchesId(requestId, fromMillis);
+    }
+
+    private boolean matchesId(long requestId, long startMillis) {
         long timeMillis = Ids.getTimeMillis(requestId);
-        return timeMillis >= fromMillis
+        return timeMillis >= startMillis
                 && timeMillis <= toMillis
                 && (requestIds == null || Arrays.binarySearch(requestIds, requestId) >= 0);
     }

@@ -14,6 +14,7 @@ import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Policy;
+import dev.untaint.core.repair.Selector;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,10 +106,12 @@ public final class PlanEntryLister {
             }
             if (epoch < order.epoch() && !history.isUndone(request.parentId())) {
                 // The closure tells only whether its own repair marked the request.
-                if (!listMarkingClosures(request, epoch).isEmpty()) {
+                if (!listMarkingClosures(request, stored, epoch).isEmpty()) {
                     entries.add(describeMember(request, epoch, stored, false));
+                    return false;
                 }
-                return false;
+                // A child can still match by its first step.
+                return request.parentId() != Ids.NONE && !isChildStart(request, step);
             }
             if (!ownStep || step.input() != null) {
                 entries.add(describeMember(request, epoch, stored, ownStep));
@@ -142,18 +146,29 @@ public final class PlanEntryLister {
                 || op instanceof Op.DerivedRead;
     }
 
-    /** A later repair does not list a request that is already undone, but its selector may still match it. */
-    private List<Closure> listMarkingClosures(RequestInfo request, int afterEpoch) {
+    /**
+     * A later repair does not list a request that is already undone, but its selector may still match it. A child that
+     * was sent before a default start matches only if {@code stored} is its first step, so only in one log group.
+     */
+    private List<Closure> listMarkingClosures(RequestInfo request, StoredRecord stored, int afterEpoch) {
+        var step = (StreamRecord.Step) stored.record();
+        String service = history.getService(stored.shardId());
+        Predicate<Selector> isMarking = selector -> selector.matches(request)
+                || (isChildStart(request, step)
+                        && selector.matchesDelayedChild(request, step.timeMillis(), service, step.handler()));
         return history.getClosures().stream()
-                .filter(closure ->
-                        closure.epoch() > afterEpoch && closure.selector().matches(request))
+                .filter(closure -> closure.epoch() > afterEpoch && isMarking.test(closure.selector()))
                 .toList();
+    }
+
+    private static boolean isChildStart(RequestInfo request, StreamRecord.Step step) {
+        return step.request().id() == request.id() && step.childDueMillis() != 0;
     }
 
     /** {@code epoch} is that of the repair that undid {@code request}. */
     private PlanEntry.Member describeMember(RequestInfo request, int epoch, StoredRecord stored, boolean started) {
         var step = (StreamRecord.Step) stored.record();
-        List<Closure> marking = listMarkingClosures(request, step.epoch());
+        List<Closure> marking = listMarkingClosures(request, stored, step.epoch());
         List<Long> retryIds = listRetryIds(request, epoch, marking);
         boolean awaitsRetry = !marking.stream().allMatch(this::isRetry);
         SkipReason reason = null;
