@@ -48,7 +48,9 @@ final class SurvivorReads {
         // The history is replaced whenever the group gains or loses keys.
         List<Object> version = List.of(records, term.state.getEpoch());
         SurvivorHistory cached = version.equals(historyVersion) ? history : null;
-        List<Closure> closures = term.state.getSavedClosures();
+        List<Closure> closures = term.state.getSavedClosures().stream()
+                .map(term.state.getLayout().getRanges()::widenClosure)
+                .toList();
         historyVersion = version;
         term.submitRead(
                 () -> {
