@@ -52,7 +52,8 @@ public interface QueryContext extends FieldReader {
      * Ends the step, and calls a service that embeds its shard, over the application's own HTTP client. What that
      * server runs with the given headers is a part of this request.
      *
-     * @throws UntaintException if the server never uses the headers, or does not answer within 30 s
+     * @throws UntaintException if the server never uses the headers, or does not answer within 30 s. In a resumable
+     *     request, the calls that the server makes with the headers do not count towards that time.
      */
     <T> T callOverHttp(HttpCall<T> call);
 

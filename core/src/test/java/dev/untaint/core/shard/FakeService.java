@@ -40,6 +40,7 @@ public final class FakeService implements ServiceCode {
     int abortCount;
     int releaseCount;
     boolean hasReplyMemory = true;
+    boolean inExchange;
 
     private final Map<String, List<StepBody>> handlers = new HashMap<>();
 
@@ -104,6 +105,11 @@ public final class FakeService implements ServiceCode {
             @Override
             public boolean reserveReply(int bytes) {
                 return hasReplyMemory;
+            }
+
+            @Override
+            public boolean isInExchange() {
+                return inExchange;
             }
 
             @Override

@@ -17,6 +17,7 @@ import dev.untaint.core.step.Invocation;
 import dev.untaint.core.step.Limits;
 import dev.untaint.core.step.StepException;
 import dev.untaint.core.step.StepResult;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
@@ -25,7 +26,6 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.regex.Matcher;
@@ -51,7 +51,21 @@ public final class ContextTickets {
 
     private static final int SMALL_INPUT_BYTES = 64 << 10;
 
-    private record PendingJoin(int nodeId, int inputBytes, Consumer<CallOutput> callback) {}
+    private static final class PendingJoin {
+        final int nodeId;
+        final int inputBytes;
+        final Outcome timeoutOutcome;
+        final Consumer<CallOutput> callback;
+        /** Only the timer that was started last can expire. */
+        int timerCount;
+
+        PendingJoin(int nodeId, CallTarget target, Consumer<CallOutput> callback) {
+            this.nodeId = nodeId;
+            this.callback = callback;
+            inputBytes = target.input().length;
+            timeoutOutcome = Outcome.ofInterruption(!target.queryHandler());
+        }
+    }
 
     private final FailureLog failures = new FailureLog();
     private final int nodeId;
@@ -123,7 +137,7 @@ public final class ContextTickets {
             long spanId = ThreadLocalRandom.current().nextLong() | 1;
             headers.put("traceparent", "00-" + traceId + "-" + HexFormat.of().toHexDigits(spanId) + "-01");
         }
-        HttpExchange<T> exchange = new HttpExchange<>(loop, call, headers, invocation);
+        HttpExchange<T> exchange = new HttpExchange<>(loop, environment.clock(), call, headers, invocation);
         exchanges.put(ticket.toString(), exchange);
         thread.setInExchange(true);
         try {
@@ -161,18 +175,10 @@ public final class ContextTickets {
                     "calls with the header " + HEADER + " hold " + pendingInputBytes + " bytes of input");
         }
         long joinId = environment.random().nextLong();
-        pendingJoins.put(joinId, new PendingJoin(callerId, inputBytes, callback));
+        PendingJoin pending = new PendingJoin(callerId, target, callback);
+        pendingJoins.put(joinId, pending);
         pendingInputBytes += inputBytes;
-        Outcome timeoutOutcome = Outcome.ofInterruption(!target.queryHandler());
-        environment
-                .clock()
-                .schedule(
-                        TimeUnit.SECONDS.toMillis(HttpExchange.TIMEOUT_SECONDS),
-                        () -> completeJoin(
-                                callerId,
-                                joinId,
-                                CallOutput.createFailure(
-                                        timeoutOutcome, "node " + callerId + " did not answer in time")));
+        restartTimer(joinId, pending);
         environment
                 .network()
                 .send(
@@ -190,7 +196,7 @@ public final class ContextTickets {
         switch (message) {
             case ContextMessage.Join join -> onJoin(senderNodeId, join);
             case ContextMessage.JoinReply reply ->
-                completeJoin(senderNodeId, reply.joinId(), new CallOutput(reply.outcome(), reply.body()));
+                onJoinReply(senderNodeId, reply.joinId(), new CallOutput(reply.outcome(), reply.body()));
         }
     }
 
@@ -216,12 +222,35 @@ public final class ContextTickets {
         return "node " + nodeId + " does not know node " + unknownNodeId + " yet";
     }
 
-    private void completeJoin(int senderNodeId, long joinId, CallOutput output) {
+    private void onJoinReply(int senderNodeId, long joinId, CallOutput output) {
         PendingJoin pending = pendingJoins.get(joinId);
-        if (pending != null && pending.nodeId == senderNodeId) {
-            pendingJoins.remove(joinId);
-            pendingInputBytes -= pending.inputBytes;
-            pending.callback.accept(output);
+        if (pending == null || pending.nodeId != senderNodeId) {
+            return;
         }
+        if (output.outcome() == HttpExchange.KEEP_ALIVE.outcome()
+                && Arrays.equals(output.body(), HttpExchange.KEEP_ALIVE.body())) {
+            restartTimer(joinId, pending);
+        } else {
+            completeJoin(joinId, pending, output);
+        }
+    }
+
+    private void restartTimer(long joinId, PendingJoin pending) {
+        int timerCount = ++pending.timerCount;
+        environment.clock().schedule(HttpExchange.TIMEOUT_MILLIS, () -> expireJoin(joinId, timerCount));
+    }
+
+    private void expireJoin(long joinId, int timerCount) {
+        PendingJoin pending = pendingJoins.get(joinId);
+        if (pending != null && pending.timerCount == timerCount) {
+            String reason = "node " + pending.nodeId + " did not answer in time";
+            completeJoin(joinId, pending, CallOutput.createFailure(pending.timeoutOutcome, reason));
+        }
+    }
+
+    private void completeJoin(long joinId, PendingJoin pending, CallOutput output) {
+        pendingJoins.remove(joinId);
+        pendingInputBytes -= pending.inputBytes;
+        pending.callback.accept(output);
     }
 }

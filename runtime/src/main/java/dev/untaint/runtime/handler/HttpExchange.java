@@ -5,6 +5,7 @@ import dev.untaint.api.HandlerFailedException;
 import dev.untaint.api.HttpCall;
 import dev.untaint.api.InvalidRequestException;
 import dev.untaint.api.UntaintException;
+import dev.untaint.core.cluster.Clock;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.record.Ids;
@@ -15,6 +16,7 @@ import dev.untaint.core.step.CallTarget;
 import dev.untaint.core.step.Invocation;
 import dev.untaint.core.step.StepResult;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -23,7 +25,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -38,7 +39,7 @@ import tools.jackson.core.JacksonException;
  * its ticket is then refused. A resumed handler gets the recorded {@link ExchangeEvent events}, and sends nothing.
  */
 final class HttpExchange<T> {
-    /** A call that a server asked for. {@code reply} runs on the event loop. */
+    /** A call that a server asked for. {@code reply} runs on the event loop, and may first get {@link #KEEP_ALIVE}s. */
     record Join(CallTarget target, Consumer<CallOutput> reply) {}
 
     /** The exchange has run no command, and the handler may start another in its place. */
@@ -54,12 +55,18 @@ final class HttpExchange<T> {
         }
     }
 
-    static final long TIMEOUT_SECONDS = 30;
+    static final long TIMEOUT_MILLIS = 30_000;
+    /** An interim reply to a join, which restarts its timeout. */
+    static final CallOutput KEEP_ALIVE =
+            CallOutput.createFailure(Outcome.OUTCOME_UNKNOWN, "the joined call is still in progress");
+
+    private static final long KEEP_ALIVE_INTERVAL_MILLIS = TIMEOUT_MILLIS / 2;
     private static final int MAX_QUEUED_JOINS = 1_000;
     private static final int MAX_CAUSE_DEPTH = 16;
     private static final Codec<ExchangeEvent> EVENT_CODEC = Codecs.get(ExchangeEvent.class);
 
     private final Executor loop;
+    private final Clock clock;
     private final CompletableFuture<T> response = new CompletableFuture<>();
     private final Thread sender;
     private final boolean inChildRequest;
@@ -75,13 +82,17 @@ final class HttpExchange<T> {
     private @Nullable Join running;
     private boolean sent;
     private boolean joined;
+    private boolean closed;
+    private long deadlineMillis;
+    private long joinStartMillis;
 
-    HttpExchange(Executor loop, HttpCall<T> call, Map<String, String> headers, Invocation invocation) {
+    HttpExchange(Executor loop, Clock clock, HttpCall<T> call, Map<String, String> headers, Invocation invocation) {
         RequestInfo request = invocation.request();
         resumable = invocation.resumable();
         inChildRequest = request.parentId() != Ids.NONE;
         loader = call.getClass().getClassLoader();
         this.loop = loop;
+        this.clock = clock;
         sender = Thread.ofVirtual().unstarted(() -> {
             try {
                 T result = call.send(headers);
@@ -99,8 +110,9 @@ final class HttpExchange<T> {
     T run(HandlerThread thread) {
         ExchangeEvent event = waitForEvent(thread, true, () -> {
             sent = true;
-            var _ = response.orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                    .whenCompleteAsync((_, _) -> resumeHandler(), loop);
+            deadlineMillis = clock.getMonotonicMillis() + TIMEOUT_MILLIS;
+            checkDeadline();
+            var _ = response.whenCompleteAsync((_, _) -> resumeHandler(), loop);
             sender.start();
         });
         while (event instanceof ExchangeEvent.Joined(CallTarget target)) {
@@ -222,6 +234,37 @@ final class HttpExchange<T> {
         }
     }
 
+    /** A resumable call outlasts an outage of its callee, and a timeout would then leave the request half done. */
+    private boolean isDeadlineSuspended() {
+        return resumable && running != null;
+    }
+
+    private void checkDeadline() {
+        if (closed || response.isDone()) {
+            return;
+        }
+        long remainingMillis = deadlineMillis - clock.getMonotonicMillis();
+        if (isDeadlineSuspended()) {
+            Stream.concat(Stream.ofNullable(running), joins.stream()).forEach(join -> join.reply.accept(KEEP_ALIVE));
+            scheduleDeadlineCheck(KEEP_ALIVE_INTERVAL_MILLIS);
+        } else if (remainingMillis > 0) {
+            scheduleDeadlineCheck(Math.min(remainingMillis, KEEP_ALIVE_INTERVAL_MILLIS));
+        } else {
+            response.completeExceptionally(new TimeoutException());
+        }
+    }
+
+    private void scheduleDeadlineCheck(long delayMillis) {
+        // A timer cannot be cancelled, and must not retain the response of an exchange that has ended.
+        var reference = new WeakReference<>(this);
+        clock.schedule(delayMillis, () -> {
+            HttpExchange<T> exchange = reference.get();
+            if (exchange != null) {
+                exchange.checkDeadline();
+            }
+        });
+    }
+
     private static List<String> getIdentity(CallTarget target) {
         return List.of(target.service(), target.key(), target.handler());
     }
@@ -252,6 +295,9 @@ final class HttpExchange<T> {
     }
 
     private void awaitEvent(Consumer<CallOutput> next) {
+        if (isDeadlineSuspended()) {
+            deadlineMillis += clock.getMonotonicMillis() - joinStartMillis;
+        }
         running = null;
         resume = next;
         resumeHandler();
@@ -262,6 +308,7 @@ final class HttpExchange<T> {
         if (next != null && (!joins.isEmpty() || response.isDone())) {
             resume = null;
             running = joins.poll();
+            joinStartMillis = clock.getMonotonicMillis();
             joined |= running != null;
             next.accept(new CallOutput(Outcome.OK, EVENT_CODEC.encode(createEvent())));
         }
@@ -269,6 +316,7 @@ final class HttpExchange<T> {
 
     /** Fails the calls that have no answer, after the handler has returned or was aborted. */
     void close() {
+        closed = true;
         sender.interrupt();
         if (running != null) {
             failJoin(running, Outcome.ofInterruption(!running.target.queryHandler()));

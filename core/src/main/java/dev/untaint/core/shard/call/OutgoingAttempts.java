@@ -32,6 +32,9 @@ public final class OutgoingAttempts {
 
     private static final long MIN_BACKOFF_MILLIS = 50;
     private static final long MAX_BACKOFF_MILLIS = 1_000;
+    /** The timeouts for which a client's request waits for a command during an exchange over HTTP. */
+    private static final long EXCHANGE_TIMEOUT_COUNT = 30;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     /** One synchronous call, across all its attempts. */
@@ -214,7 +217,9 @@ public final class OutgoingAttempts {
     /** Returns false if the entry has timed out. */
     private boolean continueWaiting(Entry entry, String reason, long waitedMillis) {
         Call caller = entry.caller;
-        if (!caller.isInChildRequest() && waitedMillis >= context.options.timeoutMillis()) {
+        // The timeout of a command aborts the caller, and no repetition can continue an aborted exchange.
+        long timeoutCount = caller.isInExchange() && !entry.target.queryHandler() ? EXCHANGE_TIMEOUT_COUNT : 1;
+        if (!caller.isInChildRequest() && waitedMillis >= timeoutCount * context.options.timeoutMillis()) {
             session.execute(() -> entry.onTimeout(reason));
             return false;
         }
