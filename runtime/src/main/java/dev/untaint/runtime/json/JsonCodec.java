@@ -36,7 +36,11 @@ public final class JsonCodec {
             .build();
 
     private static final ObjectWriter WRITER = MAPPER.writer();
-    private static final ObjectWriter RESPONSE_WRITER = WRITER.without(DateTimeFeature.WRITE_DATES_WITH_ZONE_ID);
+    private static final ObjectWriter OUTPUT_WRITER = MAPPER.rebuild()
+            .addModule(OutputMapSerializer.createModule())
+            .build()
+            .writer();
+    private static final ObjectWriter RESPONSE_WRITER = OUTPUT_WRITER.without(DateTimeFeature.WRITE_DATES_WITH_ZONE_ID);
     private static final ObjectWriter UNSORTED_WRITER = WRITER.without(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS);
     private static final ClassValue<ObjectReader> READERS = createReaders(MAPPER);
 
@@ -51,6 +55,11 @@ public final class JsonCodec {
 
     public static byte[] encode(@Nullable Object value) {
         return encode(value, WRITER);
+    }
+
+    /** Encodes an output for a caller that decodes it with {@link #decode}. */
+    public static byte[] encodeOutput(@Nullable Object value) {
+        return encode(value, OUTPUT_WRITER);
     }
 
     /** Encodes an output for a client, whose times are RFC 3339, without a zone id. */

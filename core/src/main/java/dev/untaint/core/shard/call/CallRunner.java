@@ -104,8 +104,15 @@ public final class CallRunner {
                 attempt.randomSeed = seed;
             }
             byte[] input = attempt != null && attempt.firstInput != null ? attempt.firstInput : call.input;
-            call.execution = context.code.createExecution(
-                    new Invocation(call.request, call.path, call.key, call.handler, input, seed, call.attempt != null));
+            call.execution = context.code.createExecution(new Invocation(
+                    call.request,
+                    call.path,
+                    call.key,
+                    call.handler,
+                    input,
+                    seed,
+                    call.attempt != null,
+                    call.hasEmbeddedCaller));
         }
         return call.execution;
     }

@@ -1,0 +1,119 @@
+package dev.untaint.runtime.handler;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.untaint.api.QueryRef;
+import dev.untaint.api.Service;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.TraceId;
+import dev.untaint.core.step.Invocation;
+import dev.untaint.core.step.StepResult;
+import dev.untaint.faults.ExpectedFailure;
+import dev.untaint.runtime.json.JsonCodec;
+import java.math.BigDecimal;
+import java.time.ZonedDateTime;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.annotation.JsonSerialize;
+
+class HandlerOutputTest {
+    record Ranking(LinkedHashMap<String, Long> ordered, Map<String, Long> unordered) {}
+
+    static final class Quote {
+        long cents;
+
+        @JsonAnyGetter
+        public Map<String, Long> getAttributes() {
+            return Map.of("b", 2L, "a", 1L);
+        }
+    }
+
+    @Test
+    void responseKeepsMapKeysThatCompareAsEqual() {
+        var counts = Map.of(new BigDecimal("20"), 7, new BigDecimal("20.0"), 100, new BigDecimal("3"), 1);
+
+        assertThat(encodeOutput(counts, "", false)).startsWith("{\"3\":1,").contains("\"20\":7", "\"20.0\":100");
+        assertThat(encodeOutput(new Quote(), "", false)).isEqualTo("{\"a\":1,\"b\":2}");
+    }
+
+    record Item(long id) {}
+
+    record AnnotatedMaps(
+            @JsonTypeInfo(use = JsonTypeInfo.Id.NAME) Map<String, Item> typedValues,
+
+            @JsonSerialize(typing = JsonSerialize.Typing.STATIC) @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
+            Map<String, Item> staticValues,
+
+            @JsonTypeInfo(use = JsonTypeInfo.Id.NAME) Object typedMap,
+            @JsonIgnoreProperties("a") Map<String, Item> filtered,
+            @JsonUnwrapped Map<String, Item> unwrapped,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Item> empty) {}
+
+    @Test
+    void annotationsOfMapsApplyToOutputs() {
+        var items = Map.of("a", new Item(1), "b", new Item(2));
+        var maps = new AnnotatedMaps(items, items, items, items, items, Map.of());
+
+        assertThat(encodeOutput(maps, "", false)).isEqualTo(new String(JsonCodec.encode(maps), UTF_8));
+    }
+
+    @Test
+    void calleeOutputKeepsOnlyADeclaredInsertionOrder() {
+        var points = new LinkedHashMap<String, Long>();
+        points.put("zoe", 90L);
+        points.put("ada", 10L);
+
+        assertThat(encodeOutput(new Ranking(points, points), "0", false))
+                .isEqualTo("{\"ordered\":{\"zoe\":90,\"ada\":10},\"unordered\":{\"ada\":10,\"zoe\":90}}");
+    }
+
+    @Test
+    void embeddedCallerGetsTheZoneIdAndAnHttpClientDoesNot() {
+        var time = ZonedDateTime.parse("2027-01-09T10:00+01:00[Europe/Oslo]");
+
+        assertThat(encodeOutput(time, "", true)).isEqualTo("\"2027-01-09T10:00:00+01:00[Europe/Oslo]\"");
+        assertThat(encodeOutput(time, "", false)).isEqualTo("\"2027-01-09T10:00:00+01:00\"");
+    }
+
+    @Test
+    @ExpectedFailure(message = "the result for an embedded caller")
+    void refusesAnOutputWhoseStateAnEmbeddedCallerWouldLose() {
+        var quote = new Quote();
+        quote.cents = 500;
+
+        assertThat(invokeHandler(quote, "", true))
+                .as("the result for an embedded caller")
+                .isInstanceOf(StepResult.Fail.class);
+    }
+
+    private static String encodeOutput(Object output, String callPath, boolean hasEmbeddedCaller) {
+        return invokeHandler(output, callPath, hasEmbeddedCaller) instanceof StepResult.Return(byte[] json)
+                ? new String(json, UTF_8)
+                : "failed";
+    }
+
+    @SuppressWarnings({"unchecked", "NullAway"})
+    private static <T> StepResult invokeHandler(T output, String callPath, boolean hasEmbeddedCaller) {
+        Service service = Service.named("shop")
+                .query(QueryRef.of("shop", "get", (Class<T>) output.getClass()), _ -> output)
+                .build();
+        var invocation = new Invocation(
+                new RequestInfo(1, 0, "", TraceId.NONE),
+                callPath,
+                "key",
+                "get",
+                new byte[0],
+                1,
+                false,
+                hasEmbeddedCaller);
+        return new HandlerInvoker()
+                .invoke(service.handlers().get("get"), invocation, new CallMemory(1 << 30).openClientAccount(), null);
+    }
+}
