@@ -33,6 +33,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -175,6 +176,25 @@ class ServiceHostTest {
                         (StepResult.Fail) runStep(host.createExecution(callee), false)))
                 .allSatisfy(failure ->
                         assertThat(failure.message()).contains("/cents").doesNotContain("secret"));
+    }
+
+    private record Ledger(Map<String, List<Sale>> sales, Map<String, Long> totals) {}
+
+    @Test
+    void failureOmitsTheMapKeysOfAValueThatDoesNotFitItsType() {
+        Map.of(
+                        "{\"sales\":{\"secret\":[{\"cents\":\"x\"}]}}",
+                        "/sales/*/0/cents",
+                        "{\"totals\":{\"secret\":\"x\"}}",
+                        "/totals/*")
+                .forEach((json, expectedPointer) -> {
+                    fields.put("ledger", new Value.Bytes(json.getBytes(StandardCharsets.UTF_8)));
+
+                    StepResult.Fail failure =
+                            runFailing(SALE_JSON, (context, _) -> context.get(Field.json("ledger", Ledger.class)));
+
+                    assertThat(failure.message()).doesNotContain("secret").contains(expectedPointer);
+                });
     }
 
     @Test
