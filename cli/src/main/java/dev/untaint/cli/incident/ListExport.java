@@ -62,9 +62,15 @@ final class ListExport {
     /** Passes each line to {@code action}, and returns the server's reasons if the list may lack rows. */
     static Optional<String> readLines(AdminClient admin, String path, Consumer<String> action)
             throws InterruptedException {
+        return readLines(admin, path, Long.MAX_VALUE, action);
+    }
+
+    /** Like the other overload, but stops after {@code maxLineCount} lines. */
+    static Optional<String> readLines(AdminClient admin, String path, long maxLineCount, Consumer<String> action)
+            throws InterruptedException {
         HttpResponse<InputStream> response = admin.openListResponse(path);
         try (BufferedReader rows = new BufferedReader(new InputStreamReader(response.body(), StandardCharsets.UTF_8))) {
-            rows.lines().forEach(action);
+            rows.lines().limit(maxLineCount).forEach(action);
             return findIncompleteReasons(response);
         } catch (IOException e) {
             throw new UncheckedIOException("the list " + path + " is incomplete: " + e, e);

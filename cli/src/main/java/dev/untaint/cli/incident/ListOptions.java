@@ -1,7 +1,9 @@
 package dev.untaint.cli.incident;
 
 import dev.untaint.client.AdminClient;
+import dev.untaint.client.ApiException;
 import dev.untaint.client.Query;
+import java.net.HttpURLConnection;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The options of a command that prints the first rows of a list, or exports all of them. */
 final class ListOptions {
@@ -33,6 +36,35 @@ final class ListOptions {
             ListExport.writeFile(options, admin, path, output);
             return true;
         }
+        List<JsonNode> rows = readRows(admin, path);
+        if (!rows.isEmpty()) {
+            printer.accept(rows.subList(0, Math.min(limit, rows.size())));
+        }
+        if (rows.size() > limit) {
+            options.printNote("There are more rows. Raise --limit, or export all with --output FILE.");
+        }
+        return !rows.isEmpty();
+    }
+
+    /** Reads a stream, which is audited as an export, only after a stale cursor. */
+    private List<JsonNode> readRows(AdminClient admin, String path) throws InterruptedException {
+        try {
+            return readPages(admin, path);
+        } catch (ApiException e) {
+            if (e.getStatus() != HttpURLConnection.HTTP_CONFLICT) {
+                throw e;
+            }
+            List<JsonNode> rows = new ArrayList<>();
+            ListExport.readLines(
+                    admin,
+                    path,
+                    limit + 1L,
+                    line -> rows.add(JsonMapper.shared().readTree(line)));
+            return rows;
+        }
+    }
+
+    private List<JsonNode> readPages(AdminClient admin, String path) throws InterruptedException {
         List<JsonNode> rows = new ArrayList<>();
         String cursor = null;
         do {
@@ -43,12 +75,6 @@ final class ListOptions {
             page.path("items").forEach(rows::add);
             cursor = page.hasNonNull("next_cursor") ? page.path("next_cursor").asString() : null;
         } while (cursor != null && rows.size() <= limit);
-        if (!rows.isEmpty()) {
-            printer.accept(rows.subList(0, Math.min(limit, rows.size())));
-        }
-        if (rows.size() > limit) {
-            options.printNote("There are more rows. Raise --limit, or export all with --output FILE.");
-        }
-        return !rows.isEmpty();
+        return rows;
     }
 }
