@@ -117,6 +117,26 @@ describe("the console's reports", () => {
     await operator.waitForText(/^Called the sellerroot, .*The seller agreedroot, /);
   });
 
+  it("refuses a sign-off if the displayed worklist has an earlier digest", async () => {
+    const path = "/repairs/1/worklist/summary";
+    /** @type {Api.WorklistSummary} */
+    const summary = await cluster.callAdmin(path);
+    const categories = summary.categories.map((category) => ({ ...category, digest: category.digest + 1 }));
+    await operator.page.route(`**/v1${path}`, (route) => route.fulfill({ json: { ...summary, total: 9, categories } }));
+    await operator.waitForText("4 of 9 effects open.");
+    // The current digest arrives only after the click.
+    await operator.page.route(`**/v1${path}`, async (route) => {
+      await ((await operator.page.getByRole("dialog").count()) > 0 ? route.continue() : route.fallback());
+    });
+    await enterNote(operator, "Sign off all", "Sent a correction");
+    await operator.page.keyboard.press("Enter");
+    await operator.waitForDialogText("nothing is signed off");
+    await operator.waitForDialogText("Sign off 4 effects?");
+    await operator.page.unrouteAll({ behavior: "wait" });
+    await operator.clickButton("Go back");
+    await operator.waitForText("4 of 5 effects open.");
+  });
+
   it("removes the earlier secret when the creation of a token fails", async () => {
     await operator.openPage("Tokens");
     await operator.fillField("Name", "olga");

@@ -68,6 +68,8 @@ function renderSignOff({ actor, time, note }) {
 /** @param {RepairContext} context */
 export function renderWorklistTab(context) {
   const path = `${context.path}/worklist`;
+  /** @type {Api.WorklistSummary | null} */
+  let displayedSummary = null;
   const changes = new EventTarget();
   const reloadItems = () => changes.dispatchEvent(new Event("change"));
 
@@ -83,10 +85,8 @@ export function renderWorklistTab(context) {
     };
   }
 
-  /** @param {Category} category @param {AbortSignal} signal */
-  async function loadCategoryConfirmation({ service, type, status }, signal) {
-    /** @type {Api.WorklistSummary} */
-    const { categories } = await getJson(`${path}/summary`, {}, signal);
+  /** @param {Category} category @param {Api.WorklistSummary} summary */
+  function createCategoryConfirmation({ service, type, status }, { categories }) {
     const current = categories.find(
       (other) => other.service === service && other.type === type && other.status === status,
     );
@@ -105,14 +105,23 @@ export function renderWorklistTab(context) {
     );
   }
 
+  /** Confirms the displayed summary, and a newer one only after the dialog has reported a refusal. @param {Category} category */
+  function confirmCategory(category) {
+    let reviewedSummary = displayedSummary;
+    openCurrentConfirmation(async (signal) => {
+      /** @type {Api.WorklistSummary} */
+      const summary = reviewedSummary ?? (await getJson(`${path}/summary`, {}, signal));
+      reviewedSummary = null;
+      return createCategoryConfirmation(category, summary);
+    });
+  }
+
   /** @param {Category} category */
   function createCategoryButton(category) {
     if (!context.isOperator) return createBadge("open");
-    return createButton(
-      category.open === 1 ? "Sign off" : "Sign off all",
-      () => openCurrentConfirmation((signal) => loadCategoryConfirmation(category, signal)),
-      { subject: `${category.status} ${category.type} effects of ${category.service}` },
-    );
+    return createButton(category.open === 1 ? "Sign off" : "Sign off all", () => confirmCategory(category), {
+      subject: `${category.status} ${category.type} effects of ${category.service}`,
+    });
   }
 
   /** @param {Api.WorklistItem} item */
@@ -160,6 +169,7 @@ export function renderWorklistTab(context) {
       );
     else if (categories !== listedCategories) reloadItems();
     listedCategories = categories;
+    displayedSummary = summary;
     return renderCategories(summary, createCategoryButton);
   }
 
