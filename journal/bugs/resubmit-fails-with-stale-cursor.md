@@ -10,8 +10,12 @@
 
 **Cost.** The audit log lists that stream as an export.
 
-**Not covered.** The other resubmission also outdates a computation that takes over 400 ms. The command then warns and exits with 3, although no effect has reopened: in 4 of 5 calls on shared cores.
+**Second symptom.** The other resubmission also outdated each computation that took over 400 ms, since every poll brought a new version. The command then warned and exited with 3, although no effect had reopened: in 4 of 5 calls on shared cores.
 
-**Open.** If the version changes during two computations in a row, the worklist is marked as outdated, so the command warns and exits with 3. A fix needs a version that ignores unrelated resubmissions, and was not attempted.
+**Second fix.** `AdminClient` sends one `Untaint-Call-Id` with all polls of a call. A computation that started after the first poll is current for that call. Sign-offs ignore the header.
 
-**Tests.** `WorklistSearchTest.findsAllEffectsIfWorklistIsRecomputedBetweenPages`. `RepeatedEffectsTest.worklistVersionIgnoresAnUnrelatedResubmission` is expected to fail. It shows the cause; the exit code depends on timing, and has no test.
+**Rejected.** A version for each repair: any later resubmission can repeat an effect of this worklist, and a shard does not know which worklists have it.
+
+**Remaining cost.** Each call during another resubmission still computes the worklist. A client without the header, such as the console, can still get one that is marked as outdated.
+
+**Tests.** `WorklistSearchTest.findsAllEffectsIfWorklistIsRecomputedBetweenPages`, and the tests with a call id in `VersionedSectionTest`.

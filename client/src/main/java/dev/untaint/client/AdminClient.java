@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -412,10 +413,12 @@ public final class AdminClient implements AutoCloseable {
             Runnable onRetry)
             throws InterruptedException {
         Instant deadline = Instant.now().plus(retryTimeout);
+        Map<String, String> callHeaders = new HashMap<>(headers);
+        callHeaders.put("Untaint-Call-Id", UUID.randomUUID().toString());
         for (int attemptCount = 1; ; attemptCount++) {
             int index = urlIndex.get();
             try {
-                return sendOnce(method, urls.get(index).resolve(path), body, timeout, headers);
+                return sendOnce(method, urls.get(index).resolve(path), body, timeout, callHeaders);
             } catch (ApiException e) {
                 boolean unanswered = e.getStatus() == ApiException.NO_RESPONSE;
                 boolean retriable = unanswered || e.getStatus() == HttpURLConnection.HTTP_UNAVAILABLE;

@@ -14,7 +14,6 @@ import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.WithheldKind;
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.ClientRequest;
@@ -425,27 +424,6 @@ class RepeatedEffectsTest {
         incidents.completeRun(program);
         scenario.runFor(1_000);
         assertThat(getWorklistVersion()).isNotEqualTo(cachedVersion);
-    }
-
-    @Test
-    @ExpectedFailure(message = "the version after an unrelated resubmission")
-    void worklistVersionIgnoresAnUnrelatedResubmission() {
-        scenario.runCommand(USER, A, READ_FIRST, emitPayout("pay", 0));
-        scenario.runCommand(USER, B, READ_SECOND, emitPayout("unrelated", 0));
-        scenario.runFor(1_000);
-        incidents.runResubmission(incidents.runRepair(FIRST));
-        int unrelatedRepairId = incidents.runRepair(SECOND);
-        scenario.runFor(1_000);
-        List<Object> cachedVersion = getWorklistVersion();
-        scenario.runFor(1_000);
-        assertThat(getWorklistVersion()).isEqualTo(cachedVersion);
-
-        incidents.runResubmission(unrelatedRepairId);
-
-        incidents.assertEffects(List.of("pay", "unrelated"), List.of());
-        assertThat(getWorklistVersion())
-                .as("the version after an unrelated resubmission")
-                .isEqualTo(cachedVersion);
     }
 
     private List<Object> getWorklistVersion() {

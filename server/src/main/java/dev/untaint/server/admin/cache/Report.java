@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** What the coordinator has computed about one repair, either as a plan or once it has committed. Thread-safe. */
@@ -123,9 +124,10 @@ public final class Report implements AutoCloseable {
     }
 
     /** Returns the worklist, or throws 202 while it is being computed. A resubmission changes {@code version}. */
-    public ResultLease<WorklistSection> getWorklist(List<Object> version) throws InterruptedException {
+    public ResultLease<WorklistSection> getWorklist(List<Object> version, @Nullable String callId)
+            throws InterruptedException {
         retryUnresponsiveShards(worklist, WorklistSection::gaps);
-        return versionedWorklist.getResult(version, POLL_TIMEOUT);
+        return versionedWorklist.getResult(version, callId, POLL_TIMEOUT);
     }
 
     /** Has each section computed again that lacks the answer of a shard which answers now. */

@@ -85,13 +85,14 @@ public final class WorklistEndpoints {
         routes.post(PATH + "/sign-offs", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::signOff));
     }
 
-    private ResultLease<WorklistSection> getWorklist(Context context) throws InterruptedException {
+    private ResultLease<WorklistSection> getWorklist(Context context, @Nullable String callId)
+            throws InterruptedException {
         long repairId = Parameters.getRepairId(context);
         if (local.getStatus(repairId).phase() != RepairStatus.Phase.DONE) {
             throw ApiException.createConflict("repair " + repairId + " has no worklist until it is done");
         }
         return reports.getReport(repairId, false)
-                .getWorklist(local.readPolicy(policy -> policy.getWorklistVersion(repairId)));
+                .getWorklist(local.readPolicy(policy -> policy.getWorklistVersion(repairId)), callId);
     }
 
     private WorklistView createView(Context context, Worklist worklist) {
@@ -124,7 +125,7 @@ public final class WorklistEndpoints {
     }
 
     private void getSummary(Context context) throws InterruptedException {
-        try (ResultLease<WorklistSection> lease = getWorklist(context)) {
+        try (ResultLease<WorklistSection> lease = getWorklist(context, context.header(LeaderClient.CALL_ID_HEADER))) {
             WorklistSection section = lease.result();
             Json.respond(
                     context,
@@ -134,7 +135,7 @@ public final class WorklistEndpoints {
     }
 
     private void listItems(Context context) throws Exception {
-        try (ResultLease<WorklistSection> lease = getWorklist(context)) {
+        try (ResultLease<WorklistSection> lease = getWorklist(context, context.header(LeaderClient.CALL_ID_HEADER))) {
             writeItems(context, lease.result());
         }
     }
@@ -186,7 +187,7 @@ public final class WorklistEndpoints {
         String note = validate(request);
         ResultLease<WorklistSection> lease;
         try {
-            lease = getWorklist(context);
+            lease = getWorklist(context, null);
         } catch (ApiException error) {
             // A 202 would say that the sign-off was accepted.
             throw error.isNotReady() ? ApiException.createUnavailable("the worklist is being computed") : error;

@@ -43,6 +43,9 @@ public final class LeaderClient implements AutoCloseable {
     /** Until the first byte of a list, or for a call that waits for the log. */
     public static final Duration LONG_TIMEOUT = Duration.ofSeconds(6);
 
+    /** Identifies the polls of one call. */
+    public static final String CALL_ID_HEADER = "Untaint-Call-Id";
+
     /** A leader with another layout version than this header's responds with 412. */
     static final String LAYOUT_VERSION_HEADER = "Untaint-Layout-Version";
 
@@ -83,9 +86,11 @@ public final class LeaderClient implements AutoCloseable {
         String target = context.path() + (context.queryString() == null ? "" : "?" + context.queryString());
         Map<String, String> headers = new HashMap<>();
         headers.put(Header.AUTHORIZATION, Objects.requireNonNull(context.header(Header.AUTHORIZATION)));
-        String sequence = context.header(StaleCalls.SEQUENCE_HEADER);
-        if (sequence != null) {
-            headers.put(StaleCalls.SEQUENCE_HEADER, sequence);
+        for (String name : List.of(StaleCalls.SEQUENCE_HEADER, CALL_ID_HEADER)) {
+            String value = context.header(name);
+            if (value != null) {
+                headers.put(name, value);
+            }
         }
         Runnable beforeAttempt =
                 context.method().equals(HandlerType.GET) ? () -> {} : () -> StaleCalls.requireConnectedClient(context);

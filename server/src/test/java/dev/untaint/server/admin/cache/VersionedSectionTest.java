@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -75,6 +76,26 @@ class VersionedSectionTest {
     }
 
     @Test
+    void resultThatWasComputedDuringACallIsCurrentForIt() throws InterruptedException {
+        assertNotReady(1, "call");
+        results.addAll(List.of("first", "second"));
+
+        assertThat(readResult(2, "call")).isEqualTo("first");
+        assertThat(readResult(2, "call"))
+                .as("the result of a later call with the same id")
+                .isEqualTo("second");
+    }
+
+    @Test
+    void callWithAnIdGetsNoOutdatedResultOfAnEarlierComputation() throws InterruptedException {
+        startRetry();
+        assertNotReady(3, "call");
+        results.addAll(List.of("second", "third"));
+
+        assertThat(readResult(4, "call")).isEqualTo("third");
+    }
+
+    @Test
     void discardedFileStaysOpenUntilItsReaderFinishes(@TempDir Path directory) throws Exception {
         try (var fileSection = new ReportSection<RowFile>(directory, new MemoryBudget(1 << 20), (files, _) -> {
             RowFile file = files.call();
@@ -84,9 +105,9 @@ class VersionedSectionTest {
         })) {
             var versionedFile = new VersionedSection<>(fileSection, file -> file);
             RowFile discardedFile;
-            try (ResultLease<RowFile> lease = versionedFile.getResult(1, TIMEOUT)) {
+            try (ResultLease<RowFile> lease = versionedFile.getResult(1, null, TIMEOUT)) {
                 discardedFile = lease.result();
-                versionedFile.getResult(2, TIMEOUT).close();
+                versionedFile.getResult(2, null, TIMEOUT).close();
 
                 assertThat(discardedFile.readPage(null, 1, _ -> true).items()).hasSize(1);
             }
@@ -114,14 +135,22 @@ class VersionedSectionTest {
     }
 
     private String readResult(int version) throws InterruptedException {
-        try (ResultLease<String> lease = versioned.getResult(version, TIMEOUT)) {
+        return readResult(version, null);
+    }
+
+    private String readResult(int version, @Nullable String callId) throws InterruptedException {
+        try (ResultLease<String> lease = versioned.getResult(version, callId, TIMEOUT)) {
             return lease.result();
         }
     }
 
     private void assertNotReady(int version) {
+        assertNotReady(version, null);
+    }
+
+    private void assertNotReady(int version, @Nullable String callId) {
         assertThatExceptionOfType(ApiException.class)
-                .isThrownBy(() -> versioned.getResult(version, Duration.ZERO))
+                .isThrownBy(() -> versioned.getResult(version, callId, Duration.ZERO))
                 .matches(ApiException::isNotReady);
     }
 }
