@@ -17,6 +17,5 @@
   have the updates and reads. The oracle evaluates them with its own code, and rejects a wrongly kept request and, [within its bounds](../../docs/simulator.md#the-oracle), a wrongly undone one.
   The simulator's `TaintBounds` evaluates them too.
 - **Unchanged.** Containments, reports and resubmissions treat it as a `get`. Older records have a `get`.
-- **Open.** A failed step's `get_all` observes the key before the step, so its request can be undone although the result is the same. No fix has been tried.
-  `DerivedReadTest.keepsRequestWhoseGetAllInAFailedStepHasTheSameResult` is expected to fail.
+- **Related.** A failed step's `get_all` had [the same fault](get-all-in-failed-step-ignores-own-writes.md).
 - **Test.** `DerivedReadTest`, the oracle's `DerivedReadRulesTest`, and the tests of derived reads in `LargeValueEvaluationTest`.

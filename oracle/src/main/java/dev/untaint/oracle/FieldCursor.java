@@ -12,8 +12,26 @@ final class FieldCursor {
         getAllOp = includesGetAll ? shard.getFirstGetAll(field) : Chains.END;
     }
 
-    /** Returns the next operation, or {@link Chains#END}. */
+    /**
+     * Returns the next operation, or {@link Chains#END}. A derived read replaces the later get_alls of its step, and is
+     * skipped if it has no updates.
+     */
     int advance() {
+        while (true) {
+            int op = takeNextOp();
+            if (op == Chains.END || shard.getKind(op) != OpKind.DERIVED_READ) {
+                return op;
+            }
+            while (getAllOp != Chains.END && shard.getStep(getAllOp) == shard.getStep(op)) {
+                getAllOp = shard.getNextOp(getAllOp);
+            }
+            if (!shard.getDerivedRead(op).updates().isEmpty()) {
+                return op;
+            }
+        }
+    }
+
+    private int takeNextOp() {
         int op = Math.min(fieldOp, getAllOp);
         if (fieldOp < getAllOp) {
             fieldOp = shard.getNextOp(op);

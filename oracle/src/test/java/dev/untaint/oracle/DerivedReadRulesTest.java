@@ -66,6 +66,18 @@ class DerivedReadRulesTest {
     }
 
     @Test
+    void derivedReadReplacesOnlyALaterGetAllOfItsStepAndField() {
+        Op getAll = new Op.GetAll();
+        assertSecondIsClean(() -> forge(set("a", 11)).addStep(2, "k", readMaximum(50, 50), getAll, getAll));
+        assertSecondIsClean(() -> forge(keepMaximum("a", 30, 30)).addStep(2, "k", createRead(), getAll));
+        assertSecondIsTainted(() -> forge(set("a", 99)).addStep(2, "k", readMaximum(50, 99), getAll));
+        assertSecondIsTainted(() -> forge(set("a", 11)).addStep(2, "k", getAll, readMaximum(50, 50)));
+        assertSecondIsTainted(() -> forge(set("other", 1)).addStep(2, "k", createRead(), getAll));
+        assertSecondIsTainted(
+                () -> forge(set("a", 11)).addStep(2, "k", createRead()).addStep(2, "k", getAll));
+    }
+
+    @Test
     void evaluatesSurvivingOperationBeforeTheRead() {
         assertSecondIsClean(() ->
                 forge(set("a", 30)).addStep(3, "k", keepMaximum("a", 20, 30)).addStep(2, "k", readMaximum(50, 50)));

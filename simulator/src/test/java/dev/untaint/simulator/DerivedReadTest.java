@@ -15,20 +15,24 @@ import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
-import dev.untaint.faults.ExpectedFailure;
+import dev.untaint.core.trace.read.LargeRecordCache;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.ServiceOperation;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A request whose step fails after an operation joins only if an observation of the operation's result differs. */
 class DerivedReadTest {
     private static final int REQUEST_COUNT = 3;
+    private static final Instruction GET_ALL = new Instruction.GetAll();
 
     private final Scenario scenario = new Scenario();
 
@@ -47,7 +51,19 @@ class DerivedReadTest {
                 arguments(20, List.of(keepMaximum(0), atLeast, keepMaximum(50), GET), false),
                 arguments(10, List.of(keepMaximum(0), add(5), set(1), GET), true),
                 arguments(10, List.of(keepMaximum(0), add(Long.MAX_VALUE)), false),
-                arguments(10, List.of(keepMaximum(0), add(5), new Instruction.GetAll()), false));
+                arguments(10, List.of(keepMaximum(0), add(5), GET_ALL), false),
+                arguments(10, List.of(keepMaximum(50), add(5), GET_ALL, add(1), GET_ALL, GET), true),
+                arguments(10, List.of(keepMaximum(0), GET_ALL, keepMaximum(50), GET_ALL), false),
+                arguments(10, List.of(GET_ALL, keepMaximum(50), GET, GET_ALL), false),
+                arguments(10, List.of(GET, keepMaximum(50), GET_ALL), false),
+                arguments(10, List.of(set(1), GET_ALL), true),
+                arguments(10, List.of(GET_ALL, set(1), GET_ALL), false),
+                arguments(10, List.of(new Instruction.Put("other", new Value.Int(1)), GET_ALL), false),
+                arguments(20, List.of(atLeast, set(1), GET_ALL), false),
+                arguments(20, List.of(keepMaximum(0), atLeast, set(1), GET_ALL), false),
+                arguments(10, List.of(keepMaximum(0), atLeast, set(1), GET_ALL), true),
+                arguments(Long.MAX_VALUE, List.of(add(5), set(1), GET_ALL), false),
+                arguments(10, List.of(add(5), GET_ALL), false));
     }
 
     @ParameterizedTest
@@ -80,14 +96,51 @@ class DerivedReadTest {
     }
 
     @Test
-    @ExpectedFailure(message = "(?s).*the surviving requests.*")
     void keepsRequestWhoseGetAllInAFailedStepHasTheSameResult() {
         scenario.runCommand(USER, B, set(10));
         scenario.runCommand(FORGER, B, set(11));
-        runFailingCall(List.of(keepMaximum(50), new Instruction.GetAll()));
+        runFailingCall(List.of(keepMaximum(50), GET_ALL));
         scenario.startRepair();
 
         assertSurvivorCount(1);
+    }
+
+    @Test
+    void getAllDoesNotObserveAnOverwrittenFieldThatLostAnOperation() {
+        scenario.runCommand(FORGER, B, keepMaximum(11));
+        runFailingCall(List.of(set(1), GET_ALL));
+        scenario.startRepair();
+
+        assertSurvivorCount(1);
+    }
+
+    /** {@code otherFieldCount} selects how the tracer loads the record. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, LargeRecordCache.MIN_OP_COUNT})
+    void getAllObservesEachFieldThatTheStepHasNotOverwritten(int otherFieldCount) {
+        scenario.runCommand(FORGER, B, set(11), new Instruction.Put("other0", new Value.Int(1)));
+        List<Instruction> instructions = new ArrayList<>(List.of(keepMaximum(50), GET_ALL));
+        runFailingCall(instructions);
+        for (int index = 0; index < otherFieldCount; index++) {
+            instructions.addFirst(new Instruction.Put("other" + index, Value.ABSENT));
+        }
+        runFailingCall(instructions);
+        runFailingCall(instructions);
+        scenario.startRepair();
+
+        assertSurvivorCount(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-1, 0", "0, 2", "1, 0"})
+    void sumDoesNotDistinguishAnAbsentFieldFromZero(long cleanValue, int expectedCount) {
+        scenario.runCommand(USER, B, set(cleanValue));
+        scenario.runCommand(FORGER, B, new Instruction.Put(FIELD, Value.ABSENT));
+        runFailingCall(List.of(add(5), GET_ALL));
+        runFailingCall(List.of(add(5), GET));
+        scenario.startRepair();
+
+        assertSurvivorCount(expectedCount);
     }
 
     @Test

@@ -72,7 +72,8 @@ public sealed interface Op {
     /**
      * What a failed step observed of a field after its own operation. Only the service's code can tell whether another
      * value before the step gives the same results. Without an evaluation, it counts as a {@link Get}. It is the step's
-     * last op on the field.
+     * last op on the field, and a later {@link GetAll} of the step does not observe the field. Without {@code updates},
+     * it observes nothing, and only excludes the field from that get_all.
      */
     @Tag(8)
     record DerivedRead(String field, long version, List<DiscardedUpdate> updates) implements FieldOp {}

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Expresses what a failed step has observed as reads of the state before it, since its writes are discarded. What
  * followed the step's own set or delete observed nothing, and what followed an operation is an {@link Op.DerivedRead}.
  * Any other add observed only that it applies, which, like an at_least after it, is a bound of the value before the
- * step.
+ * step. The first get_all is preceded by a derived read of each field whose earlier value it does not reveal.
  */
 final class Observations {
     private static final BigInteger MIN_VALUE = BigInteger.valueOf(Long.MIN_VALUE);
@@ -29,7 +29,7 @@ final class Observations {
     private final Set<String> settledFields = new HashSet<>();
 
     private final Set<String> appliedFields = new HashSet<>();
-    private final Map<String, Value> writtenValues = new HashMap<>();
+    private final Map<String, Value> writtenValues = new LinkedHashMap<>();
     private final Map<String, List<Op.DiscardedUpdate>> updatesByField = new HashMap<>();
 
     /** For each field with an observation after an operation, the number of updates up to the last such observation. */
@@ -41,12 +41,17 @@ final class Observations {
     /** The sum of the step's adds so far, which may exceed a long. */
     private final Map<String, BigInteger> addedSums = new HashMap<>();
 
-    private Observations(KeyView key) {
+    /** No later get_all reveals more. */
+    private boolean isKeySettled;
+
+    private Observations(KeyView key, boolean isKeySettled) {
         this.key = key;
+        this.isKeySettled = isKeySettled;
     }
 
-    static List<Op> listObservations(List<Op> ops, KeyView key) {
-        Observations observations = new Observations(key);
+    /** With {@code observesStoredKey}, a get_all observes all fields before the step, whatever the step has written. */
+    static List<Op> listObservations(List<Op> ops, KeyView key, boolean observesStoredKey) {
+        Observations observations = new Observations(key, observesStoredKey);
         ops.forEach(observations::addOp);
         observations.observedUpdateCounts.forEach(observations::addDerivedRead);
         return observations.reads;
@@ -78,7 +83,15 @@ final class Observations {
                 readFields.add(get.field());
                 reads.add(op);
             }
-            case Op.GetAll _, Op.AtLeast _, Op.DerivedRead _ -> reads.add(op);
+            case Op.GetAll _ -> {
+                if (!isKeySettled) {
+                    writtenValues.keySet().forEach(this::addScanOfWrittenField);
+                    observedUpdateCounts.clear();
+                    isKeySettled = true;
+                }
+                reads.add(op);
+            }
+            case Op.AtLeast _, Op.DerivedRead _ -> reads.add(op);
             case Op.Send _, Op.Emit _ -> {}
         }
     }
@@ -97,14 +110,29 @@ final class Observations {
         switch (op) {
             case Op.Add add -> addUpdate(field, null, new Value.Int(add.delta()));
             case Op.AtLeast check -> updates.getLast().checks().add(check);
-            default -> {
-                Op.DiscardedUpdate last = updates.removeLast();
-                updates.add(new Op.DiscardedUpdate(
-                        last.operation(), last.argument(), last.checks(), writtenValues.get(field)));
-                settledFields.add(field);
-            }
+            default -> addGetOfResult(field);
         }
         observedUpdateCounts.put(field, updates.size());
+    }
+
+    private void addGetOfResult(String field) {
+        List<Op.DiscardedUpdate> updates = getUpdates(field);
+        Op.DiscardedUpdate last = updates.removeLast();
+        updates.add(new Op.DiscardedUpdate(last.operation(), last.argument(), last.checks(), writtenValues.get(field)));
+        settledFields.add(field);
+    }
+
+    /** Adds nothing for a sum that reveals the value before the step, which the get_all itself observes. */
+    private void addScanOfWrittenField(String field) {
+        if (settledFields.contains(field)) {
+            addDerivedRead(field, observedUpdateCounts.getOrDefault(field, 0));
+        } else if (appliedFields.contains(field)) {
+            addGetOfResult(field);
+            addDerivedRead(field, getUpdates(field).size());
+        } else if (wasZeroOrAbsent(field)) {
+            addGet(field);
+            addDerivedRead(field, 0);
+        }
     }
 
     private void addDerivedRead(String field, int updateCount) {
@@ -114,9 +142,20 @@ final class Observations {
         }
     }
 
+    /** Adds a read of a sum, which does not distinguish an absent field from 0. */
     private void addGet(String field) {
         settledFields.add(field);
-        reads.add(new Op.Get(field, key.getVersion(field)));
+        if (wasZeroOrAbsent(field)) {
+            addBound(field, BigInteger.ZERO);
+            addBound(field, BigInteger.ONE);
+        } else {
+            reads.add(new Op.Get(field, key.getVersion(field)));
+        }
+    }
+
+    private boolean wasZeroOrAbsent(String field) {
+        Value before = key.getValue(field);
+        return before.isAtLeast(0) && !before.isAtLeast(1);
     }
 
     private void addBoundsOfAdd(String field, BigInteger delta) {

@@ -46,6 +46,9 @@ public final class StepExecutor implements StepContext {
     /** The UTF-8 length of the field name of the current op. */
     private int fieldNameBytes;
 
+    /** The step's failure depends on the whole key before it, including the fields that it has overwritten. */
+    private boolean observesStoredKey;
+
     private boolean timeRead;
     private boolean closed;
 
@@ -76,7 +79,7 @@ public final class StepExecutor implements StepContext {
 
     /** Returns what a failed step observed of the state before it. */
     public synchronized List<Op> getObservations() {
-        return Observations.listObservations(ops, key);
+        return Observations.listObservations(ops, key, observesStoredKey);
     }
 
     public synchronized boolean hasReadTime() {
@@ -137,7 +140,7 @@ public final class StepExecutor implements StepContext {
     public NavigableMap<String, Value> getAll() {
         return runOp(() -> {
             addOp(GET_ALL, 0);
-            NavigableMap<String, Value> values = key.getAll(limits);
+            NavigableMap<String, Value> values = readStoredFields();
             if (ownWrites != null) {
                 ownWrites.forEach((field, write) ->
                         values.compute(field, (_, _) -> write.value() instanceof Value.Absent ? null : write.value()));
@@ -287,6 +290,15 @@ public final class StepExecutor implements StepContext {
         return write == null ? key.getValue(field) : write.value();
     }
 
+    private NavigableMap<String, Value> readStoredFields() {
+        try {
+            return key.getAll(limits);
+        } catch (RuntimeException | Error error) {
+            observesStoredKey = true;
+            throw error;
+        }
+    }
+
     private boolean isBlind(String field) {
         OwnWrite write = ownWrites == null ? null : ownWrites.get(field);
         return write != null && write.blind();
@@ -324,6 +336,7 @@ public final class StepExecutor implements StepContext {
         long fieldCount = (long) key.countFields(limits.maxFieldsPerKey()) + addedFieldCount;
         if (fieldCount > limits.maxFieldsPerKey()) {
             ops.add(GET_ALL);
+            observesStoredKey = true;
             Limits.check("field count", fieldCount, "max_fields_per_key", limits.maxFieldsPerKey());
         }
     }

@@ -96,7 +96,14 @@ class FailedStepTest extends ShardFixture {
             return new StepResult.Fail(Outcome.HANDLER_FAILED, step.get("n").toString());
         });
         submit("k", "redeem");
-        assertThat(getSteps().getLast().ops()).contains(GET);
+        assertThat(getSteps().getLast().ops())
+                .as("the reads of a field that is absent or 0")
+                .contains(new Op.AtLeast("n", 0, true, true), new Op.AtLeast("n", 1, false, true));
+
+        submit("k", "increment");
+        submit("k", "redeem");
+        assertThat(getSteps().getLast().ops())
+                .anyMatch(op -> op instanceof Op.Get get && get.field().equals("n"));
     }
 
     @Test

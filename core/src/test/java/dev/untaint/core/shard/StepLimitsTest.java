@@ -74,6 +74,15 @@ class StepLimitsTest extends ShardFixture {
     }
 
     @Test
+    void keySizeFailureObservesOverwrittenFieldsToo() {
+        assertSuccess(step -> putFields(step, 3, 400));
+        restartWithLimits(3, UNLIMITED, 700, UNLIMITED);
+        Consumer<StepContext> overwriteFields = step -> putFields(step, 3, 1);
+        assertFailure(overwriteFields.andThen(StepContext::getAll), "max_scan_bytes", WHOLE_KEY);
+        assertFailure(overwriteFields.andThen(step -> step.add("new", 1)), "max_fields_per_key", WHOLE_KEY);
+    }
+
+    @Test
     void stateBeyondItsLimitsCanChangeButNotGrow() {
         assertSuccess(step -> putFields(step, 200, 20));
         restartWithLimits(2, 10, UNLIMITED, UNLIMITED);

@@ -110,17 +110,27 @@ final class TaintBounds {
                 StreamRecord.Step step = (StreamRecord.Step) durable.record();
                 Map<String, Field> fields = keys.computeIfAbsent(
                         new ServiceKey(durable.shard().service(), step.key()), _ -> new HashMap<>());
-                step.ops().forEach(op -> foldOp(durable, op, fields));
+                Set<String> derivedFields = new HashSet<>();
+                step.ops().forEach(op -> foldOp(durable, op, fields, derivedFields));
             }
         } while (memberCount < possibleIds.size() + joinTimestamps.size());
     }
 
-    private void foldOp(DurableRecord durable, Op op, Map<String, Field> fields) {
+    /** {@code derivedFields} has the fields of the step's earlier derived reads, which a get_all does not observe. */
+    private void foldOp(DurableRecord durable, Op op, Map<String, Field> fields, Set<String> derivedFields) {
         Function<Op.FieldOp, Field> getField = access -> fields.computeIfAbsent(access.field(), _ -> new Field());
         switch (op) {
             case Op.Get get -> observeField(durable, getField.apply(get), value -> value);
-            case Op.DerivedRead read -> observeField(durable, getField.apply(read), value -> matchesReads(read, value));
-            case Op.GetAll _ -> fields.values().forEach(field -> observeField(durable, field, value -> value));
+            case Op.DerivedRead read -> {
+                derivedFields.add(read.field());
+                if (!read.updates().isEmpty()) {
+                    observeField(durable, getField.apply(read), value -> matchesReads(read, value));
+                }
+            }
+            case Op.GetAll _ ->
+                fields.entrySet().stream()
+                        .filter(entry -> !derivedFields.contains(entry.getKey()))
+                        .forEach(entry -> observeField(durable, entry.getValue(), value -> value));
             case Op.AtLeast guard ->
                 observeField(durable, getField.apply(guard), value -> value.isAtLeast(guard.threshold()));
             case Op.Add add -> {

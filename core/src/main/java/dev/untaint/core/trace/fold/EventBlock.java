@@ -121,9 +121,20 @@ public final class EventBlock {
 
     /** Returns null if the event at {@code index} is no derived read. */
     public Op.@Nullable DerivedRead findDerivedRead(int index) {
-        return getKind(index) == Kind.GET && (events[index * STRIDE + HEADER] & HAS_PAYLOAD) != 0
-                ? DERIVED_READ_CODEC.read(readAfterValue(index))
-                : null;
+        return isDerivedRead(index) ? DERIVED_READ_CODEC.read(readAfterValue(index)) : null;
+    }
+
+    private boolean isDerivedRead(int index) {
+        return getKind(index) == Kind.GET && (events[index * STRIDE + HEADER] & HAS_PAYLOAD) != 0;
+    }
+
+    /** The value in the payload of a derived read is its number of updates. */
+    private boolean isEmptyDerivedRead(int index) {
+        return isDerivedRead(index) && !getValue(index).isAtLeast(1);
+    }
+
+    private boolean endsWithDerivedRead(long stepOffset) {
+        return size > 0 && getOffset(size - 1) == stepOffset && isDerivedRead(size - 1);
     }
 
     private boolean isUpdate(int index) {
@@ -294,9 +305,16 @@ public final class EventBlock {
         }
         long requestId = record.requestId();
         switch (op) {
+            case Op.GetAll _ when endsWithDerivedRead(offset) -> {}
             case Op.Get _, Op.GetAll _ -> addEvent(offset, requestId, Kind.GET, 0);
             case Op.DerivedRead read ->
-                DERIVED_READ_CODEC.write(addPayloadEvent(offset, requestId, Kind.GET, Value.ABSENT), read);
+                DERIVED_READ_CODEC.write(
+                        addPayloadEvent(
+                                offset,
+                                requestId,
+                                Kind.GET,
+                                new Value.Int(read.updates().size())),
+                        read);
             case Op.AtLeast atLeast -> {
                 Kind kind = atLeast.result() ? Kind.AT_LEAST_TRUE : Kind.AT_LEAST_FALSE;
                 addEvent(offset, requestId, kind, atLeast.threshold());
@@ -353,6 +371,9 @@ public final class EventBlock {
         FoldState state = end - start == 1 ? before : before.copy();
         int ordinal = 0;
         for (int index = start; index < end; index++) {
+            if (isEmptyDerivedRead(index)) {
+                continue;
+            }
             if (state.needsEvaluation() && (getKind(index).isRead() || getKind(index) == Kind.ADD)) {
                 evaluator.accept(state);
             }

@@ -124,7 +124,8 @@ public final class HistoryJson {
     }
 
     private static boolean isImplicit(Op op) {
-        return op instanceof Op.AtLeast check && check.implicit();
+        return (op instanceof Op.AtLeast check && check.implicit())
+                || (op instanceof Op.DerivedRead read && read.updates().isEmpty());
     }
 
     /** Ends the open array. The member {@code omittedName} counts the elements for which a detailed row has no room. */

@@ -85,6 +85,16 @@ class HistoryJsonTest {
         assertThat(exportLines(createStep("0", READS, List.of()))).noneMatch(other -> other.has("implicit_ops"));
     }
 
+    @Test
+    void exportsADerivedReadWithoutUpdatesAsImplicit() {
+        List<Op> ops = List.of(new Op.DerivedRead("a", 7, List.of()), new Op.GetAll());
+
+        JsonNode line = exportLines(createStep("0", ops, List.of())).findFirst().orElseThrow();
+
+        assertThat(line.path("ops").findValuesAsString("op")).containsExactly("get_all", "emit");
+        assertThat(line.path("implicit_ops").findValuesAsString("field")).containsExactly("a");
+    }
+
     private static String formatDerivedRead(List<Op.DiscardedUpdate> updates) {
         var topology = new Topology(1, List.of(new ShardInfo(0, "s0", 0, 0)));
         return HistoryJson.describeOp(topology, new Op.DerivedRead("a", 7, updates))
