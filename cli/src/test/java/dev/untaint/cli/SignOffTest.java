@@ -10,6 +10,8 @@ import dev.untaint.api.Service;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.Selector;
 import dev.untaint.testkit.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -103,8 +105,10 @@ class SignOffTest {
                             .requireFailure())
                     .contains("of which 1 are open");
             assertThat(run("worklist").err()).contains("--reviewed 1 --reviewed-open 1");
+            assertOpenColumn(true);
             run("sign-off", "--all", "--note", "paid", "--reviewed", 1, "--reviewed-open", 1)
                     .requireSuccess();
+            assertOpenColumn(false);
             run("resubmit", "--status").requireSuccess();
         }
     }
@@ -165,6 +169,15 @@ class SignOffTest {
         String reviewOptions =
                 review.err().substring(review.err().indexOf("--reviewed")).strip();
         return run("sign-off", (Object[]) ("--all --note handled " + reviewOptions).split(" ", -1));
+    }
+
+    private void assertOpenColumn(boolean expected) throws IOException {
+        Path file = directory.resolve("worklist.csv");
+        run("worklist", "--all", "--output", file);
+        List<String> lines = Files.readString(file).replace("\"", "").lines().toList();
+        assertThat(lines.getFirst()).endsWith(",repeated,open");
+        assertThat(lines.getLast()).endsWith(",true," + expected);
+        assertThat(run("worklist", "--all").out()).containsPattern("reversed +true +" + expected);
     }
 
     private Service createService() {

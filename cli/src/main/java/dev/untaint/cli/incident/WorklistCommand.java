@@ -65,7 +65,8 @@ final class WorklistCommand implements Callable<Integer> {
                                 "undone_by_repair",
                                 "sign_off/actor",
                                 "sign_off/note",
-                                "repeated"));
+                                "repeated",
+                                "open"));
             }
             if (open && !options.json) {
                 options.printNote("To sign off exactly these effects, give `repair sign-off` the same filters"

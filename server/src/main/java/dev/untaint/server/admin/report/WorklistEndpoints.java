@@ -163,7 +163,8 @@ public final class WorklistEndpoints {
                                 "sign_off/note",
                                 "later_sign_offs",
                                 RequestRows.UNDOING_REPAIR_COLUMN,
-                                "repeated"))
+                                "repeated",
+                                "open"))
                 .toList();
         if (Lists.isPaged(context)) {
             Json.respond(
