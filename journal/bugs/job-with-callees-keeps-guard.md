@@ -14,6 +14,9 @@ A callee that is resumed, or repeats its recorded reply, reads the pairings of i
 **Open.** A job keeps its guard if it sends before the step that writes or emits, since the send must decide, and that emit may yet be omitted. A caller has its callees' pairings only in memory,
 so the same can follow a failover between a callee's reply and a later step's send.
 
+**Failed attempt.** A send that precedes its call's writes dropped the guard if exactly one attempted effect was still unpaired, on the assumption that a later step would repeat it. The expected failure then passed,
+but a job that omits that emit executed 3 charges instead of 2. `withholdsALaterPeriodsEmitIfACalleeOmittedAnExecutedEffect` now covers that order. Revising a recorded send when its sender ends was not attempted.
+
 **Tests.** In `RecurringJobResubmissionTest`: `executesTheLaterChargesOfAJobWhoseCalleeEmitsThem`, `countsThePairedEmitOfACalleeWhoseReplyIsRepeated` and
 `runsTheLaterPeriodsOfAJobThatWritesOnlyInACalleeAsOrdinaryRequests`. `withholdsALaterPeriodsEmitIfACalleeOmittedAnExecutedEffect` shows that the guard stays where an effect could be repeated.
 `executesTheLaterChargesOfAJobThatSendsBeforeItsCalleeEmits` is expected to fail.

@@ -9,6 +9,9 @@
 **What remains.** The order of an unmarked operation is not recorded. A repair gives it another one if its elements' hashes have changed since, as those of enums do in each JVM. That includes
 those that `27e545f5` ran in the stored order for this reason.
 
+**Why no complete fix exists.** Take a set of the enum constants `A` and `B`, to which a forgery adds `C`, and an operation that removes the first element. JVMs with the hash orders `C, A, B` and `C, B, A`
+both remove `C`. If the operation sorts its result, they write identical records. Without the forgery, one would have removed `A` and the other `B`, so no function of the records is right for both.
+
 **Cost.** One flag in the type byte of the operation's argument, and one in the feed.
 
 **Tests.** `DeploymentTest.repairGivesAnOperationTheOrderThatItFirstHad`, `OperationOrderTest`, `TracerTest.feedHasTheOrderOfSetsThatEachOperationHad`, `RecordFormatTest`.

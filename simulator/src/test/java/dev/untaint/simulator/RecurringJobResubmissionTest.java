@@ -184,10 +184,15 @@ class RecurringJobResubmissionTest extends ResubmissionTestBase {
     }
 
     /** The callee charges twice in the first run, because of the forged value, and once in the new run. */
-    @Test
-    void withholdsALaterPeriodsEmitIfACalleeOmittedAnExecutedEffect() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void withholdsALaterPeriodsEmitIfACalleeOmittedAnExecutedEffect(boolean sendsFirst) {
         Program payment = createCommand(CONFIG, CHARGE, new Instruction.AtLeast(Scenario.FIELD, 1, true), CHARGE);
-        Instruction poll = sendNext(createCommand(B, COUNT_ATTEMPT, sendNext(createCommand(B, CHARGE))));
+        Instruction send = sendNext(createCommand(B, CHARGE));
+        Instruction poll = sendNext(
+                sendsFirst
+                        ? createCommand(B, send, Scenario.call(createCommand(A, COUNT_ATTEMPT)))
+                        : createCommand(B, COUNT_ATTEMPT, send));
         scenario.runCommand(USER, B, Scenario.call(payment), poll);
         scenario.runFor(1_000);
         repairAndWait(0);
