@@ -42,6 +42,11 @@ public interface History {
     /** Returns a reader for many lookups by one thread. It sees later appends, and holds nothing that needs closing. */
     HistoryReader createReader();
 
+    /** Like {@link #createReader}, but it also reads what {@link OwnedHistory} hides. Its shard ids are stream ids. */
+    default HistoryReader createUnfilteredReader() {
+        return createReader();
+    }
+
     /** Returns about {@code maxBytes} of the stream after {@code afterPosition}, or of its base state. */
     StreamPage fetch(int shardId, long afterPosition, byte @Nullable [] baseCursor, int maxBytes);
 

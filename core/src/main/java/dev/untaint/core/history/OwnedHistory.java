@@ -55,6 +55,11 @@ public final class OwnedHistory extends ForwardingHistory {
         return new Reader(super.createReader());
     }
 
+    @Override
+    public HistoryReader createUnfilteredReader() {
+        return super.createReader();
+    }
+
     /** A page has all records that the store needs, and may have entries of keys that the shard has given up. */
     @Override
     public StreamPage fetch(int shardId, long afterPosition, byte @Nullable [] baseCursor, int maxBytes) {

@@ -2,10 +2,15 @@ package dev.untaint.core.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.core.cluster.LayoutChange;
+import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.codec.ByteWriter;
+import dev.untaint.core.history.History;
 import dev.untaint.core.history.MemoryHistory;
+import dev.untaint.core.history.OwnedHistory;
+import dev.untaint.core.history.StoredStream;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
@@ -16,10 +21,19 @@ import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Selector;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RetainedWorklistsTest {
     private static final long REQUEST_ID = 7;
     private static final long STEP_MILLIS = 1_800_000_000_000L;
+    private static final Topology TOPOLOGY = new Topology(1, List.of(new ShardInfo(0, "shop", 0, 0)));
+    private static final RequestInfo CHILD =
+            new RequestInfo(Ids.create(STEP_MILLIS - 60_000, 0, false, 0), 1, "user", TraceId.NONE);
+
+    /** The repetition of an executed effect in epoch 1, by a child that was sent a minute before. */
+    private static final StreamRecord REPETITION =
+            new StreamRecord.Withheld(1, 1, CHILD.id(), "k", WithheldKind.UNCHANGED_EFFECT, "payout", 8, new byte[0]);
 
     @Test
     void dropsTheOldestEntriesBeyondTheLimitAndFlagsTheirEpoch() {
@@ -83,17 +97,57 @@ class RetainedWorklistsTest {
                 .isEqualTo(5);
     }
 
-    /** Collects the repetition of an executed effect in epoch 1, by a child that was sent a minute before. */
+    /** The stream has its original id, or that of a copy after a later move. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, NodeIds.MAX_SHARDS})
+    void keepsTheTimeOfAStepWhoseKeyASplitHasMoved(int streamId) {
+        Topology topology =
+                TOPOLOGY.withChanges(List.of(new LayoutChange.SplitShard(0, 1, 1, 0, Topology.getSplitHash("k"))));
+        var history = new MemoryHistory(() -> topology);
+        history.registerStream(NodeIds.MAX_SHARDS, "shop");
+        appendRecord(history, streamId, 1, createStep(STEP_MILLIS));
+        appendRecord(history, streamId, 2, REPETITION);
+        var stream = new StoredStream(0, streamId, 0, 0, 0, 2);
+
+        assertThat(collectAll(new OwnedHistory(history, topology, List.of(stream), _ -> true), 1)
+                        .entries())
+                .extracting(RetainedWorklists.Entry::timeMillis)
+                .containsExactly(STEP_MILLIS);
+    }
+
+    @Test
+    void ignoresACopiedStepBetweenARepetitionAndItsStep() {
+        var history = new MemoryHistory(() -> TOPOLOGY);
+        history.registerStream(NodeIds.MAX_SHARDS, "shop");
+        appendRecord(history, 0, 1, createStep(STEP_MILLIS));
+        appendRecord(history, NodeIds.MAX_SHARDS, 1, createStep(STEP_MILLIS - 1_000));
+        appendRecord(history, 0, 2, REPETITION);
+
+        assertThat(collectAll(new OwnedHistory(history, TOPOLOGY, List.of(), _ -> true), 1)
+                        .entries())
+                .extracting(RetainedWorklists.Entry::timeMillis)
+                .containsExactly(STEP_MILLIS);
+    }
+
     private static RetainedWorklists collectRepetition(int lastEpoch) {
-        var history = new MemoryHistory(() -> new Topology(1, List.of(new ShardInfo(0, "shop", 0, 0))));
-        var request = new RequestInfo(Ids.create(STEP_MILLIS - 60_000, 0, false, 0), 1, "user", TraceId.NONE);
-        ByteWriter records = new ByteWriter();
-        records.writeBytes(StreamRecord.CODEC.encode(
-                new StreamRecord.Step(request, "", "k", "pay", STEP_MILLIS, 1, List.of(), null, 0, null)));
-        records.writeBytes(StreamRecord.CODEC.encode(new StreamRecord.Withheld(
-                1, 1, request.id(), "k", WithheldKind.UNCHANGED_EFFECT, "payout", 8, new byte[0])));
-        history.append(0, 1, records.toByteArray(), STEP_MILLIS);
+        var history = new MemoryHistory(() -> TOPOLOGY);
+        appendRecord(history, 0, 1, createStep(STEP_MILLIS));
+        appendRecord(history, 0, 2, REPETITION);
+        return collectAll(history, lastEpoch);
+    }
+
+    private static RetainedWorklists collectAll(History history, int lastEpoch) {
         return RetainedWorklists.collectRecords(history, lastEpoch, 0, history.getEndOffset());
+    }
+
+    private static StreamRecord.Step createStep(long timeMillis) {
+        return new StreamRecord.Step(CHILD, "", "k", "pay", timeMillis, 1, List.of(), null, 0, null);
+    }
+
+    private static void appendRecord(MemoryHistory history, int streamId, long position, StreamRecord record) {
+        ByteWriter records = new ByteWriter();
+        records.writeBytes(StreamRecord.CODEC.encode(record));
+        history.append(streamId, position, records.toByteArray(), STEP_MILLIS);
     }
 
     private static RetainedWorklists createWorklists(int epoch, byte[] record) {
