@@ -9,8 +9,8 @@ final class DefaultScheduler implements HandlerScheduler {
     private static final VirtualThreadSchedulerMXBean JDK_SCHEDULER =
             ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
 
-    private final ThreadFactory threads =
-            Thread.ofVirtual().inheritInheritableThreadLocals(false).factory();
+    private final ThreadFactory threads = new ApplicationThreadFactory(
+            Thread.ofVirtual(), Thread.currentThread().getContextClassLoader());
 
     @Override
     public Thread createThread(Runnable task) {

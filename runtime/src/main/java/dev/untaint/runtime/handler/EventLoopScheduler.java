@@ -24,6 +24,8 @@ final class EventLoopScheduler implements HandlerScheduler {
     /** For the virtual threads that effects start, which would otherwise take the carriers of other effects. */
     private final ForkJoinPool subtaskCarriers = createPool(1);
 
+    private final @Nullable ClassLoader contextClassLoader =
+            Thread.currentThread().getContextClassLoader();
     private final ThreadFactory threads = createThreadFactory(this::submit);
 
     /** Other threads may read a stale value, but never themselves. */
@@ -83,13 +85,12 @@ final class EventLoopScheduler implements HandlerScheduler {
     }
 
     /** JDK 25 has no public way to choose a virtual thread's scheduler. */
-    private static ThreadFactory createThreadFactory(Executor scheduler) {
+    private ThreadFactory createThreadFactory(Executor scheduler) {
         try {
             Constructor<?> constructor = Thread.ofVirtual().getClass().getDeclaredConstructor(Executor.class);
             constructor.setAccessible(true);
-            return ((Thread.Builder) constructor.newInstance(scheduler))
-                    .inheritInheritableThreadLocals(false)
-                    .factory();
+            return new ApplicationThreadFactory(
+                    (Thread.Builder) constructor.newInstance(scheduler), contextClassLoader);
         } catch (ReflectiveOperationException e) {
             throw new IllegalStateException(
                     "this JDK has no custom virtual thread scheduler; omit --add-opens for java.lang", e);

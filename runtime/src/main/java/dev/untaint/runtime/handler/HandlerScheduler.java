@@ -1,6 +1,9 @@
 package dev.untaint.runtime.handler;
 
-/** Decides where the virtual threads of handlers and effects run. Only {@link #dispatch} needs the event loop. */
+/**
+ * Decides where the virtual threads of handlers and effects run. Only {@link #dispatch} needs the event loop. They get
+ * the context class loader of the thread that has created the scheduler.
+ */
 public sealed interface HandlerScheduler permits EventLoopScheduler, DefaultScheduler {
     /**
      * Returns a scheduler that runs steps on the event loop itself if the JVM was started with {@code --add-opens
