@@ -39,14 +39,16 @@ class UntaintBridge implements AutoCloseable {
     }
 
     /**
-     * Returns a client for {@code callOverHttp}. A gateway's 502 or 503 is an outage, which a child request waits out.
+     * Returns a client for {@code callOverHttp}. A transient status is an outage, which a child request waits out. If
+     * the server has already run a command, Untaint reports an unknown outcome instead, and repeats nothing.
      */
     static RestClient createClient(String baseUrl) {
         return RestClient.builder()
                 .baseUrl(baseUrl)
                 .defaultStatusHandler(
-                        status -> status.isSameCodeAs(HttpStatus.BAD_GATEWAY)
-                                || status.isSameCodeAs(HttpStatus.SERVICE_UNAVAILABLE),
+                        status -> status.is5xxServerError()
+                                || status.isSameCodeAs(HttpStatus.REQUEST_TIMEOUT)
+                                || status.isSameCodeAs(HttpStatus.TOO_MANY_REQUESTS),
                         (_, response) -> {
                             throw new UntaintException(
                                     ErrorCode.UNAVAILABLE, "a service answered " + response.getStatusCode());
