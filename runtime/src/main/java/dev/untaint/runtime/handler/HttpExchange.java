@@ -86,6 +86,9 @@ final class HttpExchange<T> {
     private long deadlineMillis;
     private long joinStartMillis;
 
+    /** The response may be the refusal of a retry, which says nothing about the command's first attempt. */
+    private boolean hasRefusedRetry;
+
     HttpExchange(Executor loop, Clock clock, HttpCall<T> call, Map<String, String> headers, Invocation invocation) {
         RequestInfo request = invocation.request();
         resumable = invocation.resumable();
@@ -199,7 +202,7 @@ final class HttpExchange<T> {
         boolean unavailable = failure instanceof UntaintException refusal && refusal.code() == ErrorCode.UNAVAILABLE;
         if (failure instanceof RuntimeException unchecked
                 && !unavailable
-                && !(resumable && isCausedByOutage(failure))) {
+                && !(resumable && (hasRefusedRetry || isCausedByOutage(failure)))) {
             return unchecked;
         }
         return new UntaintException(
@@ -225,6 +228,7 @@ final class HttpExchange<T> {
                     Outcome.OVERLOADED, "the caller has " + MAX_QUEUED_JOINS + " calls queued"));
         } else if (!target.queryHandler() && !commandTargets.add(getIdentity(target))) {
             // HTTP clients and proxies retry, and a synchronous call runs at most once.
+            hasRefusedRetry |= !response.isDone();
             join.reply.accept(CallOutput.createFailure(
                     Outcome.INVALID_REQUEST,
                     "command " + target.handler() + " has already run on this key with this " + ContextTickets.HEADER));
