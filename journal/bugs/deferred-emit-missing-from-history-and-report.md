@@ -17,7 +17,8 @@ So a resubmitted request defers the emit that replaces it, and a later run does 
 
 **Limits.** A plan omits an emit that has no decision yet. The export also has a deferred emit that then goes on a worklist.
 
-**Left open.** A repair does not wait for a shard that is down and has no feed, and the tracer does not see deferred emits. Cancelling the emit after `done` was tried: a resubmission that has
-read the statuses by then takes it for attempted, and never executes it. Such a shard therefore lists it. `shardThatWasDownDuringTheRepairCancelsItsEmit` is an expected failure.
+**Left open.** A repair does not wait for a shard that is down and has no feed, and the tracer does not see deferred emits. Cancelling the emit after `done` was tried, and fails the
+simulator's check that no status follows `done` (P5). By the code, a resubmission that has read the statuses by then would take the emit for attempted, and never execute it. Schedules with a resubmission during the outage
+did not show that loss; a resubmission first waits for every shard. Such a shard therefore still lists the emit. `shardThatWasDownDuringTheRepairCancelsItsEmit` is an expected failure.
 
 **Tests.** `DeferredEffectsTest`, `HistoryJsonTest`. `IdempotencyInvariant` now rejects a deferred emit that is listed without a reason.

@@ -11,7 +11,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.shard.stream.ShardOptions;
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Responder;
@@ -71,9 +70,9 @@ class MarkedChildResubmissionTest {
         assertThat(scenario.readField(B)).isEqualTo(initialValue);
     }
 
-    @Test
-    @ExpectedFailure(message = "the write of the marked request")
-    void pendingReplacementDoesNotSendAMarkedDescendantAgain() {
+    @ParameterizedTest
+    @ValueSource(strings = {FORGER, "unrelated"})
+    void descendantOfAPendingReplacementIsDroppedIfItsOriginalIsMarked(String principal) {
         scenario.runCommand(FIRST, A, setFlag("rate", true));
         scenario.runCommand(FORGER, A, READ_RATE, sendChild(A, 10_000, sendChild(B, 0, Scenario.set(1))));
         scenario.runFor(11_000);
@@ -87,10 +86,14 @@ class MarkedChildResubmissionTest {
         assertThat(grandchildIds).hasSize(1);
         runResubmission(runRepair(FIRST, 0));
 
-        runRepair(nowMillis -> new Selector(FORGER, 0, nowMillis, grandchildIds, null));
+        runRepair(nowMillis -> new Selector(principal, 0, nowMillis, grandchildIds, null));
         scenario.runFor(15_000);
 
-        assertThat(scenario.readField(B)).as("the write of the marked request").isEqualTo(initialValue);
+        assertThat(Objects.equals(scenario.readField(B), initialValue))
+                .as("the grandchild stays undone")
+                .isEqualTo(principal.equals(FORGER));
+        assertThat(scenario.listDurableRecords(A, StreamRecord.RequestInterrupted.class))
+                .hasSize(principal.equals(FORGER) ? 1 : 0);
     }
 
     private void runChildOfExpiredSender(String ratePrincipal, ServiceKey rootKey, ServiceKey rateKey) {
