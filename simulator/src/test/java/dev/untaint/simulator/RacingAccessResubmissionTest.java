@@ -152,7 +152,7 @@ class RacingAccessResubmissionTest extends ForgedKeyTestBase {
     @ExpectedFailure(message = "the row of the read after a restart")
     void listsAReadThatFollowsALaterAddOfItsOwnAndOfAnotherRequestAndARestart() {
         Program addIfForged = Program.createCommand(
-                A, new Instruction.AtLeast(Scenario.FIELD, 1, true), call(Program.createCommand(B, add(1))));
+                A, new Instruction.AtLeast(Scenario.FIELD, 1, true), call(Program.createCommand(B, add(-1))));
         Program check = Program.createCommand(B, new Instruction.AtLeast(Scenario.FIELD, -1, false));
         Program sleepIfClean =
                 Program.createCommand(A, new Instruction.AtLeast("limit", 0, true), new Instruction.Sleep(10_000));
@@ -163,7 +163,7 @@ class RacingAccessResubmissionTest extends ForgedKeyTestBase {
         scenario.runCommand(
                 USER,
                 A,
-                new Instruction.Send(Program.createCommand(B, call(addIfForged), add(1)), 500),
+                new Instruction.Send(Program.createCommand(B, call(addIfForged), add(-1)), 500),
                 call(sleepIfClean),
                 call(check));
         scenario.runFor(1_000);
@@ -172,7 +172,7 @@ class RacingAccessResubmissionTest extends ForgedKeyTestBase {
                 otherKey,
                 new Instruction.Get("rate"),
                 new Instruction.Send(check, 100),
-                call(Program.createCommand(B, add(1))));
+                call(Program.createCommand(B, add(-1))));
         scenario.runFor(1_000);
         startRepairAndResubmission();
         scenario.runFor(2_000);

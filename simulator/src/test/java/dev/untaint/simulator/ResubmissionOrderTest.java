@@ -12,12 +12,15 @@ import static dev.untaint.simulator.Scenario.set;
 import static dev.untaint.simulator.workload.Program.createCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.repair.Selector;
+import dev.untaint.core.resubmission.Answer;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.EffectType;
 import dev.untaint.simulator.workload.Instruction;
@@ -60,6 +63,93 @@ class ResubmissionOrderTest extends ResubmissionTestBase {
 
         assertValue(B, 30);
         scenario.assertPromisesHold();
+    }
+
+    /** Programs have fixed delays, so a network filter reports the new credit's delay as 1 ms longer. */
+    @Test
+    void runsAPayoutAfterACreditWithALongerDelayThanTheOriginal() {
+        scenario.getCluster()
+                .getNetwork()
+                .addFilter(envelope -> envelope.message() instanceof ControlMessage.ResubmissionAnswer message
+                                && message.answer() instanceof Answer.Tracked tracked
+                        ? envelope.withMessage(
+                                new ControlMessage.ResubmissionAnswer(message.id(), incrementDelays(tracked)))
+                        : envelope);
+
+        runTainted(new ServiceKey("s1", "deposit"), new Instruction.Send(createCommand(B, add(100)), 1_500));
+        scenario.runFor(2_000);
+        runTainted(B, new Instruction.AtLeast(FIELD, 70, true), add(-70));
+        repairAndResubmit(FORGER);
+
+        scenario.assertPromisesHold();
+        assertValue(B, 30);
+    }
+
+    private static Answer incrementDelays(Answer.Tracked tracked) {
+        return new Answer.Tracked(
+                tracked.ended(),
+                tracked.sent().stream()
+                        .map(sent -> new Answer.Sent(
+                                sent.senderId(), sent.childId(), sent.delayMillis() + 1, sent.replacesStarted()))
+                        .toList(),
+                tracked.conflictedIds());
+    }
+
+    /** The first run's check is true with or without the credit. A negative delay stands for a synchronous call. */
+    @ParameterizedTest
+    @ValueSource(longs = {-1, 0, 1_500})
+    void runsAPurchaseWithAForgedPriceAfterItsCredit(long delayMillis) {
+        scenario.runCommand(USER, B, add(10));
+        Program credit = createCommand(B, new Instruction.Sleep(100), add(100));
+        runTainted(A, delayMillis < 0 ? call(credit) : new Instruction.Send(credit, delayMillis));
+        scenario.runFor(2_000);
+        runPurchase(70, 1);
+        repairAndResubmit(FORGER);
+
+        scenario.assertPromisesHold();
+        assertValue(B, 40);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the balance after the first purchase")
+    void givesTheBalanceToTheFirstOfTwoPurchasesWithAForgedPrice() {
+        scenario.runCommand(USER, B, add(100));
+        runPurchase(70, 500);
+        runPurchase(60, 1);
+        repairAndResubmit(FORGER);
+
+        scenario.assertPromisesHold();
+        assertThat(scenario.readField(B))
+                .as("the balance after the first purchase")
+                .isEqualTo(new Value.Int(30));
+    }
+
+    @Test
+    void skipsNoRequestOnACycleOfConstantChecks() {
+        scenario.runCommand(USER, B, add(10));
+        Instruction check = call(createCommand(B, new Instruction.AtLeast(FIELD, 1, true)));
+        ClientRequest first = scenario.startCommand(USER, A, READ_RATE, check, new Instruction.Sleep(1_000), check);
+        scenario.runFor(200);
+        long second = runTainted(new ServiceKey("s1", "second"), call(createCommand(B, add(5))));
+        scenario.waitForOutcome(first);
+        repairAndResubmit(FORGER);
+
+        scenario.assertPromisesHold();
+        assertThat(getResult(first.getResponse().requestId())).isEqualTo(COMPLETED);
+        assertThat(getResult(second)).isEqualTo(COMPLETED);
+    }
+
+    /** The first run checks for a balance of 1. Only the new run checks for {@code price}, and debits it. */
+    private void runPurchase(int price, long sleepMillis) {
+        Program debit = createCommand(B, new Instruction.AtLeast(FIELD, price, true), add(-price));
+        var order = new ServiceKey("s1", "order-" + price);
+        scenario.runCommand(FORGER, order, new Instruction.Add("price", -1));
+        runTainted(
+                order,
+                new Instruction.Sleep(sleepMillis),
+                call(createCommand(B, new Instruction.AtLeast(FIELD, 1, true), add(0))),
+                new Instruction.AtLeast("price", 0, true),
+                call(debit));
     }
 
     @Test

@@ -223,12 +223,12 @@ final class ResubmissionScheduler {
     }
 
     private RerunTracker startTracker(ResubmissionPlan plan, Task task, long requestId) {
-        long maxDelayMillis = task.node.hasFieldSuccessors() ? task.footprint.getMaxDelayMillis() : 0;
         var tracker = new RerunTracker(
                 plan.getRequests(),
                 id -> plan.isRequired(task.node, id),
                 requestId,
-                maxDelayMillis,
+                task.node.hasFieldSuccessors() || task.node.hasDelayedCheckSuccessors(),
+                task.footprint.getMaxDelayMillis(),
                 getClusterMillis());
         task.tracker = tracker;
         task.footprint = new TreeFootprint(task.node.getId()); // Frees it: far more tasks are tracked than undecided.
@@ -257,7 +257,8 @@ final class ResubmissionScheduler {
                     answer.conflictedIds()
                             .forEach(id -> Objects.requireNonNull(ended.get(id)).onConflict());
                     for (Answer.Sent sent : answer.sent()) {
-                        Objects.requireNonNull(ended.get(sent.senderId())).onSent(sent.childId(), sent.delayMillis());
+                        Objects.requireNonNull(ended.get(sent.senderId()))
+                                .onSent(sent.childId(), sent.delayMillis(), sent.replacesStarted());
                     }
                 },
                 () -> finishIteration(plan));

@@ -24,5 +24,6 @@ public sealed interface Answer {
 
     record Ended(long requestId, Outcome outcome) {}
 
-    record Sent(long senderId, long childId, long delayMillis) {}
+    /** With {@code replacesStarted}, an earlier run has started the child at the same site. */
+    record Sent(long senderId, long childId, long delayMillis, boolean replacesStarted) {}
 }

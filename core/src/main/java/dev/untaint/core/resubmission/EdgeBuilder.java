@@ -4,13 +4,14 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.resubmission.PlanEntry.AccessKind;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.BiConsumer;
 
 /**
  * Adds the edges for one sequence of accesses. Consecutive accesses that commute form a layer, and each layer follows
  * the one before it, so the number of edges is linear.
  */
 final class EdgeBuilder {
-    private final boolean wholeKey;
+    private final BiConsumer<PlanNode, PlanNode> addEdge;
     private Set<PlanNode> previousLayer = Set.of();
     private Set<PlanNode> layer = Set.of();
     private AccessKind layerKind = AccessKind.UPDATE;
@@ -18,8 +19,9 @@ final class EdgeBuilder {
     /** Together they follow all of the previous layer. */
     private Set<PlanNode> predecessors = Set.of();
 
-    EdgeBuilder(boolean wholeKey) {
-        this.wholeKey = wholeKey;
+    /** {@code addEdge} takes the predecessor and the successor. */
+    EdgeBuilder(BiConsumer<PlanNode, PlanNode> addEdge) {
+        this.addEdge = addEdge;
     }
 
     void addAccess(PlanNode node, AccessKind kind) {
@@ -37,7 +39,7 @@ final class EdgeBuilder {
             startLayer(kind);
         } else if (predecessors.size() > 1) {
             PlanNode barrier = new PlanNode(Ids.NONE, 0);
-            predecessors.forEach(predecessor -> predecessor.addSuccessor(barrier, wholeKey));
+            predecessors.forEach(predecessor -> addEdge.accept(predecessor, barrier));
             predecessors = Set.of(barrier);
         }
         addToLayer(node);
@@ -51,7 +53,7 @@ final class EdgeBuilder {
     }
 
     private void addToLayer(PlanNode node) {
-        predecessors.forEach(predecessor -> predecessor.addSuccessor(node, wholeKey));
+        predecessors.forEach(predecessor -> addEdge.accept(predecessor, node));
         layer.add(node);
     }
 }

@@ -162,6 +162,22 @@ final class KeyAccesses {
         fields.values().forEach(field -> appendSequence(entries, false, listAccesses(field)));
         appendSequence(entries, false, scanAccesses);
         appendSequence(entries, true, steps.stream().map(this::classifyStep).toList());
+        fields.values().forEach(field -> appendCheckAccesses(entries, field));
+    }
+
+    private static void appendCheckAccesses(List<PlanEntry> entries, Field field) {
+        List<PlanEntry.Access> accesses = new ArrayList<>();
+        for (FieldAccess access : field.accesses) {
+            if (access.op instanceof Op.AtLeast check && field.hasConstantResult(check)) {
+                accesses.add(new PlanEntry.Access(access.requestId, AccessKind.READ));
+            } else if (access.op instanceof Op.Add add && add.delta() > 0) {
+                accesses.add(new PlanEntry.Access(access.requestId, AccessKind.COMMUTATIVE_UPDATE));
+            }
+        }
+        if (ordersRequests(accesses)) {
+            entries.add(new PlanEntry.CheckAccess(Ids.NONE, AccessKind.PUT));
+            accesses.forEach(access -> entries.add(new PlanEntry.CheckAccess(access.requestId(), access.kind())));
+        }
     }
 
     /** Appends each sequence in which a read follows a write that {@code isEarlierMember}, between those two. */
@@ -211,14 +227,18 @@ final class KeyAccesses {
 
     /** Omits a sequence that orders nothing. */
     private static void appendSequence(List<PlanEntry> entries, boolean wholeKey, List<PlanEntry.Access> accesses) {
-        if (accesses.stream()
+        if (ordersRequests(accesses)) {
+            entries.add(new PlanEntry.SequenceStart(wholeKey));
+            entries.addAll(accesses);
+        }
+    }
+
+    private static boolean ordersRequests(List<PlanEntry.Access> accesses) {
+        return accesses.stream()
                         .anyMatch(access ->
                                 access.requestId() != accesses.getFirst().requestId())
                 && !accesses.stream()
                         .allMatch(access ->
-                                access.kind().commutesWith(accesses.getFirst().kind()))) {
-            entries.add(new PlanEntry.SequenceStart(wholeKey));
-            entries.addAll(accesses);
-        }
+                                access.kind().commutesWith(accesses.getFirst().kind()));
     }
 }

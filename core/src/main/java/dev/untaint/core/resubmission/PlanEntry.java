@@ -54,6 +54,13 @@ public sealed interface PlanEntry {
     @Tag(6)
     record DetachedDescendant(long originalId, long requestId) implements PlanEntry {}
 
+    /**
+     * An at_least that the undone adds cannot change, or an add that increases its field, in position order. The new
+     * run may have another threshold. {@code requestId} is {@link Ids#NONE} at the start of a field.
+     */
+    @Tag(7)
+    record CheckAccess(long requestId, AccessKind kind) implements PlanEntry {}
+
     enum AccessKind {
         READ,
         COMMUTATIVE_UPDATE,

@@ -28,9 +28,17 @@ public final class PlanNode {
     /** Edges for steps on one key. They are ignored where they form a cycle. */
     final List<PlanNode> keySuccessors = new ArrayList<>();
 
+    /** Edges for {@link PlanEntry.CheckAccess}. They skip no request, and are the first to be ignored on a cycle. */
+    final List<PlanNode> checkSuccessors = new ArrayList<>();
+
     final List<ChainAccess> accesses = new ArrayList<>();
     int fieldPredecessorCount;
     int keyPredecessorCount;
+    int checkPredecessorCount;
+
+    /** Whether a descendant has an add with a {@link PlanEntry.CheckAccess}. */
+    boolean hasDescendantAdd;
+
     boolean deferred;
     boolean queued;
 
@@ -49,6 +57,11 @@ public final class PlanNode {
 
     public boolean hasFieldSuccessors() {
         return !fieldSuccessors.isEmpty();
+    }
+
+    /** Returns whether a successor's at_least must follow the node's delayed descendants. */
+    public boolean hasDelayedCheckSuccessors() {
+        return hasDescendantAdd && !checkSuccessors.isEmpty();
     }
 
     /** Returns why the request cannot run after what has become of its predecessors, or null. */
@@ -73,6 +86,11 @@ public final class PlanNode {
             fieldSuccessors.add(successor);
             successor.fieldPredecessorCount++;
         }
+    }
+
+    void addCheckSuccessor(PlanNode successor) {
+        checkSuccessors.add(successor);
+        successor.checkPredecessorCount++;
     }
 
     void removeFieldEdges() {

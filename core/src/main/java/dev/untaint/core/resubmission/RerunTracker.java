@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Follows a resubmitted request and its descendants to their ends. A request's children are listed only after its end,
- * when all its steps are durable. It ignores a child whose delay exceeds that of each descendant that the original
- * started, because the original's successors did not follow such a child either.
+ * when all its steps are durable. It ignores a child that replaces no started one, and whose delay exceeds that of each
+ * descendant that the original started, because the original's successors did not follow such a child either.
  */
 public final class RerunTracker {
     /** After this long, the descendants that have not ended are left pending. */
@@ -21,6 +21,7 @@ public final class RerunTracker {
 
     private final UndoneRequests requests;
     private final LongPredicate isRequired;
+    private final boolean tracksDelayedChildren;
     private final long maxDelayMillis;
     private final long deadlineMillis;
 
@@ -34,9 +35,15 @@ public final class RerunTracker {
 
     /** {@code nowMillis} is cluster time. {@code isRequired} tells whether an undone request counts as missing. */
     public RerunTracker(
-            UndoneRequests requests, LongPredicate isRequired, long requestId, long maxDelayMillis, long nowMillis) {
+            UndoneRequests requests,
+            LongPredicate isRequired,
+            long requestId,
+            boolean tracksDelayedChildren,
+            long maxDelayMillis,
+            long nowMillis) {
         this.requests = requests;
         this.isRequired = isRequired;
+        this.tracksDelayedChildren = tracksDelayedChildren;
         this.maxDelayMillis = maxDelayMillis;
         deadlineMillis = nowMillis + TIMEOUT_MILLIS;
         addRequest(requestId, 0);
@@ -69,8 +76,10 @@ public final class RerunTracker {
         }
     }
 
-    public void onSent(long childId, long delayMillis) {
-        if (delayMillis <= maxDelayMillis && ++childCount <= Footprint.MAX_ENTRIES) {
+    public void onSent(long childId, long delayMillis, boolean replacesStarted) {
+        boolean isTracked =
+                delayMillis == 0 || (tracksDelayedChildren && (replacesStarted || delayMillis <= maxDelayMillis));
+        if (isTracked && ++childCount <= Footprint.MAX_ENTRIES) {
             addRequest(childId, delayMillis == 0 ? 0 : Ids.getTimeMillis(childId) + delayMillis);
         }
     }

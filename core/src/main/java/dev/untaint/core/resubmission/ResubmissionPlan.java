@@ -38,7 +38,10 @@ public final class ResubmissionPlan {
     private final LongArrayFIFOQueue cyclicIds = new LongArrayFIFOQueue();
     private final PriorityQueue<PlanNode> ready = new PriorityQueue<>(ID_ORDER);
 
-    /** The nodes that wait for key edges only. */
+    /** The nodes that wait for check edges only. */
+    private final TreeSet<PlanNode> checkBlocked = new TreeSet<>(ID_ORDER);
+
+    /** The nodes that wait for no field edge, and are not ready. */
     private final TreeSet<PlanNode> keyBlocked = new TreeSet<>(ID_ORDER);
 
     /** Takes time in proportion to {@code entries}, so it belongs on a background thread. */
@@ -63,6 +66,7 @@ public final class ResubmissionPlan {
         addValueChains(entries, honestNodes);
         removeCycles(entries, runnableNodes);
         addEdges(entries, runnableNodes, true);
+        addCheckEdges(entries, runnableNodes);
         EarlierWrites earlierWrites = EarlierWrites.addDependencies(requests, entries, runnableNodes);
         dependentIds = earlierWrites.findDependentIds(honestNodes.values());
         earlierWrites.getTrackedWriters().forEach(this::checkPredecessors);
@@ -109,10 +113,27 @@ public final class ResubmissionPlan {
         EdgeBuilder builder = null;
         for (PlanEntry entry : entries) {
             if (entry instanceof PlanEntry.SequenceStart(boolean wholeKey)) {
-                builder = withKeys || !wholeKey ? new EdgeBuilder(wholeKey) : null;
+                builder = withKeys || !wholeKey
+                        ? new EdgeBuilder((predecessor, successor) -> predecessor.addSuccessor(successor, wholeKey))
+                        : null;
             } else if (builder != null && entry instanceof PlanEntry.Access(long requestId, AccessKind kind)) {
                 PlanNode node = nodes.get(requests.findRootId(requestId));
                 if (node != null) {
+                    builder.addAccess(node, kind);
+                }
+            }
+        }
+    }
+
+    private void addCheckEdges(List<PlanEntry> entries, Long2ObjectLinkedOpenHashMap<PlanNode> nodes) {
+        var builder = new EdgeBuilder(PlanNode::addCheckSuccessor);
+        for (PlanEntry entry : entries) {
+            if (entry instanceof PlanEntry.CheckAccess(long requestId, AccessKind kind)) {
+                PlanNode node = nodes.get(requests.findRootId(requestId));
+                if (requestId == Ids.NONE) {
+                    builder = new EdgeBuilder(PlanNode::addCheckSuccessor);
+                } else if (node != null) {
+                    node.hasDescendantAdd |= kind != AccessKind.READ && requestId != node.id;
                     builder.addAccess(node, kind);
                 }
             }
@@ -151,11 +172,11 @@ public final class ResubmissionPlan {
 
     /**
      * Removes and returns the oldest ready node, or returns null. If {@code idle}, every node that was returned has
-     * finished, so only a cycle of key edges can block the rest, and null means that none is left.
+     * finished, so only a cycle of key or check edges can block the rest, and null means that none is left.
      */
     public @Nullable PlanNode pollReady(boolean idle) {
         if (idle && ready.isEmpty() && !keyBlocked.isEmpty()) {
-            enqueueNode(keyBlocked.first());
+            enqueueNode(checkBlocked.isEmpty() ? keyBlocked.first() : checkBlocked.first());
         }
         return ready.poll();
     }
@@ -167,6 +188,17 @@ public final class ResubmissionPlan {
             checkPredecessors(successor);
         }
         node.keySuccessors.clear();
+        if (!node.hasDescendantAdd) {
+            releaseChecks(node);
+        }
+    }
+
+    private void releaseChecks(PlanNode node) {
+        for (PlanNode successor : node.checkSuccessors) {
+            successor.checkPredecessorCount--;
+            checkPredecessors(successor);
+        }
+        node.checkSuccessors.clear();
     }
 
     public void finishNode(PlanNode node, Completion completion) {
@@ -174,6 +206,7 @@ public final class ResubmissionPlan {
             node.markWritesMissing();
         }
         releaseKeys(node);
+        releaseChecks(node);
         for (PlanNode successor : node.fieldSuccessors) {
             successor.deferred |= completion == Completion.PENDING;
             successor.fieldPredecessorCount--;
@@ -185,10 +218,13 @@ public final class ResubmissionPlan {
         if (node.queued || node.fieldPredecessorCount > 0) {
             return;
         }
-        if (node.keyPredecessorCount == 0) {
+        if (node.keyPredecessorCount == 0 && node.checkPredecessorCount == 0) {
             enqueueNode(node);
         } else if (!node.isBarrier()) {
             keyBlocked.add(node);
+            if (node.keyPredecessorCount == 0) {
+                checkBlocked.add(node);
+            }
         }
     }
 
@@ -199,6 +235,7 @@ public final class ResubmissionPlan {
             finishNode(node, node.deferred ? Completion.PENDING : Completion.RESTORED);
         } else {
             keyBlocked.remove(node);
+            checkBlocked.remove(node);
             ready.add(node);
         }
     }

@@ -207,7 +207,11 @@ public final class SurvivorHistory {
             for (Op op : step.ops()) {
                 if (op instanceof Op.Send send
                         && step.request().createChild(send.childId()).rerun() != null) {
-                    sent.add(new Answer.Sent(step.request().id(), send.childId(), send.delayMillis()));
+                    Rerun child = Objects.requireNonNull(
+                            step.request().createChild(send.childId()).rerun());
+                    boolean replacesStarted = child.listDescendants(child.requestSite()).stream()
+                            .anyMatch(Rerun.PriorDescendant::started);
+                    sent.add(new Answer.Sent(step.request().id(), send.childId(), send.delayMillis(), replacesStarted));
                 }
             }
         }

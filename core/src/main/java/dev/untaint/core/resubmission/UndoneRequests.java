@@ -81,7 +81,7 @@ public final class UndoneRequests {
                         .computeIfAbsent(originalId, _ -> new LongArrayList(1))
                         .add(requestId);
             case PlanEntry.Overflow _ -> overflow = true;
-            case PlanEntry.SequenceStart _, PlanEntry.Access _, PlanEntry.EarlierAccess _ -> {}
+            case PlanEntry.SequenceStart _, PlanEntry.Access _, PlanEntry.EarlierAccess _, PlanEntry.CheckAccess _ -> {}
         }
     }
 

@@ -1,0 +1,13 @@
+# A resubmission ran readers before a child whose delay had grown
+
+Found by a model-written test, on real processes and without faults.
+
+**Symptom.** A deposit sent its credit with a random delay. In the resubmission, each purchase whose credit drew a longer delay ran before it: 5 of 20 orders returned, and nothing was listed.
+
+**Cause.** `RerunTracker` ignored a child whose delay exceeded that of each descendant that the original had started.
+
+**Fix.** It tracks each child that replaces a started one, whatever its delay.
+
+**Cost.** The message `Answer.Sent` gains a component. If the new delay exceeds 60 s, the readers are skipped as `dependency_pending`.
+
+**Test.** `ResubmissionOrderTest.runsAPayoutAfterACreditWithALongerDelayThanTheOriginal`.
