@@ -243,6 +243,7 @@ declare namespace Api {
     completed: number;
     failed: number;
     skipped: number;
+    warnings?: string[];
   }
   interface ResubmittedRequest {
     original_request_id: string;

@@ -115,6 +115,24 @@ class AcceptLossTest {
         assertThat(result.err()).containsOnlyOnce("log group 0 may have lost records");
     }
 
+    @Test
+    void resubmissionThatPrecedesALossNeedsFollowUp() throws Exception {
+        addToBalance("attacker", 1_000);
+        addToBalance("user", 1);
+        String repairId = admin.createRepair(Selector.ofPrincipal("attacker"), true);
+        admin.awaitRepair(repairId, RepairStatus::isDone);
+        runCommand("repair", "resubmit", "--dir", directory, repairId).requireSuccess();
+        cluster.stopNode("log-0-0");
+        cluster.up(); // The volume that survives now has the resubmission.
+        resumeFromOneVolume();
+
+        await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> {
+            CommandResult result = runCommand("repair", "resubmit", "--dir", directory, repairId, "--status");
+            assertThat(result.exitStatus()).as("%s", result).isEqualTo(3);
+            assertThat(result.err()).contains("may have removed steps and results");
+        });
+    }
+
     private void resumeFromOneVolume() throws Exception {
         cluster.close();
         Path volume = removeDisk("log-0-0");

@@ -198,6 +198,16 @@ class ContainAndResubmitTest {
         String retryId =
                 runForJson("repair", "plan", "--ids-file", failedIds).path("id").asString();
         run("repair", "apply", retryId).requireSuccess();
+        run("repair", "resubmit", retryId, "--rate", 0).requireSuccess();
+        assertThat(run("repair", "resubmit", retryId, "--retry-failed").requireFailure())
+                .contains("409", "without retry_failed");
+        run("repair", "resubmit", retryId).requireSuccess();
+        for (String option : List.of("--no-wait", "--rate=0")) {
+            assertThat(run("repair", "resubmit", repairId, option, "--failed-ids", failedIds)
+                            .exitStatus())
+                    .isEqualTo(2);
+            assertThat(failedIds).isNotEmptyFile();
+        }
         run("repair", "resubmit", retryId, "--retry-failed").requireSuccess();
 
         assertThat(readFields("s0", "m").path("count").asInt()).isEqualTo(11);

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.coordinator.RepairStatus;
+import dev.untaint.core.group.LogGroup;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.LineageMessage;
 import dev.untaint.core.message.StreamMessage;
@@ -43,7 +44,7 @@ class IncidentLossTest {
         scenario.runCommand(USER, A, call(Program.createQuery(B, GET)), new Instruction.Emit(EffectType.PAYOUT, 0));
         scenario.runFor(3_000);
 
-        restoreAndAcceptLoss(backup);
+        scenario.restoreAndAcceptLoss(backup);
         // A shard checks its held effects again after a restart.
         scenario.getShard(A).getProcess().crash();
         scenario.getShard(A).restart(SimulatedStore.Recovery.INTACT);
@@ -63,12 +64,35 @@ class IncidentLossTest {
         GroupBackup backup = GroupBackup.create(cluster, 1);
         scenario.runCommand(USER, B, set(1));
         scenario.runCommand(USER, A, new Instruction.Emit(EffectType.PAYOUT, 70_000));
-        restoreAndAcceptLoss(backup);
+        scenario.restoreAndAcceptLoss(backup);
 
         containForger();
 
         assertThat(sink.getDeliveries()).isEmpty();
         scenario.waitUntil("the effect is executed", () -> !sink.getDeliveries().isEmpty());
+    }
+
+    @Test
+    void worklistStaysIncompleteAfterItsRepairExpires() {
+        Scenario expiring = new Scenario(120_000);
+        expiring.runCommand(FORGER, B, set(999));
+        expiring.runFor(2_000);
+        GroupBackup backup = GroupBackup.create(expiring.getCluster(), 1);
+        expiring.runCommand(FORGER, B, new Instruction.Emit(EffectType.PAYOUT, 0));
+        expiring.restoreAndAcceptLoss(backup);
+        expiring.startRepair(60_000);
+        expiring.waitForDone();
+        LogGroup group = expiring.getCluster().getGroupLog(1).findLeader().getStateMachine();
+        assertThat(group.mayLackWorklistRecords(1)).as("with the closure").isTrue();
+
+        for (int round = 0; round < 20 && !group.getSavedClosures().isEmpty(); round++) {
+            expiring.runCommand(USER, A, set(round));
+            expiring.runCommand(USER, B, set(round));
+            expiring.runFor(300_000);
+        }
+
+        assertThat(group.getSavedClosures()).isEmpty();
+        assertThat(group.mayLackWorklistRecords(1)).as("without the closure").isTrue();
     }
 
     @Test
@@ -80,7 +104,7 @@ class IncidentLossTest {
         scenario.startRepair(20_000);
         scenario.waitForDone();
 
-        restoreAndAcceptLoss(backup);
+        scenario.restoreAndAcceptLoss(backup);
 
         Repair repair = cluster.getDurableState().getRepairs().getFirst();
         assertThat(repair.findCommit().counts().markedRequests())
@@ -167,7 +191,7 @@ class IncidentLossTest {
                 scenario.holdMessages(envelope -> envelope.message() instanceof ControlMessage.LineageEnvelope lineage
                         && lineage.body() instanceof LineageMessage.StateRequest request
                         && request.epoch() == 2);
-        restoreAndAcceptLoss(backup);
+        scenario.restoreAndAcceptLoss(backup);
         return secondClosure;
     }
 
@@ -185,14 +209,5 @@ class IncidentLossTest {
     private void containForger() {
         responder.containPrincipal(FORGER, () -> {});
         scenario.waitUntil("the containment is in force", () -> responder.isInForce(FORGER));
-    }
-
-    private void restoreAndAcceptLoss(GroupBackup backup) {
-        backup.restore();
-        scenario.runFor(20_000);
-        backup.acceptLoss();
-        scenario.waitUntilServing(A);
-        scenario.waitUntilServing(B);
-        scenario.runFor(15_000);
     }
 }

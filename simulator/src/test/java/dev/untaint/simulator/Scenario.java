@@ -13,6 +13,7 @@ import dev.untaint.core.shard.stream.ShardOptions;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.cluster.DurableRecord;
+import dev.untaint.simulator.cluster.GroupBackup;
 import dev.untaint.simulator.cluster.ShardNode;
 import dev.untaint.simulator.environment.Envelope;
 import dev.untaint.simulator.environment.EventQueue;
@@ -211,5 +212,14 @@ final class Scenario {
 
     void assertPromisesHold() {
         assertThat(simulation.finish()).isEmpty();
+    }
+
+    void restoreAndAcceptLoss(GroupBackup backup) {
+        backup.restore();
+        runFor(20_000);
+        backup.acceptLoss();
+        waitUntilServing(A);
+        waitUntilServing(B);
+        runFor(15_000);
     }
 }

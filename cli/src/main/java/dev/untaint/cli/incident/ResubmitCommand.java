@@ -27,9 +27,11 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** {@code untaint repair resubmit}. The resubmission runs on the server, so this command may be interrupted. */
 @Command(
@@ -38,7 +40,7 @@ import tools.jackson.databind.JsonNode;
             "Runs the undone honest requests of resubmittable handlers again, once and in their original order.",
             "Repeating it runs the skipped requests that can run by then.",
             "Exits with status 3 if an honest request was skipped or failed, or an effect was listed or reopened.",
-            "It does so too if an effect was repeated, and its worklist is incomplete."
+            "It does so too if an effect was repeated, and its worklist is incomplete, or after an accepted loss."
         })
 final class ResubmitCommand implements Callable<Integer> {
     private static final int MAX_ROWS_PER_RESULT = 20;
@@ -87,6 +89,10 @@ final class ResubmitCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
+        if (failedIdsFile != null && !statusOnly && (noWait || (rate != null && rate == 0))) {
+            throw new ParameterException(
+                    command.commandLine(), "--failed-ids needs the results, so it excludes --no-wait and --rate 0");
+        }
         String path = AdminClient.getResubmissionPath(id);
         try (AdminClient admin = options.createAdminClient()) {
             JsonNode status = statusOnly ? admin.get(path) : admin.post(path, createBody());
@@ -98,9 +104,14 @@ final class ResubmitCommand implements Callable<Integer> {
             PrintWriter out = command.commandLine().getOut();
             Consumer<JsonNode> printLine = options.json ? options::printJson : _ -> {};
             printLine.accept(status);
+            JsonNode warnings = status.path("warnings");
+            warnings.forEach(warning -> options.printNote("warning: " + warning.asString()));
             if ((waits || statusOnly) && !status.path("state").asString().equals("not_started")) {
                 admin.forEachLine(path + "/requests", printLine.andThen(this::countRow));
                 admin.forEachLine(path + "/withheld", printLine.andThen(this::countRow));
+                if (!warnings.isEmpty()) {
+                    replaceCounts((ObjectNode) status);
+                }
             }
             writeFailedIds();
             if (!options.json) {
@@ -111,6 +122,7 @@ final class ResubmitCommand implements Callable<Integer> {
                     && reportReopenedEffects(admin);
             return followUpCount > 0
                             || hasReopened
+                            || !warnings.isEmpty()
                             || !incompleteWorklistIds.isEmpty()
                             || countUnlistedRequests(status) > 0
                     ? ConnectionOptions.EXIT_FOLLOW_UP
@@ -163,6 +175,18 @@ final class ResubmitCommand implements Callable<Integer> {
             options.printNote("To check it: " + options.formatCommand("repair worklist", search.repairId()));
         }
         return result.effectIds();
+    }
+
+    /** The counts of {@code status} were saved at {@code done}, and may include results that are lost since. */
+    private void replaceCounts(ObjectNode status) {
+        for (String name : List.of("completed", "failed", "skipped")) {
+            status.put(
+                    name,
+                    counts.entrySet().stream()
+                            .filter(entry -> entry.getKey().startsWith(name))
+                            .mapToLong(Map.Entry::getValue)
+                            .sum());
+        }
     }
 
     private static long countUnlistedRequests(JsonNode status) {
@@ -265,6 +289,10 @@ final class ResubmitCommand implements Callable<Integer> {
         if (counts.containsKey("skipped: retry_pending")) {
             out.printf("%nA later repair names failed requests of this one. Resubmit it with --retry-failed, and then"
                     + " repeat this command.%n");
+        }
+        if (counts.containsKey("skipped: result_unknown")) {
+            out.printf("%nA request with result_unknown may have run before an accepted loss. Check its steps in the"
+                    + " other log groups, and its effects.%n");
         }
         if (!laterRepairIds.isEmpty()) {
             out.printf(

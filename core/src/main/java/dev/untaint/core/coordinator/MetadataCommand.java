@@ -140,13 +140,21 @@ public sealed interface MetadataCommand {
     /**
      * Starts a resubmission, or changes the rate of a running one. With {@code repeatsIfDone}, a finished one starts
      * again for the requests that it skipped.
+     *
+     * @param timeMillis the cluster time of the call, or 0 if it is unknown
      */
     @Tag(43)
     record Resubmit(
             long repairId,
             int requestsPerSecond,
             boolean retryFailed,
-            @Since(4) boolean repeatsIfDone) implements PolicyCommand {}
+            @Since(4) boolean repeatsIfDone,
+            @Since(7) long timeMillis)
+            implements PolicyCommand {
+        public Resubmit(long repairId, int requestsPerSecond, boolean retryFailed, boolean repeatsIfDone) {
+            this(repairId, requestsPerSecond, retryFailed, repeatsIfDone, 0);
+        }
+    }
 
     @Tag(44)
     record FinishResubmission(long repairId, ResubmissionProgress total) implements PolicyCommand {}

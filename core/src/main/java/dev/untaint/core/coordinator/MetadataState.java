@@ -141,7 +141,11 @@ final class MetadataState {
             case MetadataCommand.LayoutCommand layoutCommand ->
                 layout.apply(layoutCommand, findCurrent() != null || policies.findRunning() != null);
             case MetadataCommand.PolicyCommand policy ->
-                policies.apply(policy, this::findRepair, layout.getState().isHandingOver());
+                policies.apply(
+                        policy,
+                        this::findRepair,
+                        layout.getState().isHandingOver(),
+                        lineage.getAcceptance().timeMillis());
             case MetadataCommand.Audited(AuditEntry.Action action, byte[] encoded) -> {
                 CommandResult result = apply(MetadataCommand.CODEC.decode(encoded));
                 adminRecords.appendAuditEntry(action, result);

@@ -166,6 +166,11 @@ public final class PolicyControl {
         return resubmission == null ? null : createStatus(resubmission);
     }
 
+    /** Returns whether a log group has reported an accepted loss that may include records of {@code resubmission}. */
+    public boolean mayHaveLostRecords(Resubmission resubmission) {
+        return groups.getLossMillis() > resubmission.firstStartMillis();
+    }
+
     /** Returns whether the repair's principal is known to have sent a command after the end of the selector. */
     public boolean hasLaterCommands(long repairId) {
         return streamReports().anyMatch(report -> report.activeRepairIds().contains(repairId));

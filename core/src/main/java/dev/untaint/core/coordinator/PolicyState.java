@@ -60,7 +60,10 @@ public final class PolicyState {
 
     /** Each command is idempotent, and the version changes only with the policy. */
     CommandResult apply(
-            MetadataCommand.PolicyCommand command, LongFunction<@Nullable Repair> findRepair, boolean handingOver) {
+            MetadataCommand.PolicyCommand command,
+            LongFunction<@Nullable Repair> findRepair,
+            boolean handingOver,
+            long lossMillis) {
         CommandResult result = new Accepted(0);
         switch (command) {
             case MetadataCommand.Contain contain -> result = addContainment(contain);
@@ -79,12 +82,17 @@ public final class PolicyState {
                                 current.inheritedStartMillis())
                         : current);
             case MetadataCommand.Resubmit resubmit ->
-                result = startResubmission(resubmit, findRepair.apply(resubmit.repairId()), handingOver);
+                result = startResubmission(resubmit, findRepair.apply(resubmit.repairId()), handingOver, lossMillis);
             case MetadataCommand.FinishResubmission(long id, ResubmissionProgress total) ->
                 resubmissions.computeIfPresent(
                         id,
                         (_, current) -> new Resubmission(
-                                id, current.epoch(), current.requestsPerSecond(), current.retryFailed(), total));
+                                id,
+                                current.epoch(),
+                                current.requestsPerSecond(),
+                                current.retryFailed(),
+                                total,
+                                current.firstStartMillis()));
         }
         if (!createPolicy(policy.version()).equals(policy)) {
             policy = createPolicy(policy.version() + 1);
@@ -123,7 +131,7 @@ public final class PolicyState {
     }
 
     private CommandResult startResubmission(
-            MetadataCommand.Resubmit resubmit, @Nullable Repair repair, boolean handingOver) {
+            MetadataCommand.Resubmit resubmit, @Nullable Repair repair, boolean handingOver, long lossMillis) {
         long id = resubmit.repairId();
         if (repair == null) {
             return new CommandResult.NotFound("repair " + id + " does not exist");
@@ -143,10 +151,29 @@ public final class PolicyState {
         boolean changesRate = running != null && running.repairId() == id;
         if (starts || changesRate) {
             boolean retryFailed = running == null ? resubmit.retryFailed() : running.retryFailed();
+            long firstStartMillis =
+                    current != null ? current.firstStartMillis() : getFirstStartMillis(resubmit, done, lossMillis);
             resubmissions.put(
-                    id, new Resubmission(id, done.commit().epoch(), resubmit.requestsPerSecond(), retryFailed, null));
+                    id,
+                    new Resubmission(
+                            id,
+                            done.commit().epoch(),
+                            resubmit.requestsPerSecond(),
+                            retryFailed,
+                            null,
+                            firstStartMillis));
         }
         return new Accepted(id);
+    }
+
+    /**
+     * Returns 0 if the repair committed before this log's loss at {@code lossMillis}, which may then include a
+     * resubmission. Each term after an acceptance exceeds the time of that acceptance.
+     */
+    private static long getFirstStartMillis(MetadataCommand.Resubmit resubmit, Repair.Done done, long lossMillis) {
+        return done.commit().isAdopted() || done.commit().attempt().term() < lossMillis
+                ? 0
+                : Math.max(resubmit.timeMillis(), done.doneMillis());
     }
 
     private Policy createPolicy(long version) {
@@ -160,7 +187,8 @@ public final class PolicyState {
                                 running.epoch(),
                                 running.requestsPerSecond(),
                                 running.retryFailed(),
-                                listRetryRepairIds()));
+                                listRetryRepairIds(),
+                                running.firstStartMillis()));
     }
 
     private List<Long> listRetryRepairIds() {

@@ -1,5 +1,6 @@
 package dev.untaint.core.coordinator;
 
+import dev.untaint.core.codec.Since;
 import dev.untaint.core.record.ResubmissionProgress;
 import org.jspecify.annotations.Nullable;
 
@@ -7,10 +8,12 @@ import org.jspecify.annotations.Nullable;
  * The durable record of a repair's resubmission.
  *
  * @param result the sum of all shards' progress, once it is done
+ * @param firstStartMillis no resubmission of the repair started before this time; 0 if it is unknown
  */
 public record Resubmission(
         long repairId,
         int epoch,
         int requestsPerSecond,
         boolean retryFailed,
-        @Nullable ResubmissionProgress result) {}
+        @Nullable ResubmissionProgress result,
+        @Since(7) long firstStartMillis) {}

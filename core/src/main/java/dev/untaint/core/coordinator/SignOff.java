@@ -16,7 +16,8 @@ public record SignOff(
     /**
      * The {@code effectCount} effects of a category that are signed off.
      *
-     * @param effectIds those effects if the category can grow; else empty, so that the size does not depend on them
+     * @param effectIds those effects if the category can grow, or is a small one of unknown effects; else empty, so
+     *     that the size does not depend on them
      * @param includesSigned whether it also covers the effects that have an earlier sign-off
      * @param omittedIds if the category cannot grow: its effects that a later worklist has, and that this does not
      *     cover

@@ -2,6 +2,7 @@ package dev.untaint.core.group;
 
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.ResubmissionResult;
+import dev.untaint.core.record.ResubmissionResult.SkipReason;
 import dev.untaint.core.repair.Policy;
 import dev.untaint.core.resubmission.Answer;
 import dev.untaint.core.resubmission.Candidate;
@@ -30,6 +31,13 @@ import org.jspecify.annotations.Nullable;
 final class DecisionDispatcher {
     /** A shard that is slow or down delays the answer by at most this long. */
     private static final long ANSWER_TIMEOUT_MILLIS = 500;
+
+    /** A request with one of these reasons may have run in an earlier resubmission. */
+    private static final Set<SkipReason> VARIABLE_REASONS = Set.of(
+            SkipReason.WRITE_CONFLICT,
+            SkipReason.PRINCIPAL_CONTAINED,
+            SkipReason.DEPENDENCY_SKIPPED,
+            SkipReason.DEPENDENCY_PENDING);
 
     private static final class Batch {
         final Question.ExecuteDecisions question;
@@ -114,10 +122,21 @@ final class DecisionDispatcher {
         boolean valid = order.requestsPerSecond() > 0 && policy.version() == current.question.policyVersion();
         Set<Integer> dueShardIds = new HashSet<>(valid ? fetchIds.keySet() : Set.of());
         dueShardIds.removeAll(current.servedFetchIds.keySet());
+        List<Decision> decisions = current.question.decisions().stream()
+                .map(decision -> skipIfResultMayBeLost(decision, order))
+                .toList();
         reads.submit(
                 current,
-                history -> readSnapshot(history, current.question.decisions(), fetchIds.keySet(), dueShardIds),
+                history -> readSnapshot(history, decisions, fetchIds.keySet(), dueShardIds),
                 snapshot -> onSnapshot(current, fetchIds, snapshot));
+    }
+
+    /** A run whose result is lost may have kept its steps in other groups, and executed its effects. */
+    private Decision skipIfResultMayBeLost(Decision decision, Policy.ResubmissionOrder order) {
+        boolean mayHaveRun = !(decision instanceof Decision.Skip skip) || VARIABLE_REASONS.contains(skip.reason());
+        return mayHaveRun && term.state.getStreamLineages().getLossMillis(decision.shardId()) > order.firstStartMillis()
+                ? new Decision.Skip(decision.originalId(), decision.shardId(), SkipReason.RESULT_UNKNOWN)
+                : decision;
     }
 
     /** Only {@code fetchingShardIds} are known to run no request that they started under an earlier policy or epoch. */

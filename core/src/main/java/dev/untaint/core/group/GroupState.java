@@ -209,12 +209,19 @@ final class GroupState {
         for (Closure closure : getSavedClosures()) {
             if (isObsolete(closure, expiry.obsoleteEpoch())) {
                 worklists = worklists.markUndone(closure);
+                if (mayHaveLostMemberSteps(closure)) {
+                    worklists = worklists.markIncomplete(closure.epoch());
+                }
             }
         }
         committed.removeIf(repair -> isObsolete(repair.closure(), expiry.obsoleteEpoch()));
         if (!expiry.hasRetainedWorklists()) {
             worklists = worklists.markIncomplete(findExpiredEpoch());
         }
+    }
+
+    boolean mayHaveLostMemberSteps(Closure closure) {
+        return closure.findFirstMemberMillis() < lineage.getAcceptance().timeMillis();
     }
 
     /** Returns the last epoch of which a record may have expired, or 0. */

@@ -235,6 +235,8 @@ public final class LogGroup implements ReplicatedStateMachine {
     public boolean mayLackWorklistRecords(int epoch) {
         long lossMillis = state.getLineage().getAcceptance().timeMillis();
         return epoch <= state.getWorklists().incompleteEpoch()
+                || state.getSavedClosures().stream()
+                        .anyMatch(closure -> closure.epoch() == epoch && state.mayHaveLostMemberSteps(closure))
                 || state.getCommitsAfter(epoch - 1).stream()
                         .limit(1)
                         .anyMatch(commit -> commit.selectorEndMillis() < lossMillis);

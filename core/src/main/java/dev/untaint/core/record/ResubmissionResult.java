@@ -43,7 +43,8 @@ public sealed interface ResubmissionResult {
         ORDER_CONFLICT,
         DEPENDENCY_SKIPPED,
         DEPENDENCY_PENDING,
-        RETRY_PENDING;
+        RETRY_PENDING,
+        RESULT_UNKNOWN;
 
         /** Returns whether the request is expected to run when the resubmission is repeated later. */
         public boolean isTemporary() {

@@ -24,12 +24,14 @@ public record Policy(
      * @param retryFailed the repair marked failed resubmitted requests by id only to undo their steps, so they run too
      * @param retryRepairIds the other repairs whose last resubmission had {@code retryFailed}. A request that one of
      *     them marked may be a member of this repair, if this one undid it first.
+     * @param firstStartMillis no resubmission of the repair started before this time; 0 if it is unknown
      */
     public record ResubmissionOrder(
             int epoch,
             int requestsPerSecond,
             boolean retryFailed,
-            @Since(5) List<Long> retryRepairIds) {}
+            @Since(5) List<Long> retryRepairIds,
+            @Since(7) long firstStartMillis) {}
 
     public @Nullable Containment findContainment(String principal) {
         for (int index = 0; index < containments.size(); index++) {

@@ -29,6 +29,7 @@ const REASONS = new Map([
   ["dependency_skipped", "It read a write of a request that was skipped or failed, or that another repair undid"],
   ["dependency_pending", "It must follow a request that is contained or still pending"],
   ["retry_pending", "It failed, and the later repair that names it has not retried it"],
+  ["result_unknown", "It may have run before an accepted loss"],
   ["principal_contained", "Its principal is contained"],
   ["history_expired", "Its records have expired"],
   ["too_large", "It has too many writes, effects and descendants, or the log nodes need more heap"],
@@ -112,6 +113,7 @@ function renderStatus(status, path, isOperator) {
     isRunning &&
       status.waiting_for.length > 0 &&
       createNotice("info", `Shards that have not finished: ${status.waiting_for.join(", ")}.`),
+    status.warnings?.map((warning) => createNotice("warning", "Warning: ", renderText(warning))),
     createDescriptionList("metrics", {
       Undone: formatCount(status.undone_requests),
       Running: formatCount(status.running),

@@ -5,6 +5,7 @@ import dev.untaint.core.report.scan.ReportMemory;
 import dev.untaint.core.trace.collection.PageAllocator;
 import dev.untaint.core.trace.collection.PagedLongs;
 import dev.untaint.core.trace.collection.RequestSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.stream.LongStream;
 
 /**
@@ -12,6 +13,8 @@ import java.util.stream.LongStream;
  * file. Calls may still read a worklist that has been replaced, so the file ends only once it is unreachable.
  */
 public final class EffectIdStorage {
+    private static final int MAX_SMALL_SET_SIZE = 1_024;
+
     private final ReportMemory memory;
     private final PageAllocator allocator;
     private final ReportMemory.Allocation allocation;
@@ -46,6 +49,7 @@ public final class EffectIdStorage {
     public final class IdSet {
         private final RequestSet ids = new RequestSet(allocator);
         private final PagedLongs listedIds = new PagedLongs(allocator);
+        private final LongArrayList firstIds = new LongArrayList();
         private final boolean isListed;
         private int size;
 
@@ -61,6 +65,8 @@ public final class EffectIdStorage {
             if (isListed) {
                 listedIds.ensureCapacity(size + 1L);
                 listedIds.set(size, id);
+            } else if (size < MAX_SMALL_SET_SIZE) {
+                firstIds.add(id);
             }
             size++;
             totalBytes += RequestSet.BYTES_PER_ID + (isListed ? Long.BYTES : 0);
@@ -78,6 +84,11 @@ public final class EffectIdStorage {
 
         boolean isListed() {
             return isListed;
+        }
+
+        /** Returns no id if the set {@link #isListed}, or has more than {@link #MAX_SMALL_SET_SIZE}. */
+        LongStream streamIdsIfSmall() {
+            return size <= MAX_SMALL_SET_SIZE ? firstIds.longStream() : LongStream.empty();
         }
 
         /** Returns no id unless the set {@link #isListed}. */

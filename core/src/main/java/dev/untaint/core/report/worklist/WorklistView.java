@@ -2,7 +2,9 @@ package dev.untaint.core.report.worklist;
 
 import dev.untaint.core.coordinator.SignOff;
 import dev.untaint.core.coordinator.SignOff.Category;
+import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Ids;
+import dev.untaint.core.report.block.ReportRow;
 import dev.untaint.core.report.worklist.EffectIdStorage.IdSet;
 import dev.untaint.core.trace.collection.RequestSet;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -75,9 +77,11 @@ public final class WorklistView {
                         closesReopened);
                 IdSet ids = idsByCategory.get(signed.category());
                 if (signed.effectIds().length == 0 && (ids == null || !ids.isListed())) {
-                    entriesByCategory
-                            .computeIfAbsent(signed.category(), _ -> new ArrayList<>())
-                            .add(entry);
+                    if (ids != null && !hasGrownSince(signed, ids)) {
+                        entriesByCategory
+                                .computeIfAbsent(signed.category(), _ -> new ArrayList<>())
+                                .add(entry);
+                    }
                 } else if (ids != null) {
                     addEntries(listSignedIds(signed, signOff.timeMillis(), ids), entry);
                 }
@@ -96,6 +100,29 @@ public final class WorklistView {
                 }
             });
         }
+    }
+
+    /**
+     * Returns whether {@code ids} has more effects than were open or closed at {@code signed}, as after an accepted
+     * loss. Nothing says which ones are new, so it then covers none. Only the earlier sign-offs must have been added.
+     */
+    private boolean hasGrownSince(SignOff.CategorySize signed, IdSet ids) {
+        if (ids.size() <= signed.effectCount() || entriesByCategory.containsKey(signed.category())) {
+            return false;
+        }
+        LongSet uncountedIds = new LongOpenHashSet(signed.omittedIds());
+        long[] countedIds = signed.reopenedIds();
+        if (!signed.includesSigned()) {
+            uncountedIds.addAll(entriesById.keySet());
+        }
+        if (countedIds == null) { // An earlier release stored no omittedIds.
+            repetitions.streamUndoneIds().forEach(uncountedIds::add);
+        } else {
+            Arrays.stream(countedIds).forEach(uncountedIds::remove);
+        }
+        return ids.size()
+                > signed.effectCount()
+                        + uncountedIds.longStream().filter(ids::contains).count();
     }
 
     /** {@code signOffs} are of another worklist. There the effects are in categories whose sign-offs list them. */
@@ -210,7 +237,12 @@ public final class WorklistView {
         Category category = counts.toCategory();
         IdSet ids = Objects.requireNonNull(idsByCategory.get(category));
         LongPredicate isSelected = id -> isOpen(id, category) || (includesSigned && hasSignOff(id, category));
-        long[] effectIds = ids.streamIds().filter(isSelected).toArray();
+        // An accepted loss, or a shard that was down, can add unknown effects.
+        boolean isUnknown =
+                !ids.isListed() && category.status().equals(ReportRow.Effect.formatStatus(EffectStatus.UNKNOWN));
+        long[] effectIds = (isUnknown ? ids.streamIdsIfSmall() : ids.streamIds())
+                .filter(isSelected)
+                .toArray();
         long[] omittedIds = counts.canGrow()
                 ? new long[0]
                 : repetitions

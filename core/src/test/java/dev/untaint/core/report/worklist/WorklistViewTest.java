@@ -158,6 +158,31 @@ class WorklistViewTest {
         assertThat(view.createSummary().open()).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"unknown, 2, 1", "unknown, 2000, 2000", "irreversible, 2, 2"})
+    void signOffOfACategoryOmitsALaterEffect(String status, int rowCount, int expectedOpenCount) {
+        var category = new SignOff.Category("ledger", "payout", status);
+        Worklist worklist = createWorklist(new MemoryBudget(1 << 20));
+        for (int index = 1; index <= rowCount; index++) {
+            worklist.addEffect(category, createId(index));
+        }
+        List<SignOff> signOffs = new ArrayList<>();
+        signOffs.add(new SignOff(1, "alice", 5_000, "reversed", new long[] {createId(1)}, List.of()));
+        signOffs.add(createCategorySignOff(worklist, signOffs, 5_010, false));
+        signOffs.add(createCategorySignOff(worklist, signOffs, 5_020, true));
+        long laterId = createId(rowCount + 1);
+        worklist.addEffect(category, laterId);
+
+        WorklistView view = worklist.createView(signOffs, List.of(), _ -> List.of());
+        assertThat(view.isOpen(laterId, category)).isTrue();
+        assertThat(view.createSummary().open()).isEqualTo(expectedOpenCount);
+
+        signOffs.add(createCategorySignOff(worklist, signOffs, 5_030, false));
+        view = worklist.createView(signOffs, List.of(), _ -> List.of());
+        assertThat(view.createSummary().open()).isZero();
+        assertThat(view.listSignOffs(laterId, category)).containsExactly(signOffs.getLast());
+    }
+
     private static Worklist createTwoRowWorklist(SignOff.Category category) {
         Worklist worklist = createWorklist(new MemoryBudget(1 << 20));
         for (int index = 1; index <= 2; index++) {

@@ -14,6 +14,7 @@ import dev.untaint.server.admin.routing.LeaderClient;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FailedReruns {
     private static final String PATH = AccessControl.INTERNAL_PATH + "repairs/{id}/resubmission/failed";
+    private static final Duration EXPIRY_CHECK_TIMEOUT = Duration.ofSeconds(2);
 
     /** The originals of the failed requests in {@code history} before {@code endOffset}. */
     private record Scan(long repairId, History history, long endOffset, long[] originalIds) {}
@@ -45,11 +47,11 @@ final class FailedReruns {
     ResubmissionProgress addLaterFailures(long repairId, ResubmissionProgress saved) throws InterruptedException {
         long failedCount;
         try {
-            String target = PATH.replace("{id}", Long.toString(repairId));
-            failedCount = services.groups().getFromAll(target, long[].class, LeaderClient.LONG_TIMEOUT).stream()
-                    .flatMapToLong(Arrays::stream)
-                    .distinct()
-                    .count();
+            failedCount =
+                    services.groups().getFromAll(getPath(repairId), long[].class, LeaderClient.LONG_TIMEOUT).stream()
+                            .flatMapToLong(Arrays::stream)
+                            .distinct()
+                            .count();
         } catch (ApiException error) {
             if (error.getStatus() == HttpStatus.GONE) {
                 return saved;
@@ -64,6 +66,21 @@ final class FailedReruns {
                 saved.completed() - laterCount,
                 saved.failed() + laterCount,
                 saved.skipped());
+    }
+
+    /** Throws 410 if a log group says that the repair's records have expired. One that is down is ignored. */
+    void requireUnexpiredRecords(long repairId) throws InterruptedException {
+        try {
+            services.groups().getFromAll(getPath(repairId), long[].class, EXPIRY_CHECK_TIMEOUT);
+        } catch (ApiException error) {
+            if (error.getStatus() == HttpStatus.GONE) {
+                throw error;
+            }
+        }
+    }
+
+    private static String getPath(long repairId) {
+        return PATH.replace("{id}", Long.toString(repairId));
     }
 
     private void listOriginalIds(Context context) {

@@ -2,6 +2,7 @@ package dev.untaint.server.admin.repair;
 
 import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.coordinator.PolicyControl;
+import dev.untaint.core.coordinator.RepairStatus;
 import dev.untaint.core.coordinator.ResubmissionStatus;
 import dev.untaint.core.record.ResubmissionProgress;
 import dev.untaint.server.admin.format.ApiException;
@@ -27,6 +28,8 @@ public final class ResubmissionEndpoints {
     private static final List<String> STATES = List.of(NOT_STARTED, RUNNING, DONE);
     private static final int DEFAULT_RATE = 500;
     private static final int MAX_RATE = 100_000;
+    private static final String LOSS_WARNING = "an accepted loss may have removed steps and results of this"
+            + " resubmission, so a completed or skipped request may be partly applied";
 
     private record StartRequest(
             @Nullable Integer requestsPerSecond,
@@ -42,7 +45,8 @@ public final class ResubmissionEndpoints {
             long running,
             long completed,
             long failed,
-            long skipped) {}
+            long skipped,
+            List<String> warnings) {}
 
     private final LocalReplicas local;
     private final Routing routing;
@@ -73,6 +77,15 @@ public final class ResubmissionEndpoints {
         if (reviewedState != null) {
             requireState(id, reviewedState);
         }
+        ResubmissionStatus current = findStatus(id);
+        if (current != null && current.resubmission().result() == null) {
+            if (request.retryFailed && !current.resubmission().retryFailed()) {
+                throw ApiException.createConflict("the resubmission of repair " + id
+                        + " was started without retry_failed; let it finish, and then repeat this call");
+            }
+        } else if (local.getStatus(id).phase() == RepairStatus.Phase.DONE) {
+            failedReruns.requireUnexpiredRecords(id);
+        }
         // The resubmission may end before the command commits, and a change of the rate must not start a retry.
         boolean repeatsIfDone = reviewedState == null || reviewedState.equals(DONE);
         String details =
@@ -82,7 +95,8 @@ public final class ResubmissionEndpoints {
                 "repair.resubmit",
                 "repair " + id,
                 details,
-                new MetadataCommand.Resubmit(id, rate, request.retryFailed, repeatsIfDone));
+                new MetadataCommand.Resubmit(
+                        id, rate, request.retryFailed, repeatsIfDone, local.getClusterTimeMillis()));
         respondWithStatus(context);
     }
 
@@ -112,9 +126,12 @@ public final class ResubmissionEndpoints {
         long revision = local.readPolicy(PolicyControl::getPolicyVersion);
         ResubmissionStatus status = findStatus(id);
         if (status == null) {
-            Json.respond(context, new StatusJson(NOT_STARTED, revision, null, List.of(), undoneCount, 0, 0, 0, 0));
+            Json.respond(
+                    context,
+                    new StatusJson(NOT_STARTED, revision, null, List.of(), undoneCount, 0, 0, 0, 0, List.of()));
             return;
         }
+        boolean mayHaveLostRecords = local.readPolicy(policy -> policy.mayHaveLostRecords(status.resubmission()));
         ResubmissionProgress progress = status.resubmission().result() == null
                 ? status.progress()
                 : failedReruns.addLaterFailures(id, status.progress());
@@ -129,6 +146,7 @@ public final class ResubmissionEndpoints {
                         progress.getRunningCount(),
                         progress.completed(),
                         progress.failed(),
-                        progress.skipped()));
+                        progress.skipped(),
+                        mayHaveLostRecords ? List.of(LOSS_WARNING) : List.of()));
     }
 }
