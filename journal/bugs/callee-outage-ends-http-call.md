@@ -12,9 +12,11 @@ the caller's for the response, and the server's for the joined call.
 A keyed command in an HTTP call waits 5 minutes for a command callee.
 
 **Open.** A longer outage still interrupts a keyed command. Its wait has a limit because only child requests have one on the attempts of a step that always times out.
-A timeout of the application's own HTTP client, and a query that fails after the server has run a command, also interrupt the request. Each such request is listed.
+A keyed command's query still fails after an outage of 10 s. If the server has run a command before it and responds with 503, that interrupts the request too. No fix was attempted. Each such request is listed.
+
+A timeout of the application's own HTTP client also interrupts the request. That is a documented exception: the application has ended the call, and it is never sent again.
 
 **Cost.** The server's thread and connection stay occupied during the outage, and so does the first attempt of a keyed command, which used to get 500 after 10 s.
 A keep-alive is a `JoinReply` with a reserved message, so no format changes.
 
-**Tests.** `ExchangeTimeoutTest` and `KeyedExchangeTest`, whose `outlastsAnOutageOfMoreThanFiveMinutes` is expected to fail.
+**Tests.** `ExchangeTimeoutTest` and `KeyedExchangeTest`, whose `outlastsAnOutageOfMoreThanFiveMinutes` and `outlastsAnOutageOfAQueryThatFollowsACommand` are expected to fail.

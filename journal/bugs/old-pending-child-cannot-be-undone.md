@@ -14,6 +14,11 @@ A child whose first step has expired is still resumed.
 **Limits.** The child is no member, so the plan and the lists omit it. Its sender lists it with the interrupted children. A selector that names its id is refused as past the retention.
 The receiver's answer is not durable: after a restart of the sender, a child that has been due for longer than the retention is dropped only once the receiver has answered again.
 
-A plan is computed from the history, which has no record of the child. Listing it needs a scan of every shard's outbox, which was not attempted.
+**Failed attempts.** To put the child in the plan, `MarkedSearch` scanned the outbox in each stream's base state, and marked the children that match by their due time.
+
+1. The retention check refuses a member with an expired id and no start time, and 8 of the 39 cases of `ExpiredSenderTest` failed, 7 because the repair was never `done`.
+2. With the due time as the start time, `planHasADroppedChild` passed, but 4 other cases failed: a member is not listed as `interrupted`. That row is what tells an administrator that the sender keeps its writes, such as a debit.
+
+A plan therefore needs a count and a list of work that belongs to no member, in the groups' reports, the admin API, the command line and the console. Neither attempt covered effects.
 
 **Tests.** `ExpiredSenderTest`. `planHasADroppedChild` is an expected failure.

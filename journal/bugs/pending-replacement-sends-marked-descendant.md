@@ -5,5 +5,6 @@
 - **Cause.** The new grandchild was sent in the second repair's epoch, so neither the tracer nor a lookup tested it against that selector. `descendant_marked` is decided only before the root runs.
 - **Fix.** If another repair has followed the resubmitted one, the receiver looks up each descendant before its first step. It drops one that matches a repair that followed the root's resubmission, and the sender lists it as `interrupted`.
 - **Cost.** One round trip to the log group for each such descendant. Not measured.
-- **Limits.** The check ends when the marking repair's closure expires. With an earlier `to`, it misses a root that was resubmitted in the last second before the cutover.
+- **Open.** The check ends when the marking repair's closure expires, after the retention and at least one hour. With an earlier `to`, it misses a root that was resubmitted in the last second before the cutover.
+  The marked descendant then runs. No fix was attempted. `descendantIsDroppedIfItsSenderWaitsForLongerThanTheRetention` and `repairWithAnEarlierEndDropsADescendantWithinOneSecondOfTheResubmission` are expected to fail.
 - **Test.** `MarkedChildResubmissionTest.descendantOfAPendingReplacementIsDroppedIfItsOriginalIsMarked`.

@@ -9,6 +9,8 @@ The time fell back to that of the request id, which precedes the sign-off. Expir
 
 **Failed attempts.** None.
 
-**Cost.** None measured, and no format changes. A wrong time that expiry has already saved stays. The fallback remains for a step that expires before its record is saved, which needs the two in different appends.
+**Cost.** None measured, and no format changes. A wrong time that expiry has already saved stays.
 
-**Tests.** `RetainedWorklistsTest.keepsTheTimeOfAStepWhoseKeyASplitHasMoved` and `ignoresACopiedStepBetweenARepetitionAndItsStep`.
+**Open.** The fallback remains for a step that expires before its record is saved. A shard appends the two together, but a page of a stream's copy can end between them, and each page has its own time. No fix was attempted.
+
+**Tests.** `RetainedWorklistsTest.keepsTheTimeOfAStepWhoseKeyASplitHasMoved` and `ignoresACopiedStepBetweenARepetitionAndItsStep`. `keepsTheTimeOfAStepThatExpiresBeforeItsRepetition` is expected to fail.

@@ -8,9 +8,12 @@ import static dev.untaint.simulator.Scenario.B;
 import static dev.untaint.simulator.Scenario.FORGER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.shard.stream.ShardOptions;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Responder;
@@ -73,6 +76,61 @@ class MarkedChildResubmissionTest {
     @ParameterizedTest
     @ValueSource(strings = {FORGER, "unrelated"})
     void descendantOfAPendingReplacementIsDroppedIfItsOriginalIsMarked(String principal) {
+        long[] grandchildIds = runGrandchild();
+        runResubmission(runRepair(FIRST, 0));
+
+        runRepair(nowMillis -> new Selector(principal, 0, nowMillis, grandchildIds, null));
+        scenario.runFor(15_000);
+
+        assertThat(Objects.equals(scenario.readField(B), initialValue))
+                .as("the grandchild stays undone")
+                .isEqualTo(principal.equals(FORGER));
+        assertThat(scenario.listDurableRecords(A, StreamRecord.RequestInterrupted.class))
+                .hasSize(principal.equals(FORGER) ? 1 : 0);
+    }
+
+    @Test
+    void repairWithAnEarlierEndDropsADescendant() {
+        checkRepairWithEarlierEnd(2_000);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the write of the marked request")
+    void repairWithAnEarlierEndDropsADescendantWithinOneSecondOfTheResubmission() {
+        checkRepairWithEarlierEnd(0);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the write of the marked request")
+    void descendantIsDroppedIfItsSenderWaitsForLongerThanTheRetention() {
+        long[] grandchildIds = runGrandchild();
+        runResubmission(runRepair(FIRST, 0));
+        runRepair(nowMillis -> new Selector(FORGER, 0, nowMillis, grandchildIds, null));
+
+        Scenario.Hold deliveries = scenario.holdMessages(envelope -> envelope.message() instanceof CallMessage.Deliver);
+        deliveries.waitForMessage();
+        // A closure is retained for at least one hour.
+        scenario.getCluster().getMetadataNodes().forEach(node -> node.getClock().setWallOffsetMillis(7_200_000));
+        scenario.runFor(RETENTION_MILLIS);
+        deliveries.release();
+        scenario.runFor(15_000);
+
+        assertThat(scenario.readField(B)).as("the write of the marked request").isEqualTo(initialValue);
+    }
+
+    private void checkRepairWithEarlierEnd(long delayMillis) {
+        long[] grandchildIds = runGrandchild();
+        runResubmission(runRepair(FIRST, 0));
+        scenario.runFor(delayMillis);
+
+        runRepair(_ -> new Selector(FORGER, 0, Ids.getTimeMillis(grandchildIds[0]), grandchildIds, null));
+        scenario.runFor(15_000);
+
+        assertThat(scenario.readField(B)).as("the write of the marked request").isEqualTo(initialValue);
+    }
+
+    /** Returns the id of a grandchild that writes to {@code B}, and whose sender has a delay of 10 s. */
+    private long[] runGrandchild() {
         scenario.runCommand(FIRST, A, setFlag("rate", true));
         scenario.runCommand(FORGER, A, READ_RATE, sendChild(A, 10_000, sendChild(B, 0, Scenario.set(1))));
         scenario.runFor(11_000);
@@ -84,16 +142,7 @@ class MarkedChildResubmissionTest {
                 .mapToLong(step -> step.request().id())
                 .toArray();
         assertThat(grandchildIds).hasSize(1);
-        runResubmission(runRepair(FIRST, 0));
-
-        runRepair(nowMillis -> new Selector(principal, 0, nowMillis, grandchildIds, null));
-        scenario.runFor(15_000);
-
-        assertThat(Objects.equals(scenario.readField(B), initialValue))
-                .as("the grandchild stays undone")
-                .isEqualTo(principal.equals(FORGER));
-        assertThat(scenario.listDurableRecords(A, StreamRecord.RequestInterrupted.class))
-                .hasSize(principal.equals(FORGER) ? 1 : 0);
+        return grandchildIds;
     }
 
     private void runChildOfExpiredSender(String ratePrincipal, ServiceKey rootKey, ServiceKey rateKey) {

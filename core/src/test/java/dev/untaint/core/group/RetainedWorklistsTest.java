@@ -19,6 +19,7 @@ import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Selector;
+import dev.untaint.faults.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -129,6 +130,25 @@ class RetainedWorklistsTest {
                 .containsExactly(STEP_MILLIS);
     }
 
+    /** Each page of a stream's copy has its own append time, and one can end between a step and its record. */
+    @Test
+    @ExpectedFailure(message = "the times of the repetitions")
+    void keepsTheTimeOfAStepThatExpiresBeforeItsRepetition() {
+        var history = new MemoryHistory(() -> TOPOLOGY);
+        long pageMillis = STEP_MILLIS + History.TIME_RESOLUTION_MILLIS;
+        appendRecord(history, 0, 1, createStep(STEP_MILLIS));
+        history.append(0, 2, encodeFrame(REPETITION), pageMillis);
+        long offset = history.findFirstOffset(pageMillis);
+
+        RetainedWorklists first = RetainedWorklists.collectRecords(history, 1, 0, offset);
+        history.expire(offset);
+
+        assertThat(first.addRecords(collectAll(history, 1)).entries())
+                .extracting(RetainedWorklists.Entry::timeMillis)
+                .as("the times of the repetitions")
+                .containsExactly(STEP_MILLIS);
+    }
+
     private static RetainedWorklists collectRepetition(int lastEpoch) {
         var history = new MemoryHistory(() -> TOPOLOGY);
         appendRecord(history, 0, 1, createStep(STEP_MILLIS));
@@ -145,9 +165,13 @@ class RetainedWorklistsTest {
     }
 
     private static void appendRecord(MemoryHistory history, int streamId, long position, StreamRecord record) {
+        history.append(streamId, position, encodeFrame(record), STEP_MILLIS);
+    }
+
+    private static byte[] encodeFrame(StreamRecord record) {
         ByteWriter records = new ByteWriter();
         records.writeBytes(StreamRecord.CODEC.encode(record));
-        history.append(streamId, position, records.toByteArray(), STEP_MILLIS);
+        return records.toByteArray();
     }
 
     private static RetainedWorklists createWorklists(int epoch, byte[] record) {

@@ -9,6 +9,8 @@ import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.faults.ExpectedFailure;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A command with an idempotency key calls a command during an HTTP exchange, which no repetition can continue. */
@@ -22,6 +24,28 @@ class KeyedExchangeTest extends ShardFixture {
     @ExpectedFailure(message = "aborted exchanges")
     void outlastsAnOutageOfMoreThanFiveMinutes() {
         completeAfterOutage(301_000);
+    }
+
+    /** The server answers a failed query with 503. After its command, that ends the request as interrupted. */
+    @Test
+    @ExpectedFailure(message = "the query's outcomes during the outage")
+    void outlastsAnOutageOfAQueryThatFollowsACommand() {
+        List<Outcome> queryOutcomes = new ArrayList<>();
+        service.inExchange = true;
+        service.define(
+                "pay",
+                createAdd(1, createCall("remote", "r", "increment")),
+                _ -> createCall("remote", "r", "query"),
+                step -> {
+                    queryOutcomes.add(step.getCallOutputs().getFirst().outcome());
+                    return DONE;
+                });
+        submitPayment();
+        reply(takeMessage(CallMessage.ResumableInvoke.class).invoke(), Outcome.OK, 0, true);
+
+        advance(60_000);
+
+        assertThat(queryOutcomes).as("the query's outcomes during the outage").isEmpty();
     }
 
     private void completeAfterOutage(long outageMillis) {
