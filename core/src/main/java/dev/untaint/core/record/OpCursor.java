@@ -74,6 +74,13 @@ public final class OpCursor {
         this.reader = reader;
     }
 
+    /** Returns the bytes that {@code reads} take in a step's record. */
+    public static int measureReads(List<Op> reads) {
+        ByteWriter writer = new ByteWriter();
+        writeOps(writer, Ids.NONE, reads);
+        return writer.size();
+    }
+
     static void writeOps(ByteWriter writer, long requestId, List<? extends Op> ops) {
         writer.writeUnsigned(ops.size());
         String previousField = null;

@@ -2,6 +2,7 @@ package dev.untaint.core.step;
 
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
+import dev.untaint.core.record.OpCursor;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.Value;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -60,7 +61,11 @@ public final class StepExecutor implements StepContext {
         this.sink = sink;
         this.parameters = parameters;
         limits = parameters.limits();
-        recordBytes = Math.max(0, parameters.inputBytes() - UNCOUNTED_INPUT_BYTES);
+        recordBytes = countInputBytes(parameters);
+    }
+
+    private static long countInputBytes(StepParameters parameters) {
+        return Math.max(0, parameters.inputBytes() - UNCOUNTED_INPUT_BYTES);
     }
 
     /** Takes the step from its handler. The owner thread may then call the accessors. */
@@ -77,9 +82,18 @@ public final class StepExecutor implements StepContext {
         return withheldOpCounts.getInt(withheldIndex);
     }
 
-    /** Returns what a failed step observed of the state before it. */
+    /**
+     * Returns what a failed step observed of the state before it, or a read of the whole key if no record can hold
+     * that. Observations can be larger than the step's ops, so this raises {@link #getRecordBytes} to their size.
+     */
     public synchronized List<Op> getObservations() {
-        return Observations.listObservations(ops, key, observesStoredKey);
+        List<Op> observations = Observations.listObservations(ops, key, observesStoredKey);
+        long observedBytes = countInputBytes(parameters) + OpCursor.measureReads(observations);
+        if (observedBytes > Limits.MAX_STEP_BYTES) {
+            return List.of(GET_ALL);
+        }
+        recordBytes = Math.max(recordBytes, observedBytes);
+        return observations;
     }
 
     public synchronized boolean hasReadTime() {

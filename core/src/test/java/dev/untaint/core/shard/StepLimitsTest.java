@@ -10,6 +10,7 @@ import dev.untaint.core.record.Value;
 import dev.untaint.core.shard.stream.ShardOptions;
 import dev.untaint.core.step.Limits;
 import dev.untaint.core.step.StepContext;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -119,6 +120,21 @@ class StepLimitsTest extends ShardFixture {
         Limits limits = new Limits(1, 1, Integer.MAX_VALUE, 1, 1, 1);
         assertThatThrownBy(() -> limits.checkInput("input", new byte[Limits.MAX_STEP_BYTES + 1]))
                 .hasMessageContaining("max_step_bytes");
+    }
+
+    @Test
+    void failedStepWhoseObservationsExceedARecordObservesTheKey() {
+        List<String> fields = IntStream.range(0, 22_000)
+                .mapToObj(index -> index + "f".repeat(995))
+                .toList();
+        Consumer<StepContext> scanAfterAdds = step -> {
+            fields.forEach(field -> step.add(field, 1));
+            step.getAll();
+        };
+        Consumer<StepContext> failStep = step -> step.apply(fields.getFirst(), "append", createValue(1));
+
+        assertThat(getBody(runStep(scanAfterAdds.andThen(failStep)))).contains("operation append failed");
+        assertThat(getSteps().getLast().ops().stream().limit(2)).containsExactly(new Op.GetAll());
     }
 
     private void restartWithLimits(int fieldsPerKey, int valueBytes, int scanBytes, int stepBytes) {
