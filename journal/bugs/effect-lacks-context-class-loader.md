@@ -6,8 +6,8 @@
 
 **Fix.** `ApplicationThreadFactory` gives them the context class loader of the thread that has started the shard. The threads that they start, as for `callOverHttp`, inherit it.
 
-**Failed attempts.** None.
+**Failed attempts.** The first fix omitted `BackgroundPool`, on which a repair repeats operations. A model-written test showed that they then found no provider, and stored another result than in their step.
 
 **Cost.** One field write per thread, not measured.
 
-**Test.** `HandlerSchedulerTest`.
+**Tests.** `HandlerSchedulerTest` and `BackgroundPoolTest`.

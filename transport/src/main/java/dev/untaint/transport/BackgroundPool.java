@@ -4,6 +4,7 @@ import dev.untaint.core.cluster.Background;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -31,7 +32,7 @@ public final class BackgroundPool implements Background, AutoCloseable {
     private final ThreadLimit threadLimit;
     private final ForkJoinPool pool;
 
-    /** Creates a pool whose callbacks run on {@code owner}. */
+    /** Creates a pool whose callbacks run on {@code owner}. Tasks get this thread's context class loader. */
     public BackgroundPool(Executor owner, int parallelism) {
         this.owner = owner;
         int coreCount = Runtime.getRuntime().availableProcessors();
@@ -39,7 +40,13 @@ public final class BackgroundPool implements Background, AutoCloseable {
                 Math.clamp(coreCount / CORES_PER_PACED_THREAD, 1, parallelism),
                 parallelism,
                 new IdleCores()::measureCount);
-        this.pool = new ForkJoinPool(parallelism, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
+        ClassLoader contextClassLoader = Thread.currentThread().getContextClassLoader();
+        ForkJoinPool.ForkJoinWorkerThreadFactory threadFactory = workerPool -> {
+            ForkJoinWorkerThread worker = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(workerPool);
+            worker.setContextClassLoader(contextClassLoader);
+            return worker;
+        };
+        this.pool = new ForkJoinPool(parallelism, threadFactory, null, true);
     }
 
     @Override

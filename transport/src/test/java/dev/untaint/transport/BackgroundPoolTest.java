@@ -2,7 +2,9 @@ package dev.untaint.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
@@ -26,6 +28,20 @@ class BackgroundPoolTest {
                     throw failure;
                 }))
                 .isSameAs(failure);
+    }
+
+    @Test
+    void tasksHaveTheContextClassLoaderOfThePoolsCreator() throws InterruptedException {
+        ClassLoader applicationLoader = new ClassLoader() {};
+        Set<ClassLoader> taskLoaders = ConcurrentHashMap.newKeySet();
+        Thread creator = Thread.ofPlatform()
+                .unstarted(() -> runParallel(
+                        10, _ -> taskLoaders.add(Thread.currentThread().getContextClassLoader())));
+        creator.setContextClassLoader(applicationLoader);
+        creator.start();
+        creator.join();
+
+        assertThat(taskLoaders).containsExactly(applicationLoader);
     }
 
     private static Object runParallel(int count, IntConsumer task) {
