@@ -311,6 +311,11 @@ public final class AdminClient implements AutoCloseable {
         sendChange("DELETE", path, null);
     }
 
+    /** Parses one line of a JSON Lines list, and keeps every digit of its numbers. */
+    public static JsonNode parseLine(String line) {
+        return Json.MAPPER.readTree(line);
+    }
+
     /** Returns a whole JSON Lines list. For a long one, use {@link #forEachLine}. */
     public List<JsonNode> getList(String path) throws InterruptedException {
         List<JsonNode> lines = new ArrayList<>();

@@ -11,7 +11,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /** The options of a command that prints the first rows of a list, or exports all of them. */
 final class ListOptions {
@@ -55,11 +54,7 @@ final class ListOptions {
                 throw e;
             }
             List<JsonNode> rows = new ArrayList<>();
-            ListExport.readLines(
-                    admin,
-                    path,
-                    limit + 1L,
-                    line -> rows.add(JsonMapper.shared().readTree(line)));
+            ListExport.readLines(admin, path, limit + 1L, line -> rows.add(AdminClient.parseLine(line)));
             return rows;
         }
     }

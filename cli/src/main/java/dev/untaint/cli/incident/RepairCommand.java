@@ -14,9 +14,7 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /** {@code untaint repair}: the admin API for people. Results go to standard output, and progress to standard error. */
 @Command(
@@ -175,9 +173,7 @@ public final class RepairCommand {
                             options,
                             admin,
                             AdminClient.getRepairPath(id) + "/" + list,
-                            line -> JsonMapper.shared()
-                                    .reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-                                    .readTree(line)
+                            line -> AdminClient.parseLine(line)
                                     .asObject()
                                     .put("list", list)
                                     .toString());

@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Searches one computation of a worklist for the rows that pass the server's filter and {@code condition}. */
 record WorklistSearch(String repairId, String filterName, String filterValue, Predicate<JsonNode> condition) {
@@ -56,7 +55,7 @@ record WorklistSearch(String repairId, String filterName, String filterValue, Pr
         Set<String> effectIds = new HashSet<>();
         Optional<String> reasons = ListExport.readLines(admin, createQuery().toString(), line -> {
             if (!line.isBlank()) {
-                addMatchingId(JsonMapper.shared().readTree(line), effectIds);
+                addMatchingId(AdminClient.parseLine(line), effectIds);
             }
         });
         return new Result(effectIds, reasons.stream().toList());

@@ -23,7 +23,7 @@ class ListOptionsTest {
         server.createContext("/list", exchange -> {
             String query = exchange.getRequestURI().getQuery();
             if (query == null) {
-                sendResponse(exchange, 200, "2\n3\n");
+                sendResponse(exchange, 200, "2\n1234567890.123456789012\n");
             } else if (query.contains("cursor")) {
                 sendResponse(exchange, 409, "{\"error\": \"stale_cursor\"}");
             } else {
@@ -41,7 +41,7 @@ class ListOptionsTest {
             server.stop(0);
         }
 
-        assertThat(rows).map(JsonNode::asInt).containsExactly(2, 3);
+        assertThat(rows).map(JsonNode::toString).containsExactly("2", "1234567890.123456789012");
     }
 
     private static void sendResponse(HttpExchange exchange, int status, String body) throws IOException {
