@@ -42,6 +42,8 @@ class SpringServicesTest {
     /** The context and traceparent headers that the services have received from each other. */
     private static final List<List<String>> SERVICE_HEADERS = new CopyOnWriteArrayList<>();
 
+    private static final List<Thread> REQUEST_THREADS = new CopyOnWriteArrayList<>();
+
     private static ClusterFile cluster;
     private static RestClient sellers;
     private static RestClient orders;
@@ -89,6 +91,14 @@ class SpringServicesTest {
 
         assertThat(getStatement("ada")).isEqualTo(new Statement(800, 1));
         assertThat(sell("ada").getHeaders().getFirst("Untaint-Repair-Epoch")).isEqualTo("1");
+    }
+
+    /** Commands that wait for another service's outage would fill a bounded pool. */
+    @Test
+    void servesRequestsOnVirtualThreads() {
+        getStatement("nobody");
+
+        assertThat(REQUEST_THREADS).isNotEmpty().allMatch(Thread::isVirtual);
     }
 
     @Test
@@ -174,6 +184,7 @@ class SpringServicesTest {
                 SERVICE_HEADERS.add(
                         List.of(http.getHeader("Untaint-Context"), String.valueOf(http.getHeader("traceparent"))));
             }
+            REQUEST_THREADS.add(Thread.currentThread());
             String user = http.getHeader("Test-User");
             chain.doFilter(
                     new HttpServletRequestWrapper(http) {
