@@ -149,7 +149,7 @@ public sealed interface MetadataCommand {
             int requestsPerSecond,
             boolean retryFailed,
             @Since(4) boolean repeatsIfDone,
-            @Since(7) long timeMillis)
+            @Since(8) long timeMillis)
             implements PolicyCommand {
         public Resubmit(long repairId, int requestsPerSecond, boolean retryFailed, boolean repeatsIfDone) {
             this(repairId, requestsPerSecond, retryFailed, repeatsIfDone, 0);

@@ -16,4 +16,4 @@ public record Resubmission(
         int requestsPerSecond,
         boolean retryFailed,
         @Nullable ResubmissionProgress result,
-        @Since(7) long firstStartMillis) {}
+        @Since(8) long firstStartMillis) {}

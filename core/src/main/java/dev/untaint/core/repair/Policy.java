@@ -31,7 +31,7 @@ public record Policy(
             int requestsPerSecond,
             boolean retryFailed,
             @Since(5) List<Long> retryRepairIds,
-            @Since(7) long firstStartMillis) {}
+            @Since(8) long firstStartMillis) {}
 
     public @Nullable Containment findContainment(String principal) {
         for (int index = 0; index < containments.size(); index++) {
