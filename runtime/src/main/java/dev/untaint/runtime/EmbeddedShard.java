@@ -34,9 +34,6 @@ public final class EmbeddedShard implements AutoCloseable {
      */
     public record Result<O>(@Nullable O output, Map<String, String> headers) {}
 
-    /** Any {@code inputDigest} but 0 tells the key's owner that the caller is embedded. */
-    private static final long DIGEST_WITHOUT_IDEMPOTENCY_KEY = 1;
-
     private final ShardServer server;
 
     private EmbeddedShard(ShardServer server) {
@@ -69,7 +66,7 @@ public final class EmbeddedShard implements AutoCloseable {
                 caller.idempotencyKey(),
                 // A deployment can add a member to the input between two repetitions.
                 caller.idempotencyKey() == null
-                        ? DIGEST_WITHOUT_IDEMPOTENCY_KEY
+                        ? 0
                         : CallOwner.Client.digestInput(StoredJson.encodeWithoutDefaults(input, handler.inputType())));
         CallResponse response;
         try {

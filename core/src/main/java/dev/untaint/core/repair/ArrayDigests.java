@@ -1,16 +1,13 @@
 package dev.untaint.core.repair;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
 /**
- * Hashes the elements and the order of each array of objects in compact JSON. An element's hash ignores the order of
- * nested arrays and the members that are null, 0 or false, which differ between versions of a type. Confined to one
- * call of {@link #listArrays}.
+ * Hashes the elements and the order of each array of objects in compact JSON. An element's hash covers all of its
+ * JSON, since an attacker can move it within a set by changing any part. Confined to one call of {@link #listArrays}.
  */
 public final class ArrayDigests {
     /** The element has the bytes from {@code start} to before {@code end}. */
@@ -34,10 +31,6 @@ public final class ArrayDigests {
     private static final int MAX_DIGEST_COUNT = 32;
 
     private static final int MAX_DEPTH = 64;
-
-    private static final long NULL_HASH = hashLiteral("null");
-    private static final long ZERO_HASH = hashLiteral("0");
-    private static final long FALSE_HASH = hashLiteral("false");
 
     private final byte[] json;
     private final List<ObjectArray> arrays = new ArrayList<>();
@@ -87,9 +80,7 @@ public final class ArrayDigests {
             long nameHash = scanScalar();
             skipByte(':');
             long valueHash = scanValue(HashCommon.murmurHash3(pathHash + nameHash), depth + 1);
-            if (valueHash != NULL_HASH && valueHash != ZERO_HASH && valueHash != FALSE_HASH) {
-                hash += HashCommon.murmurHash3(31 * nameHash + valueHash);
-            }
+            hash = HashCommon.murmurHash3(hash + 31 * nameHash + valueHash);
             skipByte(',');
         }
         return HashCommon.murmurHash3(hash);
@@ -102,7 +93,7 @@ public final class ArrayDigests {
         while (index < json.length && !skipByte(']')) {
             int start = index;
             long elementHash = scanValue(pathHash + 1, depth + 1);
-            hash += elementHash;
+            hash = HashCommon.murmurHash3(hash + elementHash);
             hasOnlyObjects &= json[start] == '{';
             if (hasOnlyObjects) {
                 elements.add(new Element(start, index, elementHash));
@@ -131,9 +122,5 @@ public final class ArrayDigests {
         boolean isPresent = index < json.length && json[index] == expected;
         index += isPresent ? 1 : 0;
         return isPresent;
-    }
-
-    private static long hashLiteral(String literal) {
-        return ObjectShapes.hashName(literal.getBytes(US_ASCII), 0, literal.length());
     }
 }

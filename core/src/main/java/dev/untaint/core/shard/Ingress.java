@@ -197,7 +197,6 @@ final class Ingress {
                     request.handler(),
                     request.input(),
                     handler.query());
-            call.hasEmbeddedCaller = request.inputDigest() != 0;
             if (request.idempotencyKey() != null && !handler.query()) {
                 call.setIdempotencyKey(request.idempotencyKey(), request.inputDigest(), request.resent());
             }

@@ -13,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  * A client's request for a key of this shard's service.
  *
  * @param principal empty if there is none
- * @param inputDigest identifies the input in a repetition of the idempotency key; 0 if its bytes do, which holds
- *     exactly for HTTP clients
+ * @param inputDigest identifies the input in a repetition of the idempotency key; 0 if its bytes do
  * @param resent the cluster, not the client, repeats a request that may have started, so it never starts a new run
  */
 public record IngressRequest(

@@ -11,19 +11,7 @@ public record Invocation(
         String handler,
         byte[] input,
         long randomSeed,
-        boolean resumable,
-        boolean hasEmbeddedCaller) {
-    public Invocation(
-            RequestInfo request,
-            String callPath,
-            String key,
-            String handler,
-            byte[] input,
-            long randomSeed,
-            boolean resumable) {
-        this(request, callPath, key, handler, input, randomSeed, resumable, false);
-    }
-
+        boolean resumable) {
     /** Creates a call that is resumable only if it is a part of a child request. */
     public Invocation(RequestInfo request, String callPath, String key, String handler, byte[] input, long randomSeed) {
         this(request, callPath, key, handler, input, randomSeed, request.parentId() != Ids.NONE);

@@ -45,9 +45,7 @@ final class HandlerInvoker {
                 hasClient(invocation.request()) && invocation.callPath().isEmpty();
         try {
             Object output = runHandler(definition, invocation.input(), isClientCall, memory, context);
-            byte[] json = isClientCall && !invocation.hasEmbeddedCaller()
-                    ? JsonCodec.encodeResponse(output)
-                    : JsonCodec.encodeOutput(output);
+            byte[] json = isClientCall ? JsonCodec.encodeResponse(output) : JsonCodec.encodeOutput(output);
             if (!invocation.callPath().isEmpty()) {
                 StoredJson.verifyCallValue(output, json, definition.ref().outputType());
             }

@@ -1,13 +1,11 @@
 package dev.untaint.runtime.json;
 
 import java.lang.reflect.Field;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.introspect.BeanPropertyDefinition;
 import tools.jackson.databind.node.ObjectNode;
@@ -80,10 +78,7 @@ final class InitializerCheck {
     private static boolean decodesToSameField(ObjectNode json, Field field, Object copiedOwner)
             throws IllegalAccessException {
         Object decoded = JsonCodec.decode(JsonCodec.encode(json), copiedOwner.getClass());
-        return isEqual(field.get(decoded), field.get(copiedOwner));
-    }
-
-    private static boolean isEqual(@Nullable Object value, @Nullable Object other) {
-        return Objects.deepEquals(value, other) || Arrays.equals(JsonCodec.encode(value), JsonCodec.encode(other));
+        // Equal JSON would not show equal state, and encoding each back reference would take quadratic time.
+        return Objects.deepEquals(field.get(decoded), field.get(copiedOwner));
     }
 }

@@ -1,5 +1,6 @@
 package dev.untaint.runtime.json;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.Map;
@@ -15,6 +16,7 @@ import tools.jackson.databind.JacksonModule;
 import tools.jackson.databind.SerializationConfig;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.introspect.AnnotatedMember;
 import tools.jackson.databind.jsontype.TypeSerializer;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.ser.ValueSerializerModifier;
@@ -61,7 +63,18 @@ final class OutputMapSerializer extends ValueSerializer<Map<?, ?>> {
                 (MapSerializer) delegate.createContextual(context, property),
                 property != null
                         && property.getType().isTypeOrSubTypeOf(SequencedMap.class)
-                        && !property.getType().isTypeOrSubTypeOf(SortedMap.class));
+                        && !property.getType().isTypeOrSubTypeOf(SortedMap.class)
+                        && !hasSortingAnnotation(property, context.getConfig()));
+    }
+
+    private static boolean hasSortingAnnotation(BeanProperty property, SerializationConfig config) {
+        AnnotatedMember member = property.getMember();
+        Boolean isAlphabetic = member == null
+                ? null
+                : config.getAnnotationIntrospector().findSerializationSortAlphabetically(config, member);
+        Boolean isSorted =
+                property.findPropertyFormat(config, Map.class).getFeature(JsonFormat.Feature.WRITE_SORTED_MAP_ENTRIES);
+        return Boolean.TRUE.equals(isAlphabetic) || Boolean.TRUE.equals(isSorted);
     }
 
     @Override

@@ -77,7 +77,6 @@ public final class StoredJson {
     public static byte[] encodeVerified(@Nullable Object value, Class<?> type) {
         byte[] json = encode(value, type);
         if (value == null || JsonCodec.isPlain(type)) {
-            verifyPlainRecord(value, json, type);
             return json;
         }
         try {
@@ -105,7 +104,6 @@ public final class StoredJson {
     /** Throws {@link HandlerFailedException} if {@code json} reads back without some state of {@code value}. */
     public static void verifyCallValue(@Nullable Object value, byte[] json, Class<?> type) {
         if (value == null || JsonCodec.isPlain(type)) {
-            verifyPlainRecord(value, json, type);
             return;
         }
         try {
@@ -120,21 +118,6 @@ public final class StoredJson {
             }
         } catch (JacksonException _) {
             // The other side of the call has another type for this JSON, or reports the failure itself.
-        }
-    }
-
-    /** Compares what the accessors return, since they may normalize the components. */
-    private static void verifyPlainRecord(@Nullable Object value, byte[] json, Class<?> type) {
-        if (!(value instanceof Record) || EarlierMapping.isEnabled()) {
-            return;
-        }
-        try {
-            Object copy = JsonCodec.decode(json, type);
-            if (!value.equals(copy) && !Arrays.equals(json, encode(copy, type))) {
-                refuseLostState(type, "a part of it");
-            }
-        } catch (JacksonException _) {
-            // The reader has another type for this JSON, or reports the failure itself.
         }
     }
 

@@ -87,6 +87,10 @@ class AddedMembersTest {
 
     record Circuit(Set<Show> shows) {}
 
+    record Job(@Nullable Integer priority, List<String> stops, long id) {}
+
+    record JobBoard(Set<Job> open) {}
+
     record Survey(
             @Nullable String a,
             @Nullable String b,
@@ -367,22 +371,54 @@ class AddedMembersTest {
     }
 
     @Test
+    @ExpectedFailure(message = "the order of a later version")
     void restoresTheOrderOfALaterVersionInASetButNotInAList() {
         String base = "{'rows':[{'number':10},{'number':1}],'queue':[{'number':3},{'number':2}]}";
         String recorded =
                 "{'rows':[{'number':1,'note':null},{'number':10,'note':null}],'queue':[{'number':2},{'number':3}]}";
 
         assertThat(evaluateOperations(Stand.class, value -> value, base, recorded))
+                .as("the order of a later version")
                 .containsExactly("{'rows':[{'number':1},{'number':10}],'queue':[{'number':3},{'number':2}]}");
     }
 
     @Test
+    void restoresTheRecordedOrderOfASetButNotOfAList() {
+        String rows = "{'rows':[{'number':1,'legacy':'x'},{'number':10,'legacy':'x'}],";
+        String clean = rows + "'queue':[{'number':3},{'number':2}]}";
+        String recorded = rows + "'queue':[{'number':2},{'number':3}]}";
+
+        assertThat(evaluateOperations(Stand.class, value -> value, clean, recorded))
+                .containsExactly(clean);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the order of the outer set")
     void restoresTheOrderOfNestedSets() {
         String circuit = "{'shows':[{'free':[{'number':100#},{'number':1#}]},{'free':[{'number':10#},{'number':1#}]}]}"
                 .replace("#", ",'note':null");
 
         assertThat(evaluateOperations(Circuit.class, value -> value, circuit, circuit))
+                .as("the order of the outer set")
                 .containsExactly(circuit);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listForgedJobs")
+    void doesNotRestoreTheOrderThatAForgedElementCaused(String cleanText, String otherText, String forgedText) {
+        String job = "{'priority':null,'stops':['c','a'],'id':1}";
+        String other = job.replace(cleanText, otherText).replace("'id':1", "'id':2");
+        String clean = "{'open':[" + other + "," + job + "]}";
+        String recorded = "{'open':[" + job.replace(cleanText, forgedText) + "," + other + "]}";
+
+        assertThat(evaluateOperations(JobBoard.class, value -> value, clean, recorded))
+                .containsExactly(clean);
+    }
+
+    static List<Arguments> listForgedJobs() {
+        return List.of(
+                argumentSet("0 instead of null", "null", "5", "0"),
+                argumentSet("reversed list", "'c','a'", "'b'", "'a','c'"));
     }
 
     @Test

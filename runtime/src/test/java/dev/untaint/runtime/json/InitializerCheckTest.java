@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
@@ -91,6 +92,114 @@ class InitializerCheckTest {
 
         assertThatThrownBy(() -> StoredJson.encodeVerified(member, NamedMember.class))
                 .hasMessageContaining("Member.roles");
+    }
+
+    @Test
+    void acceptsANullHelperThatTheCreatorDerives() {
+        Tariff tariff = new Tariff(7);
+        tariff.calculator = null;
+
+        assertThat(StoredJson.encodeVerified(tariff, Tariff.class)).isNotEmpty();
+        assertThat(StoredJson.encodeCallInput(tariff, Tariff.class)).isNotEmpty();
+    }
+
+    @Test
+    @ExpectedFailure(message = "(?s).*Expecting code to raise a throwable.*")
+    void refusesANullWhoseInitializerDoesNotDefineEquals() {
+        Tariff tariff = new Tariff(7);
+        tariff.discount = null;
+
+        assertThatThrownBy(() -> StoredJson.encodeVerified(tariff, Tariff.class))
+                .hasMessageContaining("Tariff.discount");
+    }
+
+    @Test
+    void doesNotEncodeTheParentForEachBackReference() {
+        Order order = new Order();
+        order.lines = Stream.generate(Line::new).limit(100).toList();
+        Order.ENCODING_COUNT.set(0);
+
+        assertThat(StoredJson.encodeVerified(order, Order.class)).isNotEmpty();
+        assertThat(Order.ENCODING_COUNT).hasValueLessThan(10);
+    }
+
+    @Test
+    @ExpectedFailure(message = "(?s).*Expecting code to raise a throwable.*")
+    void refusesANullWithASetterButNoGetter() {
+        Search search = new Search();
+        search.setLimit(null);
+
+        assertThatThrownBy(() -> StoredJson.encodeVerified(search, Search.class))
+                .hasMessageContaining("Search.limit");
+    }
+
+    @Test
+    void acceptsANullWithASetterButNoGetterThatMeansTheDefault() {
+        Search search = new Search();
+        search.setPageSize(null);
+
+        Search copy = JsonCodec.decode(StoredJson.encodeVerified(search, Search.class), Search.class);
+
+        assertThat(copy.resolvePageSize()).isEqualTo(search.resolvePageSize());
+    }
+
+    static final class Search {
+        public String text = "boots";
+        Long limit = 100L;
+        Long pageSize = 20L;
+
+        public void setLimit(Long limit) {
+            this.limit = limit;
+        }
+
+        public void setPageSize(Long pageSize) {
+            this.pageSize = pageSize;
+        }
+
+        long resolvePageSize() {
+            return pageSize == null ? 20 : pageSize;
+        }
+    }
+
+    static final class Calculator {
+        final long rate;
+
+        Calculator(long rate) {
+            this.rate = rate;
+        }
+    }
+
+    static final class Tariff {
+        public final long rate;
+        Calculator calculator;
+        Calculator discount = new Calculator(10);
+
+        @JsonCreator
+        Tariff(@JsonProperty("rate") long rate) {
+            this.rate = rate;
+            calculator = new Calculator(rate);
+        }
+    }
+
+    static final class Line {
+        public long cents;
+        Order order;
+    }
+
+    static final class Order {
+        static final AtomicInteger ENCODING_COUNT = new AtomicInteger();
+
+        List<Line> lines = List.of();
+
+        public List<Line> getLines() {
+            ENCODING_COUNT.incrementAndGet();
+            return lines;
+        }
+
+        public void setLines(List<Line> lines) {
+            this.lines = lines;
+            lines.forEach(line -> line.order = this);
+        }
     }
 
     static final class NamedMember extends Member {

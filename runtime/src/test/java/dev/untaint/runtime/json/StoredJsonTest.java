@@ -1,9 +1,12 @@
 package dev.untaint.runtime.json;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.untaint.faults.ExpectedFailure;
+import java.time.ZonedDateTime;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -37,11 +40,21 @@ class StoredJsonTest {
     record Recent(SequencedCollection<String> ids) {}
 
     @Test
+    @ExpectedFailure(message = "(?s).*Expecting code to raise a throwable.*")
     void refusesAPlainRecordThatItsConstructorChangesAgain() {
         assertThatThrownBy(() -> StoredJson.encodeVerified(new Title("H&M"), Title.class))
                 .hasMessageContaining("would not read back");
         assertThatThrownBy(() -> StoredJson.encodeCallInput(new Title("H&M"), Title.class))
                 .hasMessageContaining("would not read back");
+    }
+
+    /** A resumed child encodes the values of its committed steps again, and diverges if one is refused. */
+    @Test
+    void encodesAPlainRecordThatAnEarlierReleaseAccepted() {
+        var title = new Title("H&M");
+
+        assertThat(StoredJson.encodeVerified(title, Title.class)).asString().isEqualTo("{\"html\":\"H&amp;M\"}");
+        assertThat(StoredJson.encodeCallInput(title, Title.class)).isEqualTo(StoredJson.encode(title, Title.class));
     }
 
     @Test
@@ -75,6 +88,17 @@ class StoredJsonTest {
                         .ids())
                 .as("the insertion order")
                 .containsExactly("zoe", "ada");
+    }
+
+    record Appointment(
+            @JsonFormat(pattern = "yyyy-MM-dd HH:mm:ssXXX") ZonedDateTime at) {}
+
+    @Test
+    @ExpectedFailure(message = "would not read back as Appointment")
+    void storesAZonedDateTimeWithAPattern() {
+        var appointment = new Appointment(ZonedDateTime.parse("2027-01-09T10:00+01:00[Europe/Oslo]"));
+
+        assertThatCode(() -> readBack(appointment, Appointment.class)).doesNotThrowAnyException();
     }
 
     private static <T> T readBack(T value, Class<T> type) {

@@ -131,10 +131,6 @@ public final class Call {
 
     public boolean underRepair;
     public boolean saturated;
-
-    /** The application that embeds a shard has made this root call, and decodes its output. */
-    public boolean hasEmbeddedCaller;
-
     public long pausedMillis;
 
     long deadlineMillis = NO_DEADLINE;

@@ -104,15 +104,8 @@ public final class CallRunner {
                 attempt.randomSeed = seed;
             }
             byte[] input = attempt != null && attempt.firstInput != null ? attempt.firstInput : call.input;
-            call.execution = context.code.createExecution(new Invocation(
-                    call.request,
-                    call.path,
-                    call.key,
-                    call.handler,
-                    input,
-                    seed,
-                    call.attempt != null,
-                    call.hasEmbeddedCaller));
+            call.execution = context.code.createExecution(
+                    new Invocation(call.request, call.path, call.key, call.handler, input, seed, call.attempt != null));
         }
         return call.execution;
     }
