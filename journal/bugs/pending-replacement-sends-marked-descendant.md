@@ -1,10 +1,10 @@
-# A pending replacement sent a marked descendant again
+# A pending replacement sends a marked descendant again
 
-- **Found by** a model-written test on real processes.
-- **Symptom.** A repair undid a command, its delayed child and a grandchild, and was resubmitted. While the new child waited, a second repair marked only the old grandchild. The new child then sent it again, and it ran.
-- **Cause.** The new grandchild was sent in the second repair's epoch, so neither the tracer nor a lookup tested it against that selector. `descendant_marked` is decided only before the root runs.
-- **Fix.** If another repair has followed the resubmitted one, the receiver looks up each descendant before its first step. It drops one that matches a repair that followed the root's resubmission, and the sender lists it as `interrupted`.
-- **Cost.** One round trip to the log group for each such descendant. Not measured.
-- **Open.** The check ends when the marking repair's closure expires, after the retention and at least one hour. With an earlier `to`, it misses a root that was resubmitted in the last second before the cutover.
-  The marked descendant then runs. No fix was attempted. `descendantIsDroppedIfItsSenderWaitsForLongerThanTheRetention` and `repairWithAnEarlierEndDropsADescendantWithinOneSecondOfTheResubmission` are expected to fail.
-- **Test.** `MarkedChildResubmissionTest.descendantOfAPendingReplacementIsDroppedIfItsOriginalIsMarked`.
+- **Found by** a model-written test on real processes. **Open.**
+- **Symptom.** A repair undoes a command, its delayed child and a grandchild, and is resubmitted. While the new child waits, a second repair marks only the old grandchild. The new child then sends it again, and it runs.
+  Repeating the second repair afterwards undoes it.
+- **Cause.** The new grandchild is sent in the second repair's epoch, so neither the tracer nor a lookup tests it against that selector. `descendant_marked` is decided only before the root runs.
+- **Failed attempt.** In `1bdedd3d`, the receiver looked up each such descendant before its first step, and dropped one that matched a later repair's selector. That fixed this case,
+  but [dropped honest requests](repair-drops-child-of-unmarked-replacement.md), which no further repair restores, so it was reverted.
+  It also missed a sender that waited until the repair's closure had expired, and a repair with an earlier `to` that committed within 1 s of the resubmission.
+- **Test.** `MarkedChildResubmissionTest.pendingReplacementDoesNotSendAMarkedDescendantAgain` is an expected failure. It replaces the tests of those two special cases.

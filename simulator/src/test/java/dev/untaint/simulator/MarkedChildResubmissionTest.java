@@ -8,8 +8,6 @@ import static dev.untaint.simulator.Scenario.B;
 import static dev.untaint.simulator.Scenario.FORGER;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.untaint.core.message.CallMessage;
-import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.shard.stream.ShardOptions;
@@ -73,76 +71,58 @@ class MarkedChildResubmissionTest {
         assertThat(scenario.readField(B)).isEqualTo(initialValue);
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {FORGER, "unrelated"})
-    void descendantOfAPendingReplacementIsDroppedIfItsOriginalIsMarked(String principal) {
-        long[] grandchildIds = runGrandchild();
-        runResubmission(runRepair(FIRST, 0));
-
-        runRepair(nowMillis -> new Selector(principal, 0, nowMillis, grandchildIds, null));
-        scenario.runFor(15_000);
-
-        assertThat(Objects.equals(scenario.readField(B), initialValue))
-                .as("the grandchild stays undone")
-                .isEqualTo(principal.equals(FORGER));
-        assertThat(scenario.listDurableRecords(A, StreamRecord.RequestInterrupted.class))
-                .hasSize(principal.equals(FORGER) ? 1 : 0);
-    }
-
-    @Test
-    void repairWithAnEarlierEndDropsADescendant() {
-        checkRepairWithEarlierEnd(2_000);
-    }
-
     @Test
     @ExpectedFailure(message = "the write of the marked request")
-    void repairWithAnEarlierEndDropsADescendantWithinOneSecondOfTheResubmission() {
-        checkRepairWithEarlierEnd(0);
-    }
-
-    @Test
-    @ExpectedFailure(message = "the write of the marked request")
-    void descendantIsDroppedIfItsSenderWaitsForLongerThanTheRetention() {
-        long[] grandchildIds = runGrandchild();
-        runResubmission(runRepair(FIRST, 0));
-        runRepair(nowMillis -> new Selector(FORGER, 0, nowMillis, grandchildIds, null));
-
-        Scenario.Hold deliveries = scenario.holdMessages(envelope -> envelope.message() instanceof CallMessage.Deliver);
-        deliveries.waitForMessage();
-        // A closure is retained for at least one hour.
-        scenario.getCluster().getMetadataNodes().forEach(node -> node.getClock().setWallOffsetMillis(7_200_000));
-        scenario.runFor(RETENTION_MILLIS);
-        deliveries.release();
-        scenario.runFor(15_000);
-
-        assertThat(scenario.readField(B)).as("the write of the marked request").isEqualTo(initialValue);
-    }
-
-    private void checkRepairWithEarlierEnd(long delayMillis) {
-        long[] grandchildIds = runGrandchild();
-        runResubmission(runRepair(FIRST, 0));
-        scenario.runFor(delayMillis);
-
-        runRepair(_ -> new Selector(FORGER, 0, Ids.getTimeMillis(grandchildIds[0]), grandchildIds, null));
-        scenario.runFor(15_000);
-
-        assertThat(scenario.readField(B)).as("the write of the marked request").isEqualTo(initialValue);
-    }
-
-    /** Returns the id of a grandchild that writes to {@code B}, and whose sender has a delay of 10 s. */
-    private long[] runGrandchild() {
+    void pendingReplacementDoesNotSendAMarkedDescendantAgain() {
         scenario.runCommand(FIRST, A, setFlag("rate", true));
         scenario.runCommand(FORGER, A, READ_RATE, sendChild(A, 10_000, sendChild(B, 0, Scenario.set(1))));
         scenario.runFor(11_000);
-        long[] grandchildIds = scenario.getCluster().getDurableState().getRecords().stream()
+        long[] grandchildIds = listRequestIds(B);
+        assertThat(grandchildIds).hasSize(1);
+        runResubmission(runRepair(FIRST, 0));
+
+        runRepair(nowMillis -> new Selector(FORGER, 0, nowMillis, grandchildIds, null));
+        scenario.runFor(15_000);
+
+        assertThat(scenario.readField(B)).as("the write of the marked request").isEqualTo(initialValue);
+    }
+
+    /** The first run did not send the grandchild, so it matches by the id of every descendant of the original. */
+    @Test
+    void markingOneChildKeepsTheLaterChildOfItsPendingSibling() {
+        Object previousValue = scenario.readField(A);
+        scenario.runCommand(FIRST, A, setFlag("rate", true));
+        scenario.runCommand(
+                FORGER,
+                A,
+                READ_RATE,
+                sendChild(B, 0, Scenario.set(1)),
+                sendChild(A, 10_000, sendChild(A, 0, Scenario.set(2))));
+        scenario.runFor(1_000);
+        long[] childIds = listRequestIds(B);
+        assertThat(childIds).hasSize(1);
+        runResubmission(runRepair(FIRST, 0));
+        scenario.runFor(2_000);
+
+        runRepair(nowMillis -> new Selector(FORGER, 0, nowMillis, childIds, null));
+        assertThat(scenario.readField(A)).isEqualTo(previousValue);
+        scenario.runFor(15_000);
+
+        assertThat(scenario.readField(B)).as("the write of the marked request").isEqualTo(initialValue);
+        assertThat(scenario.readField(A))
+                .as("the write of the unmarked grandchild")
+                .isNotEqualTo(previousValue);
+    }
+
+    /** Returns the request id of each step in the service of {@code key}. */
+    private long[] listRequestIds(ServiceKey key) {
+        return scenario.getCluster().getDurableState().getRecords().stream()
                 .flatMap(durable -> durable.record() instanceof StreamRecord.Step step
-                                && durable.shard().service().equals(B.service())
+                                && durable.shard().service().equals(key.service())
                         ? Stream.of(step)
                         : Stream.empty())
                 .mapToLong(step -> step.request().id())
                 .toArray();
-        assertThat(grandchildIds).hasSize(1);
-        return grandchildIds;
     }
 
     private void runChildOfExpiredSender(String ratePrincipal, ServiceKey rootKey, ServiceKey rateKey) {

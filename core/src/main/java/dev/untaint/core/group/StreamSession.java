@@ -298,9 +298,7 @@ final class StreamSession {
                     .toList();
             if (laterClosures.stream().anyMatch(closure -> isUndone(closure, item))) {
                 undoneIds.add(item.request().id());
-            } else if (laterClosures.stream().anyMatch(closure -> isDropped(closure, item))
-                    || (item.earliestStartMillis() != 0
-                            && closures.stream().anyMatch(closure -> closure.marksLateReplacement(item.request())))) {
+            } else if (laterClosures.stream().anyMatch(closure -> isDropped(closure, item))) {
                 undoneIds.add(item.request().id());
                 droppedIds.add(item.request().id());
             }

@@ -1,10 +1,7 @@
 package dev.untaint.core.repair;
 
-import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.codec.Since;
 import dev.untaint.core.record.Ids;
-import dev.untaint.core.record.RequestInfo;
-import dev.untaint.core.record.Rerun;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -101,19 +98,5 @@ public record Closure(
             firstOffset = offset < closure.endOffset ? Math.min(firstOffset, closure.firstOffset) : firstOffset;
         }
         return firstOffset;
-    }
-
-    /**
-     * Returns whether the selector matches {@code child}, and this repair followed the resubmission of its ancestor. A
-     * later resubmission applies the selector itself, and may be a retry.
-     */
-    public boolean marksLateReplacement(RequestInfo child) {
-        Rerun rerun = child.rerun();
-        return rerun != null
-                && !child.isResubmitted()
-                && rerun.epoch() < epoch
-                && Ids.getTimeMillis(rerun.requestId())
-                        <= Math.max(selector.getEndMillis(), cutoverMillis - ClusterClock.MAX_SKEW_MILLIS)
-                && selector.matches(child);
     }
 }

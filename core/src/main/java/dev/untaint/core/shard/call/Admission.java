@@ -8,7 +8,6 @@ import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.shard.key.KeyState;
 import dev.untaint.core.shard.outbox.OutboxHost.Verdict;
-import dev.untaint.core.shard.repair.Lookups;
 import dev.untaint.core.shard.stream.Counter;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
@@ -184,7 +183,7 @@ public final class Admission {
             parked.add(call);
         } else if (!call.query && session.isBacklogFull()) {
             parked.add(call);
-        } else if ((call.epoch == epoch && !needsReplacementLookup(call)) || call.epoch == Call.NO_EPOCH) {
+        } else if (call.epoch == epoch || call.epoch == Call.NO_EPOCH) {
             startStep(call, nowMillis);
         } else if (call.query) {
             parts.runner.restartQuery(call, epoch);
@@ -209,14 +208,6 @@ public final class Admission {
                 && context.topology.isRetired(context.info.service());
     }
 
-    /** A repair may have marked the original of a child while the replacement of its sender was waiting. */
-    private boolean needsReplacementLookup(Call call) {
-        return Lookups.mayReplaceMarkedChild(call.request, call.epoch)
-                && call.attempt != null
-                && !call.attempt.lookedUp
-                && parts.inbox.getEarliestStartMillis(call) != 0;
-    }
-
     /** Separate from {@link #tryStep}, which the JVM would deoptimize when it first links this lambda. */
     private void startLookup(Call call) {
         long startMillis = parts.inbox.getEarliestStartMillis(call);
@@ -237,9 +228,6 @@ public final class Admission {
             parts.runner.abortUndone(call);
         } else {
             call.epoch = lookupEpoch;
-            if (call.attempt != null) {
-                call.attempt.lookedUp = true;
-            }
             retryStep(call);
         }
     }

@@ -52,9 +52,6 @@ final class Attempt {
     /** The call's next sleep lasts until no handover defers its exchange. */
     boolean exchangeDeferred;
 
-    /** A lookup has found that no repair has undone or dropped the request. */
-    boolean lookedUp;
-
     /**
      * The number of records that earlier attempts have left, or -1. They may have made the calls up to the next one.
      */

@@ -4,7 +4,6 @@ import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.message.StreamMessage.RecentMembers;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RequestInfo;
-import dev.untaint.core.record.Rerun;
 import dev.untaint.core.shard.outbox.OutboxHost;
 import dev.untaint.core.shard.outbox.OutboxHost.Verdict;
 import dev.untaint.core.shard.stream.SessionScope;
@@ -63,18 +62,11 @@ public final class Lookups {
                 (verdict, resultEpoch) -> listener.onResult(verdict != Verdict.SURVIVING, resultEpoch));
     }
 
-    /** Returns whether {@code request}, of {@code epoch}, descends from the rerun of an older repair. */
-    public static boolean mayReplaceMarkedChild(RequestInfo request, int epoch) {
-        Rerun rerun = request.rerun();
-        return rerun != null && !request.isResubmitted() && rerun.epoch() < epoch;
-    }
-
     /** Also tells a member from a dropped child. */
     public void add(StreamMessage.LookupItem item, OutboxHost.VerdictListener listener) {
         int shardEpoch = repair.getEpoch();
         if (recent.epoch() == shardEpoch
                 && item.epoch() == shardEpoch - 1
-                && (item.earliestStartMillis() == 0 || !mayReplaceMarkedChild(item.request(), item.epoch()))
                 && Ids.getTimeMillis(item.request().id()) >= recent.fromMillis()) {
             boolean undone =
                     Arrays.binarySearch(recent.memberIds(), item.request().id()) >= 0;
