@@ -104,7 +104,10 @@ public final class SelectorResolver {
         excludedIds.removeAll(new LongOpenHashSet(included.keySet()));
         boolean hasExpiredAncestors = exclusions != null
                 && !exclusions.handlers().isEmpty()
-                && removeUndecidedMatches(matches, findDescendantsOfExpired(requests, included.keySet()), excludedIds);
+                && removeUndecidedMatches(
+                        matches,
+                        findDescendantsOfExpired(requests, candidates.keySet(), included.keySet()),
+                        excludedIds);
         long[] matchedIds =
                 streamIds(matches).filter(id -> !excludedIds.contains(id)).toArray();
         if (!selection.rootCall().equals(RootCallFilter.NONE)) {
@@ -174,19 +177,32 @@ public final class SelectorResolver {
         }
     }
 
-    /** Returns the requests with an ancestor whose root call has expired, unless an included request lies between. */
-    private LongSet findDescendantsOfExpired(Map<Long, FoundRequest> requests, Set<Long> includedIds)
+    /**
+     * Returns the requests with an ancestor whose root call has expired, and the resubmissions of those with their
+     * descendants, unless an included request lies between.
+     */
+    private LongSet findDescendantsOfExpired(
+            Map<Long, FoundRequest> requests, Set<Long> candidateIds, Set<Long> includedIds)
             throws InterruptedException {
         long coveredFromMillis = source.findCoveredFromMillis(defaultStartMillis);
         Map<Long, FoundRequest> others = new TreeMap<>(requests);
         includedIds.forEach(others::remove);
-        return findDescendants(others, found -> {
-            long parentId = found.request().parentId();
-            FoundRequest parent = requests.get(parentId);
-            return parentId != Ids.NONE
-                    && (parent == null || parent.rootCall() == null)
-                    && Ids.getTimeMillis(parentId) - ClusterClock.MAX_SKEW_MILLIS < coveredFromMillis;
-        });
+        LongSet ids = findDescendants(
+                others,
+                found -> hasParentWithoutRootCall(found, requests)
+                        && Ids.getTimeMillis(found.request().parentId()) - ClusterClock.MAX_SKEW_MILLIS
+                                < coveredFromMillis);
+        excludeReplacements(others, candidateIds, ids);
+        // A replacement whose parent has a root call follows that parent, which may be marked or included.
+        return findDescendants(
+                others, found -> ids.contains(found.getId()) && hasParentWithoutRootCall(found, requests));
+    }
+
+    /** The step that sends a resubmitted request is such a parent too. */
+    private static boolean hasParentWithoutRootCall(FoundRequest child, Map<Long, FoundRequest> requests) {
+        long parentId = child.request().parentId();
+        FoundRequest parent = requests.get(parentId);
+        return parentId != Ids.NONE && (parent == null || parent.rootCall() == null);
     }
 
     /**

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.repair.Inclusion;
 import dev.untaint.core.repair.Selector;
+import dev.untaint.faults.ExpectedFailure;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +31,12 @@ class ExpiredAncestorTest {
         public void forEachMatch(Selector selector, GroupHistory.MatchVisitor visitor) {
             requests.stream()
                     .filter(found -> selector.matches(found.request()))
-                    .forEach(found -> visitor.visit(found, GroupHistory.NO_REPAIR));
+                    .forEach(found -> visitor.visit(found, isReplaced(found.getId()) ? 1 : GroupHistory.NO_REPAIR));
+        }
+
+        private boolean isReplaced(long id) {
+            return requests.stream()
+                    .anyMatch(found -> found.request().listReplacedIds().contains(id));
         }
 
         @Override
@@ -89,6 +96,41 @@ class ExpiredAncestorTest {
     }
 
     @Test
+    void replacementOfAnExpiredSendersChildIsNeitherMarkedNorExcluded() throws InterruptedException {
+        long replacementId = addReplacement(addRequest(EXPIRED_ID, "credit"), "credit");
+        addRequest(replacementId, "notify");
+        long forgedReplacementId = addReplacement(forgedId, "set_rate");
+
+        Resolution resolution = resolveSelection(SELECTOR, TRANSFERS);
+
+        assertThat(resolution.selector().requestIds()).containsExactly(forgedId, forgedReplacementId);
+        assertThat(resolution.selector().excludedIds()).containsExactly(transferId);
+        assertThat(resolution.warnings()).anyMatch(warning -> warning.contains(Ids.formatRequestId(replacementId)));
+    }
+
+    @Test
+    void includedReplacementIsMarkedWithItsDescendants() throws InterruptedException {
+        long replacementId = addReplacement(addRequest(EXPIRED_ID, "credit"), "credit");
+        long childId = addRequest(replacementId, "notify");
+
+        Resolution resolution = resolveSelection(
+                SELECTOR.withInclusion(new Inclusion(new long[] {replacementId}, List.of(), Long.MAX_VALUE)),
+                TRANSFERS);
+
+        assertThat(resolution.markedIds()).containsExactly(forgedId, replacementId, childId);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the marked requests")
+    void replacementOfAnExpiredChildIsNotMarked() throws InterruptedException {
+        addReplacement(EXPIRED_ID, "credit");
+
+        assertThat(resolveSelection(SELECTOR, TRANSFERS).markedIds())
+                .as("the marked requests")
+                .containsExactly(forgedId);
+    }
+
+    @Test
     void exclusionByIdLeavesTheChildMarked() throws InterruptedException {
         long childId = addRequest(EXPIRED_ID, "credit");
 
@@ -118,6 +160,39 @@ class ExpiredAncestorTest {
     private long addRequest(long parentId, @Nullable String handler) {
         long id = Ids.create(RETAINED_FROM_MILLIS + 60_000 + requests.size(), 0, false, 0);
         requests.add(createRequest(id, parentId, handler));
+        return id;
+    }
+
+    private long addReplacement(long originalId, String handler) {
+        long senderId = addRequest(Ids.NONE, null);
+        long id = addRequest(senderId, handler);
+        var rerun = new Rerun(
+                1,
+                originalId,
+                id,
+                0,
+                List.of(),
+                List.of(),
+                senderId,
+                List.of(),
+                List.of(),
+                List.of(),
+                0,
+                List.of(),
+                List.of(),
+                List.of(),
+                false,
+                0,
+                0,
+                List.of(),
+                0,
+                List.of(),
+                Ids.NONE);
+        requests.replaceAll(found -> found.getId() == senderId || found.getId() == id
+                ? new FoundRequest(
+                        new RequestInfo(found.getId(), found.request().parentId(), "mallory", TraceId.NONE, rerun),
+                        found.rootCall())
+                : found);
         return id;
     }
 
