@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.repair.ExpiredScope;
+import dev.untaint.core.repair.Inclusion;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.faults.ExpectedFailure;
 import java.util.List;
@@ -40,6 +41,24 @@ class ExpiredTraceTest {
     }
 
     @Test
+    void includedTraceOfAnotherPrincipalCancelsTheEffect() {
+        assertThat(repairAndCountDeliveries(USER, null, traceId)).isZero();
+    }
+
+    @Test
+    void anotherIncludedTraceKeepsTheEffect() {
+        assertThat(repairAndCountDeliveries(USER, null, new TraceId(-1, 0))).isOne();
+    }
+
+    @Test
+    @ExpectedFailure(message = "the executed effects")
+    void includedTraceCancelsTheEffectInASelectorWithTraceIds() {
+        assertThat(repairAndCountDeliveries(USER, List.of(new TraceId(-1, 0)), traceId))
+                .as("the executed effects")
+                .isZero();
+    }
+
+    @Test
     @ExpectedFailure(message = "the executed effects")
     void selectorWithManyTraceIdsCancelsTheEffect() {
         Stream<TraceId> otherIds =
@@ -64,13 +83,21 @@ class ExpiredTraceTest {
     }
 
     private int repairAndCountDeliveries(@Nullable String principal, List<TraceId> traceIds) {
+        return repairAndCountDeliveries(principal, traceIds, null);
+    }
+
+    private int repairAndCountDeliveries(
+            @Nullable String principal, @Nullable List<TraceId> traceIds, @Nullable TraceId includedId) {
         scenario.getSimulation()
                 .getAdministrator()
                 .createRepair(
                         nowMillis -> {
                             long fromMillis = nowMillis - RETENTION_MILLIS + 1_000;
+                            Inclusion include = includedId == null
+                                    ? null
+                                    : new Inclusion(new long[0], List.of(includedId), nowMillis);
                             return new Selector(
-                                    principal, fromMillis, nowMillis, null, traceIds, null, null, fromMillis);
+                                    principal, fromMillis, nowMillis, null, traceIds, null, include, fromMillis);
                         },
                         true,
                         _ -> {});

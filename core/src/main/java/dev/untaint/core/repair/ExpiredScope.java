@@ -29,14 +29,23 @@ public record ExpiredScope(
             return null;
         }
         List<TraceId> traceIds = selector.traceIds();
+        List<TraceId> effectTraceIds = listEffectTraceIds(selector);
         return new ExpiredScope(
                 closure.epoch(),
                 Math.min(selector.fromMillis(), selector.toMillis() + 1),
                 traceIds == null ? selector.principal() : null,
-                traceIds != null && traceIds.size() <= MAX_TRACE_IDS && selector.requestIds() == null
-                        ? traceIds
-                        : List.of(),
+                effectTraceIds.size() <= MAX_TRACE_IDS ? effectTraceIds : List.of(),
                 traceIds == null ? null : selector.principal());
+    }
+
+    /** Included traces match for every principal, so they cannot share a list that {@code tracePrincipal} narrows. */
+    private static List<TraceId> listEffectTraceIds(Selector selector) {
+        List<TraceId> traceIds = selector.traceIds();
+        if (traceIds != null) {
+            return selector.requestIds() == null ? traceIds : List.of();
+        }
+        Inclusion include = selector.include();
+        return include == null ? List.of() : include.traceIds();
     }
 
     public boolean canMatchEffects() {
