@@ -8,9 +8,9 @@ Found by a model-written test, on real processes and without faults. It is partl
 
 **Fix.** Such a check is ordered among the adds that increased its field, including those of delayed children. These edges skip no request, and are ignored first on a cycle.
 
-**Cost.** Such checks and adds no longer run concurrently, and each has an entry in the plan. `PlanEntry` gains `CheckAccess`.
+**Cost.** Such checks and adds no longer run concurrently, and each has an entry in the plan. `PlanEntry` gains `CheckAccess`. [Reservations with a delayed release are slower](check-edges-serialize-reservations.md).
 
 **Open.** Such a check is not ordered among debits, so a later purchase can take the balance of an earlier one. Ordering them would run all orders of one item one at a time, and was not attempted.
-The check also runs if its deposit is skipped, or on a cycle.
+The check also runs if its deposit is skipped, or on a cycle, and before the delayed add of a request on a cycle.
 
 **Tests.** In `ResubmissionOrderTest`: `runsAPurchaseWithAForgedPriceAfterItsCredit` and `skipsNoRequestOnACycleOfConstantChecks`. `givesTheBalanceToTheFirstOfTwoPurchasesWithAForgedPrice` is expected to fail.

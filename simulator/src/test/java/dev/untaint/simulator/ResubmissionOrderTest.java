@@ -34,6 +34,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which undone requests run again, and in what order. Each is tainted by {@link #READ_RATE}. */
 class ResubmissionOrderTest extends ResubmissionTestBase {
+    private static final long RELEASE_DELAY_MILLIS = 5_000;
+
     @Test
     void keepsTheOrderOfWritesFromRootsInDifferentLogGroups() {
         for (int index = 0; index < 20; index++) {
@@ -65,34 +67,117 @@ class ResubmissionOrderTest extends ResubmissionTestBase {
         scenario.assertPromisesHold();
     }
 
-    /** Programs have fixed delays, so a network filter reports the new credit's delay as 1 ms longer. */
     @Test
     void runsAPayoutAfterACreditWithALongerDelayThanTheOriginal() {
-        scenario.getCluster()
-                .getNetwork()
-                .addFilter(envelope -> envelope.message() instanceof ControlMessage.ResubmissionAnswer message
-                                && message.answer() instanceof Answer.Tracked tracked
-                        ? envelope.withMessage(
-                                new ControlMessage.ResubmissionAnswer(message.id(), incrementDelays(tracked)))
-                        : envelope);
+        assertPayoutFollowsCredit(1);
+    }
 
+    @Test
+    @ExpectedFailure(message = "the balance after the payout")
+    void runsAPayoutAfterACreditWithAMuchLongerDelayThanTheOriginal() {
+        assertPayoutFollowsCredit(120_000);
+    }
+
+    private void assertPayoutFollowsCredit(long extraDelayMillis) {
+        increaseReportedDelays(extraDelayMillis);
         runTainted(new ServiceKey("s1", "deposit"), new Instruction.Send(createCommand(B, add(100)), 1_500));
         scenario.runFor(2_000);
         runTainted(B, new Instruction.AtLeast(FIELD, 70, true), add(-70));
         repairAndResubmit(FORGER);
+        if (extraDelayMillis > 60_000) {
+            scenario.runFor(extraDelayMillis);
+            resubmitRepair(1);
+        }
 
         scenario.assertPromisesHold();
-        assertValue(B, 30);
+        assertThat(scenario.readField(B)).as("the balance after the payout").isEqualTo(new Value.Int(30));
     }
 
-    private static Answer incrementDelays(Answer.Tracked tracked) {
+    @Test
+    void defersNoOrderForAChildWhoseForgedDelayWasMuchShorter() {
+        increaseReportedDelays(7 * 86_400_000L);
+        var payout = new Instruction.Send(createCommand(B, add(1)), 100);
+        var shop = new ServiceKey("s1", "shop");
+        runTainted(shop, GET, set(1), payout);
+        long second = runTainted(shop, GET, set(2), payout);
+        scenario.runFor(1_000);
+        repairAndResubmit(FORGER);
+
+        assertThat(getResult(second)).isEqualTo(COMPLETED);
+        scenario.assertPromisesHold();
+    }
+
+    /** Programs have fixed delays, so a network filter adds {@code extraMillis} to those that the scheduler sees. */
+    private void increaseReportedDelays(long extraMillis) {
+        scenario.getCluster()
+                .getNetwork()
+                .addFilter(envelope -> envelope.message() instanceof ControlMessage.ResubmissionAnswer message
+                                && message.answer() instanceof Answer.Tracked tracked
+                        ? envelope.withMessage(new ControlMessage.ResubmissionAnswer(
+                                message.id(), incrementDelays(tracked, extraMillis)))
+                        : envelope);
+    }
+
+    private static Answer incrementDelays(Answer.Tracked tracked, long extraMillis) {
         return new Answer.Tracked(
                 tracked.ended(),
                 tracked.sent().stream()
                         .map(sent -> new Answer.Sent(
-                                sent.senderId(), sent.childId(), sent.delayMillis() + 1, sent.replacesStarted()))
+                                sent.senderId(),
+                                sent.childId(),
+                                sent.delayMillis() + extraMillis,
+                                sent.replacesStarted()))
                         .toList(),
                 tracked.conflictedIds());
+    }
+
+    @Test
+    void waitsForNoDelayedReleaseOfOverlappingReservations() {
+        runReservations(B, 0);
+        assertResubmissionEndsWithin(RELEASE_DELAY_MILLIS);
+        assertValue(B, 980);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    @ExpectedFailure(message = "the duration of the resubmission")
+    void waitsForNoDelayedReleaseOfConsecutiveReservations() {
+        runReservations(B, RELEASE_DELAY_MILLIS + 1_000);
+        assertResubmissionEndsWithin(RELEASE_DELAY_MILLIS);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the duration of the resubmission")
+    void runsOverlappingReservationsOfUnrelatedAccountsConcurrently() {
+        for (int index = 0; index < 50; index++) {
+            runReservations(new ServiceKey("s0", "account-" + index), 0);
+        }
+        assertResubmissionEndsWithin(1_200);
+    }
+
+    private void runReservations(ServiceKey account, long intervalMillis) {
+        scenario.runCommand(USER, account, add(1_000));
+        var release = new Instruction.Send(createCommand(account, add(5)), RELEASE_DELAY_MILLIS);
+        Program reserve = createCommand(account, new Instruction.AtLeast(FIELD, 5, true), add(-5), release);
+        for (int index = 0; index < 4; index++) {
+            runTainted(new ServiceKey("s1", account.key() + "-order-" + index), call(reserve));
+            scenario.runFor(intervalMillis);
+        }
+    }
+
+    private void assertResubmissionEndsWithin(long limitMillis) {
+        scenario.runFor(RELEASE_DELAY_MILLIS + 1_000);
+        runRepair(now -> new Selector(FORGER, 0, now, null, null));
+        long startMillis = readClusterMillis();
+        resubmitRepair(1);
+        assertThat(readClusterMillis() - startMillis)
+                .as("the duration of the resubmission")
+                .isLessThan(limitMillis);
+    }
+
+    private long readClusterMillis() {
+        return Ids.getTimeMillis(
+                scenario.runCommand(USER, A, add(1)).getResponse().requestId());
     }
 
     /** The first run's check is true with or without the credit. A negative delay stands for a synchronous call. */

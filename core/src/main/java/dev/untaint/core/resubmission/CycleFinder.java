@@ -7,8 +7,9 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
-/** Finds the nodes that lie on a cycle of field edges, with Tarjan's algorithm and an explicit stack. */
+/** Finds the nodes that lie on a cycle, with Tarjan's algorithm and an explicit stack. */
 final class CycleFinder {
     private static final int ASSIGNED = Integer.MAX_VALUE;
 
@@ -17,8 +18,8 @@ final class CycleFinder {
         final int index;
         int lowIndex;
 
-        Frame(PlanNode node, int index) {
-            successors = node.fieldSuccessors.iterator();
+        Frame(List<PlanNode> successors, int index) {
+            this.successors = successors.iterator();
             this.index = index;
             lowIndex = index;
         }
@@ -30,11 +31,20 @@ final class CycleFinder {
     private final List<PlanNode> unassigned = new ArrayList<>();
     private final ArrayDeque<Frame> frames = new ArrayDeque<>();
     private final List<PlanNode> cyclicNodes = new ArrayList<>();
+    private final Function<PlanNode, List<PlanNode>> getSuccessors;
 
-    private CycleFinder() {}
+    private CycleFinder(Function<PlanNode, List<PlanNode>> getSuccessors) {
+        this.getSuccessors = getSuccessors;
+    }
 
+    /** Follows field edges. */
     static List<PlanNode> findCyclicNodes(Collection<PlanNode> nodes) {
-        CycleFinder finder = new CycleFinder();
+        return findCyclicNodes(nodes, node -> node.fieldSuccessors);
+    }
+
+    static List<PlanNode> findCyclicNodes(
+            Collection<PlanNode> nodes, Function<PlanNode, List<PlanNode>> getSuccessors) {
+        CycleFinder finder = new CycleFinder(getSuccessors);
         for (PlanNode node : nodes) {
             if (!finder.indexes.containsKey(node)) {
                 finder.searchFrom(node);
@@ -63,7 +73,7 @@ final class CycleFinder {
 
     private void pushFrame(PlanNode node) {
         indexes.put(node, unassigned.size());
-        frames.add(new Frame(node, unassigned.size()));
+        frames.add(new Frame(getSuccessors.apply(node), unassigned.size()));
         unassigned.add(node);
     }
 

@@ -36,7 +36,7 @@ public final class PlanNode {
     int keyPredecessorCount;
     int checkPredecessorCount;
 
-    /** Whether a descendant has an add with a {@link PlanEntry.CheckAccess}. */
+    /** Whether a descendant has an add with a {@link PlanEntry.CheckAccess}. False on a cycle of check edges. */
     boolean hasDescendantAdd;
 
     boolean deferred;

@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Follows a resubmitted request and its descendants to their ends. A request's children are listed only after its end,
- * when all its steps are durable. It ignores a child that replaces no started one, and whose delay exceeds that of each
- * descendant that the original started, because the original's successors did not follow such a child either.
+ * when all its steps are durable. It ignores a child whose delay exceeds that of each descendant that the original
+ * started, because the original's successors did not follow such a child either. To allow for jitter, the limit for a
+ * child that replaces a started one is twice that delay plus {@link #TIMEOUT_MILLIS}.
  */
 public final class RerunTracker {
     /** After this long, the descendants that have not ended are left pending. */
@@ -77,8 +78,8 @@ public final class RerunTracker {
     }
 
     public void onSent(long childId, long delayMillis, boolean replacesStarted) {
-        boolean isTracked =
-                delayMillis == 0 || (tracksDelayedChildren && (replacesStarted || delayMillis <= maxDelayMillis));
+        long limitMillis = replacesStarted ? 2 * maxDelayMillis + TIMEOUT_MILLIS : maxDelayMillis;
+        boolean isTracked = delayMillis == 0 || (tracksDelayedChildren && delayMillis <= limitMillis);
         if (isTracked && ++childCount <= Footprint.MAX_ENTRIES) {
             addRequest(childId, delayMillis == 0 ? 0 : Ids.getTimeMillis(childId) + delayMillis);
         }

@@ -138,6 +138,12 @@ public final class ResubmissionPlan {
                 }
             }
         }
+        // pollReady releases one node of a cycle at a time, so the delays of their descendants would add up.
+        List<PlanNode> senders = nodes.values().stream()
+                .filter(PlanNode::hasDelayedCheckSuccessors)
+                .toList();
+        CycleFinder.findCyclicNodes(senders, node -> node.checkSuccessors)
+                .forEach(node -> node.hasDescendantAdd = false);
     }
 
     public UndoneRequests getRequests() {
