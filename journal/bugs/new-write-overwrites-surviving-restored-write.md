@@ -14,3 +14,4 @@ Two such writes of one tree then share a position or have none. [Their order in 
 A request that an earlier release has resubmitted twice keeps the position that this release gave it.
 
 **Test.** `RecurringJobResubmissionTest.skipsARestoredRequestWhoseNewWritePrecedesASurvivingWriteOfAnotherRequest`. Also `keepsTheOrderOfTheNewWritesOfAChildAndItsSurvivingParent` and `keepsALiveWriteToAKeyThatOnlyTheResubmissionsVisit`.
+`resubmitsAWriteToAnUnvisitedKeyAfterTheNewWriteOfAnEarlierRequest` shows the false conflict, and is expected to fail.

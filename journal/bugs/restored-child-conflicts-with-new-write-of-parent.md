@@ -13,3 +13,4 @@ Found by a model-written test, without faults. It passes on `3b0d6be5`. By the c
 A new write still counts at its tree's last write to the field, so a child is skipped and listed if the first run wrote that field in several steps.
 
 **Test.** `RecurringJobResubmissionTest.resubmitsARestoredChildAfterTheNewWriteOfItsSurvivingParent`. Also `keepsTheOrderOfNewWritesInAThirdResubmission` and `resubmitsAChildWhoseNewWriteFollowedThatOfALaterSibling`.
+`resubmitsAChildWithTwoWritingStepsAfterTheNewWriteOfItsSurvivingParent` shows the remaining conflict, and is expected to fail.

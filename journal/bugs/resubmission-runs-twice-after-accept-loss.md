@@ -12,6 +12,8 @@ That also covers a running or paused resubmission, and a stream that has moved. 
 **Cost.** Requests that never ran are skipped too. After a loss of group 0, that applies to the first resubmission of any repair that committed before it, since an earlier one may be lost.
 A resubmission that an earlier release started counts as preceding every loss. Three records gain a component, and `SkipReason` a constant.
 
-**Remains.** The API's counts are still the saved ones. If the restored log has the step that sends the request, but not its result, the outbox may run it again, like any child request.
+**Remains.** The API's counts are still the saved ones. If the restored log has the step that sends the request, but not its result, the outbox runs it again: a transfer debits 10 and credits 20, and its result is `completed`.
+The documented exception for child requests does not cover that, since the original can be a client's request. No fix was attempted for either.
 
 **Test.** `LostResubmissionTest`, `AcceptLossTest.resubmissionThatPrecedesALossNeedsFollowUp`.
+`LostResubmissionTest.runsRequestOnceIfOnlyItsSendingStepSurvives` and `AcceptLossTest.resubmissionStatusOmitsALostResult` are expected to fail.

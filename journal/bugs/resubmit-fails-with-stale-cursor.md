@@ -18,4 +18,4 @@
 
 **Remaining cost.** Each call during another resubmission still computes the worklist. A client without the header, such as the console, can still get one that is marked as outdated.
 
-**Tests.** `WorklistSearchTest.findsAllEffectsIfWorklistIsRecomputedBetweenPages`, and the tests with a call id in `VersionedSectionTest`.
+**Tests.** `WorklistSearchTest.findsAllEffectsIfWorklistIsRecomputedBetweenPages`, `AdminClientTest.sendsOneCallIdWithAllPollsOfACall`, and the tests with a call id in `VersionedSectionTest`.

@@ -11,4 +11,4 @@ For an expired repair, the command started a resubmission before it failed with 
 
 **Cost.** A start asks each log group about the expiry, with a timeout of 2 s. A group that is down is ignored.
 
-**Test.** `ContainAndResubmitTest.undoesAndRetriesARequestThatFailedMidway`, for the options.
+**Test.** `ContainAndResubmitTest.undoesAndRetriesARequestThatFailedMidway`, for the options. `ReportListsTest.listsAreGoneEvenIfEveryGroupHasALaterCopyOfAStream`, for the expiry.

@@ -10,6 +10,6 @@
 
 **Cost.** In the second case, the rows that were signed off open again.
 
-**Remains.** A sign-off without ids does not notice a loss that removes as many rows from its category as it adds.
+**Remains.** A sign-off without ids does not notice a loss that removes at least as many rows from its category as it adds.
 
-**Test.** `WorklistViewTest.signOffOfACategoryOmitsALaterEffect`.
+**Test.** `WorklistViewTest.signOffOfACategoryOmitsALaterEffect`. `signOffOfACategoryOmitsAnEffectThatReplacesALostOne` is expected to fail. It builds the worklists from before and after the loss directly.

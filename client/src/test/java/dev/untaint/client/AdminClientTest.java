@@ -43,6 +43,28 @@ class AdminClientTest {
     }
 
     @Test
+    void sendsOneCallIdWithAllPollsOfACall() throws Exception {
+        String path = "/v1/repairs/1/worklist";
+        URI url = startServer(200, "{}", 0);
+        AtomicInteger pollCount = new AtomicInteger();
+        List<String> callIds = new CopyOnWriteArrayList<>();
+        servers.getFirst().createContext(path, exchange -> {
+            callIds.addAll(exchange.getRequestHeaders().getOrDefault("Untaint-Call-Id", List.of()));
+            byte[] body = "{}\n".getBytes(UTF_8);
+            exchange.sendResponseHeaders(List.of(202, 503, 200).get(pollCount.getAndIncrement() % 3), body.length);
+            exchange.getResponseBody().write(body);
+            exchange.close();
+        });
+        try (AdminClient admin = createClient(url)) {
+            admin.get(path);
+            admin.getList(path);
+        }
+        assertThat(callIds).hasSize(6);
+        assertThat(callIds.subList(0, 3)).containsOnly(callIds.getFirst());
+        assertThat(callIds.subList(3, 6)).containsOnly(callIds.getLast()).doesNotContain(callIds.getFirst());
+    }
+
+    @Test
     void doesNotRetryARefusal() throws Exception {
         try (AdminClient admin = createClient(startServer(409, "{\"message\": \"already committed\"}", 0))) {
             assertThatExceptionOfType(ApiException.class)

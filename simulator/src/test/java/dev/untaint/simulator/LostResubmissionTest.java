@@ -8,7 +8,11 @@ import static dev.untaint.simulator.Scenario.call;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.core.record.Rerun;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.Selector;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.cluster.GroupBackup;
 import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.ServiceKey;
@@ -49,6 +53,25 @@ class LostResubmissionTest extends ResubmissionTestBase {
         assertValue(B, -10);
     }
 
+    @Test
+    @ExpectedFailure(message = "the credit after the loss.*but was: [^\\n]*20")
+    void runsRequestOnceIfOnlyItsSendingStepSurvives() {
+        runTainted(B, add(-10), call(Program.createCommand(A, add(10))));
+        runRepair(now -> new Selector(FORGER, 0, now, null, null));
+        startResubmission();
+        scenario.waitUntil(
+                "the sending step is durable",
+                () -> scenario.listDurableRecords(B, StreamRecord.Step.class).stream()
+                        .anyMatch(step -> step.callPath().equals(Rerun.SENDER_PATH)));
+        GroupBackup backup = GroupBackup.create(scenario.getCluster(), 1);
+        waitForResubmissions();
+        assertValue(A, 10);
+
+        scenario.restoreAndAcceptLoss(backup);
+
+        assertThat(scenario.readField(A)).as("the credit after the loss").isEqualTo(new Value.Int(10));
+    }
+
     private GroupBackup repairAndCreateBackup(int group) {
         runRepair(now -> new Selector(FORGER, 0, now, null, null));
         scenario.runFor(2_000);
@@ -56,6 +79,11 @@ class LostResubmissionTest extends ResubmissionTestBase {
     }
 
     private void resubmitNow() {
+        startResubmission();
+        waitForResubmissions();
+    }
+
+    private void startResubmission() {
         var command = new MetadataCommand.Resubmit(
                 1,
                 500,
@@ -67,6 +95,5 @@ class LostResubmissionTest extends ResubmissionTestBase {
                         .findAgreedTimeMillis()
                         .orElseThrow());
         scenario.getSimulation().getAdministrator().submitAfter(0, command);
-        waitForResubmissions();
     }
 }

@@ -349,6 +349,40 @@ class RecurringJobResubmissionTest extends ResubmissionTestBase {
     }
 
     @Test
+    @ExpectedFailure(message = "the skipped requests.*WRITE_CONFLICT")
+    void resubmitsAChildWithTwoWritingStepsAfterTheNewWriteOfItsSurvivingParent() {
+        scenario.runCommand(FORGER, B, new Instruction.Add("limit", -1));
+        runTainted(
+                CONFIG,
+                Scenario.call(createCommand(B, REQUIRE_CLEAN_LIMIT, set(2))),
+                sendNext(createCommand(B, set(3), READ_A, set(4))));
+
+        resubmitTreesThenChildren();
+
+        assertNoWriteConflict();
+        assertValue(B, 4);
+    }
+
+    /** The first runs do not visit {@code B}. The earlier request writes it only in the second resubmission. */
+    @Test
+    @ExpectedFailure(message = "the skipped requests.*WRITE_CONFLICT")
+    void resubmitsAWriteToAnUnvisitedKeyAfterTheNewWriteOfAnEarlierRequest() {
+        scenario.runCommand(FORGER, CONFIG, new Instruction.Add("limit", -1));
+        scenario.runCommand("eve", A, new Instruction.Add("limit", -1));
+        scenario.runCommand(USER, A, set(5), REQUIRE_CLEAN_LIMIT, Scenario.call(createCommand(B, set(2))));
+        scenario.runFor(2_000);
+        scenario.runCommand(USER, A, Scenario.GET, setIfClean(3));
+        repairAndResubmit(FORGER);
+        assertValue(B, 3);
+
+        repairAndResubmit("eve");
+
+        scenario.assertPromisesHold();
+        assertNoWriteConflict();
+        assertValue(B, 3);
+    }
+
+    @Test
     void resubmitsARestoredChildAfterTheNewWriteOfItsSurvivingParent() {
         scenario.runCommand(FORGER, B, new Instruction.Add("limit", -1));
         runTainted(
@@ -528,6 +562,16 @@ class RecurringJobResubmissionTest extends ResubmissionTestBase {
 
     private int countDeliveries() {
         return scenario.getSimulation().getSink().getDeliveries().size();
+    }
+
+    private void assertNoWriteConflict() {
+        assertThat(getDurableState().getRecords().stream()
+                        .map(DurableRecord::record)
+                        .filter(record -> record instanceof StreamRecord.Resubmitted resubmitted
+                                && resubmitted.result() instanceof ResubmissionResult.Skipped skipped
+                                && skipped.reason() == ResubmissionResult.SkipReason.WRITE_CONFLICT))
+                .as("the skipped requests")
+                .isEmpty();
     }
 
     private List<WithheldKind> listWithheld() {

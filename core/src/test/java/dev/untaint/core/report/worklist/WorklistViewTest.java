@@ -7,6 +7,7 @@ import dev.untaint.core.cluster.SpillFile;
 import dev.untaint.core.coordinator.SignOff;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.report.scan.ReportMemory;
+import dev.untaint.faults.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -181,6 +182,26 @@ class WorklistViewTest {
         view = worklist.createView(signOffs, List.of(), _ -> List.of());
         assertThat(view.createSummary().open()).isZero();
         assertThat(view.listSignOffs(laterId, category)).containsExactly(signOffs.getLast());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"unknown, 2000", "irreversible, 2"})
+    @ExpectedFailure(message = "whether the new effect is open")
+    void signOffOfACategoryOmitsAnEffectThatReplacesALostOne(String status, int rowCount) {
+        var category = new SignOff.Category("ledger", "payout", status);
+        Worklist beforeLoss = createWorklist(new MemoryBudget(1 << 20));
+        Worklist afterLoss = createWorklist(new MemoryBudget(1 << 20));
+        for (int index = 1; index <= rowCount; index++) {
+            beforeLoss.addEffect(category, createId(index));
+            afterLoss.addEffect(category, createId(index + 1));
+        }
+        SignOff signOff = createCategorySignOff(beforeLoss, List.of(), 5_000, false);
+
+        WorklistView view = afterLoss.createView(List.of(signOff), List.of(), _ -> List.of());
+
+        assertThat(view.isOpen(createId(rowCount + 1), category))
+                .as("whether the new effect is open")
+                .isTrue();
     }
 
     private static Worklist createTwoRowWorklist(SignOff.Category category) {
