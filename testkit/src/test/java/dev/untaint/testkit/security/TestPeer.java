@@ -5,6 +5,7 @@ import dev.untaint.config.NodeConfig;
 import dev.untaint.config.ServiceProcessConfig;
 import dev.untaint.config.tls.Authority;
 import dev.untaint.config.tls.ClusterTls;
+import dev.untaint.core.cluster.ProtocolVersions;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.Routed;
@@ -21,7 +22,7 @@ import javax.net.ssl.SSLContext;
 
 /** Speaks the protocol between nodes to one node of a test's cluster, with any certificate. Not thread-safe. */
 final class TestPeer implements AutoCloseable {
-    private static final int PROTOCOL_VERSION = 6;
+    private static final int PROTOCOL_VERSION = ProtocolVersions.SUPPORTED.max();
     private static final int READ_TIMEOUT_MILLIS = 30_000;
     private static final int HANDSHAKE = 0;
     private static final int MESSAGE = 1;
