@@ -17,7 +17,7 @@ A keyed command's query still fails after an outage of 10 s. If the server has r
 A timeout of the application's own HTTP client also interrupts the request. That is a documented exception: the application has ended the call, and it is never sent again.
 
 **Cost.** The server's thread and connection stay occupied during the outage, and so does the first attempt of a keyed command, which used to get 500 after 10 s.
-In a model-written test, 10 keyed sales per second filled the Spring example's 200 threads in 21 s. It now uses virtual threads (`SpringServicesTest.servesRequestsOnVirtualThreads`).
+In a model-written test, 10 keyed sales per second filled the Spring example's 200 threads in 21 s. That is [open](callee-outage-fills-thread-pool.md).
 A keep-alive is a `JoinReply` with a reserved message.
 
 **Tests.** `ExchangeTimeoutTest` and `KeyedExchangeTest`, whose `outlastsAnOutageOfMoreThanFiveMinutes` and `outlastsAnOutageOfAQueryThatFollowsACommand` are expected to fail.

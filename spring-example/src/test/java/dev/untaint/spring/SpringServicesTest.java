@@ -8,6 +8,7 @@ import dev.untaint.client.AdminClient;
 import dev.untaint.client.RepairStatus;
 import dev.untaint.client.Selector;
 import dev.untaint.config.ClusterFile;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.launcher.ClusterDirectory;
 import dev.untaint.launcher.ClusterSpec;
 import dev.untaint.launcher.Ports;
@@ -16,14 +17,18 @@ import dev.untaint.spring.SellersApplication.Statement;
 import jakarta.servlet.Filter;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletRequestWrapper;
+import jakarta.servlet.http.HttpServletResponse;
 import java.nio.file.Path;
 import java.security.Principal;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -42,7 +47,12 @@ class SpringServicesTest {
     /** The context and traceparent headers that the services have received from each other. */
     private static final List<List<String>> SERVICE_HEADERS = new CopyOnWriteArrayList<>();
 
-    private static final List<Thread> REQUEST_THREADS = new CopyOnWriteArrayList<>();
+    private static final int SERVER_THREAD_COUNT = 4;
+
+    /** Credits for the sellers {@code blocked-*} wait until this completes, and then get status 400. */
+    private static final CompletableFuture<Boolean> OUTAGE_END = new CompletableFuture<>();
+
+    private static final AtomicInteger BLOCKED_CREDIT_COUNT = new AtomicInteger();
 
     private static ClusterFile cluster;
     private static RestClient sellers;
@@ -93,12 +103,30 @@ class SpringServicesTest {
         assertThat(sell("ada").getHeaders().getFirst("Untaint-Repair-Epoch")).isEqualTo("1");
     }
 
-    /** Commands that wait for another service's outage would fill a bounded pool. */
     @Test
-    void servesRequestsOnVirtualThreads() {
-        getStatement("nobody");
+    @ExpectedFailure(message = "response from orders during the outage.*TimeoutException")
+    void respondsWhileSalesWaitForAnOutageOfSellers() {
+        List<CompletableFuture<Integer>> responses = new ArrayList<>();
+        try {
+            for (int index = 0; index < SERVER_THREAD_COUNT; index++) {
+                responses.add(sendAsync(orders.post()
+                        .uri("/sellers/blocked-{index}/sales", index)
+                        .header("Test-User", "buyer")
+                        .header("Idempotency-Key", "sale-" + index)
+                        .contentType(MediaType.APPLICATION_JSON)
+                        .body(1_000)));
+            }
+            await().atMost(Duration.ofMinutes(2)).until(() -> BLOCKED_CREDIT_COUNT.get() == SERVER_THREAD_COUNT);
 
-        assertThat(REQUEST_THREADS).isNotEmpty().allMatch(Thread::isVirtual);
+            responses.add(sendAsync(orders.get().uri("/sellers/nobody/sales")));
+
+            assertThat(responses.getLast())
+                    .as("response from orders during the outage")
+                    .succeedsWithin(Duration.ofSeconds(2));
+        } finally {
+            OUTAGE_END.complete(true);
+            responses.forEach(CompletableFuture::join);
+        }
     }
 
     @Test
@@ -134,6 +162,14 @@ class SpringServicesTest {
                 .isInstanceOf(expectedType);
     }
 
+    /** Returns the response's status. */
+    private static CompletableFuture<Integer> sendAsync(RestClient.RequestHeadersSpec<?> request) {
+        return CompletableFuture.supplyAsync(
+                () -> request.exchangeForRequiredValue(
+                        (_, response) -> response.getStatusCode().value()),
+                Thread::startVirtualThread);
+    }
+
     private static void setRate(String user, String sellerId, long percent) {
         sellers.put()
                 .uri("/sellers/{id}/rate", sellerId)
@@ -166,6 +202,8 @@ class SpringServicesTest {
                 .properties(
                         "server.address=127.0.0.1",
                         "server.port=" + port,
+                        "server.tomcat.threads.max=" + SERVER_THREAD_COUNT,
+                        "server.tomcat.threads.min-spare=" + SERVER_THREAD_COUNT,
                         "spring.main.banner-mode=off",
                         "logging.level.root=warn",
                         "untaint.cluster-file=" + files.getClusterFilePath(),
@@ -184,7 +222,12 @@ class SpringServicesTest {
                 SERVICE_HEADERS.add(
                         List.of(http.getHeader("Untaint-Context"), String.valueOf(http.getHeader("traceparent"))));
             }
-            REQUEST_THREADS.add(Thread.currentThread());
+            if (http.getRequestURI().matches("/sellers/blocked-.*/credits")) {
+                BLOCKED_CREDIT_COUNT.incrementAndGet();
+                OUTAGE_END.join();
+                ((HttpServletResponse) response).setStatus(HttpServletResponse.SC_BAD_REQUEST);
+                return;
+            }
             String user = http.getHeader("Test-User");
             chain.doFilter(
                     new HttpServletRequestWrapper(http) {
