@@ -7,3 +7,4 @@
 - **Cost.** None measured, and no format changes.
 - **Left open.** A scope has one list of at most 1,000 trace ids, so a selector with `trace_ids` ignores the included ones. One with `request_ids` has no scope, and `include.request_ids` counts as those without a principal. No fix was attempted.
 - **Tests.** `ExpiredTraceTest.includedTraceOfAnotherPrincipalCancelsTheEffect`. `includedTraceCancelsTheEffectInASelectorWithTraceIds` is an expected failure.
+- **Also open.** In another model-written test, the effect executed if the selector had `from`, or a `to` before the request. A scope has one time bound for the principal and the included traces. No fix was attempted. `includedTraceCancelsTheEffectInASelectorThatEndsEarlier` is an expected failure.

@@ -11,3 +11,6 @@
 **Cost.** Within the retention, such a child is listed twice, and its entry stays after a retry. The entry's reason says so.
 
 **Test.** `LateRestoredChildTest.listsAChildThatFailsAfterTheRetention`.
+
+**Open.** In another model-written test, a child with a delay of 20 s failed unlisted, after a resubmission in the last 20 s of the retention. The records expire by the original's age, not by the delay.
+No fix was attempted. `listsAChildWithAShortDelayThatFailsAfterTheRetention` is expected to fail.

@@ -23,6 +23,7 @@ class ExpiredTraceTest {
 
     private final Scenario scenario = new Scenario(RETENTION_MILLIS);
     private final TraceId traceId = createExpiredRequest();
+    private long maxToMillis = Long.MAX_VALUE;
 
     @Test
     void selectorWithoutAPrincipalCancelsTheEffect() {
@@ -71,6 +72,16 @@ class ExpiredTraceTest {
                 .isZero();
     }
 
+    @Test
+    @ExpectedFailure(message = "the executed effects")
+    void includedTraceCancelsTheEffectInASelectorThatEndsEarlier() {
+        maxToMillis = 1;
+
+        assertThat(repairAndCountDeliveries(USER, null, traceId))
+                .as("the executed effects")
+                .isZero();
+    }
+
     private TraceId createExpiredRequest() {
         scenario.runCommand(FORGER, A, EffectScenario.emitPayout("receipt", 2 * RETENTION_MILLIS));
         scenario.runFor(RETENTION_MILLIS + 10_000);
@@ -97,7 +108,14 @@ class ExpiredTraceTest {
                                     ? null
                                     : new Inclusion(new long[0], List.of(includedId), nowMillis);
                             return new Selector(
-                                    principal, fromMillis, nowMillis, null, traceIds, null, include, fromMillis);
+                                    principal,
+                                    fromMillis,
+                                    Math.min(nowMillis, maxToMillis),
+                                    null,
+                                    traceIds,
+                                    null,
+                                    include,
+                                    fromMillis);
                         },
                         true,
                         _ -> {});

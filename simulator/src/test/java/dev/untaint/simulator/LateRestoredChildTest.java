@@ -40,12 +40,29 @@ class LateRestoredChildTest {
         scenario.runFor(8_000);
         repairAndResubmit();
         scenario.runFor(2 * RETENTION_MILLIS - 5_000);
+
+        assertConflictingChildIsListed();
+    }
+
+    @Test
+    @ExpectedFailure(message = "the interrupted children")
+    void listsAChildWithAShortDelayThatFailsAfterTheRetention() {
+        scenario.runCommand(USER, A, READ_RATE, add(-100), sendChild(B, 20_000, set(100)));
+        scenario.runFor(22_000);
+        repairAndResubmit();
+        scenario.runFor(15_000);
+
+        assertConflictingChildIsListed();
+    }
+
+    private void assertConflictingChildIsListed() {
         scenario.runCommand(USER, B, set(7));
         scenario.runFor(10_000);
 
         assertThat(scenario.readField(B)).isEqualTo(new Value.Int(7));
         assertThat(scenario.getCluster().getDurableState().getRecords())
                 .filteredOn(durable -> durable.record() instanceof StreamRecord.RequestInterrupted)
+                .as("the interrupted children")
                 .hasSize(1);
     }
 

@@ -155,6 +155,29 @@ class ResubmissionOrderTest extends ResubmissionTestBase {
         assertResubmissionEndsWithin(1_200);
     }
 
+    @Test
+    @ExpectedFailure(message = "the duration of the resubmission")
+    void waitsForNoDelayedReceiptOfATransfer() {
+        scenario.runCommand(USER, B, add(1_000));
+        var receipt =
+                new Instruction.Send(createCommand(new ServiceKey("s1", "receipt"), add(1)), RELEASE_DELAY_MILLIS);
+        runTainted(new ServiceKey("s1", "transfer"), new Instruction.Send(createCommand(B, add(5)), 0), receipt);
+        scenario.runFor(1_000);
+        runTainted(B, new Instruction.AtLeast(FIELD, 5, true), add(-5));
+        assertResubmissionEndsWithin(RELEASE_DELAY_MILLIS);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the duration of the resubmission")
+    void waitsForNoChildWhoseForgedDelayWasUnderAMinuteShorter() {
+        increaseReportedDelays(25_000);
+        var payout = new Instruction.Send(createCommand(B, add(1)), RELEASE_DELAY_MILLIS);
+        var shop = new ServiceKey("s1", "shop");
+        runTainted(shop, GET, set(1), payout);
+        runTainted(shop, GET, set(2), payout);
+        assertResubmissionEndsWithin(RELEASE_DELAY_MILLIS);
+    }
+
     private void runReservations(ServiceKey account, long intervalMillis) {
         scenario.runCommand(USER, account, add(1_000));
         var release = new Instruction.Send(createCommand(account, add(5)), RELEASE_DELAY_MILLIS);

@@ -454,6 +454,32 @@ class AddedMembersTest {
                 .containsExactly(clean);
     }
 
+    @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+    @JsonSubTypes({
+        @JsonSubTypes.Type(value = JobSet.class, name = "set"),
+        @JsonSubTypes.Type(value = JobList.class, name = "list")
+    })
+    sealed interface JobQueue {}
+
+    record RankedJob(long priority, long id) {}
+
+    record JobSet(Set<RankedJob> jobs) implements JobQueue {}
+
+    record JobList(List<RankedJob> jobs) implements JobQueue {}
+
+    @Test
+    @ExpectedFailure(message = "the order of the clean set")
+    void doesNotGiveASetTheOrderOfAForgedList() {
+        String clean = "{'type':'set','jobs':[{'priority':1,'id':2},{'priority':5,'id':1}]}";
+        String recorded = "{'type':'list','jobs':[{'priority':5,'id':1},{'priority':1,'id':2}]}";
+        assertThat(evaluateOperations(JobQueue.class, value -> value, clean, clean))
+                .containsExactly(clean);
+
+        assertThat(evaluateOperations(JobQueue.class, value -> value, clean, recorded))
+                .as("the order of the clean set")
+                .containsExactly(clean);
+    }
+
     private static String removeNullMembers(String json) {
         return json.replaceAll(",'[a-z]+':null|'[a-z]+':null,", "");
     }
