@@ -8,5 +8,7 @@
   On starved cores the log took up to 4.5 s for each commit after such a step, so the 5 s now start again at each acknowledgement. A stall also does not count against the timeouts of calls that the process has sent.
 - **Rejected.** Announcing a large step before it runs misses a small input that causes much work. Moving the step to another thread leaves its commit on the loop.
 - **Left open.** On cores so starved that such a step and its commit take about 10 s, requests behind it reach their timeout. That happened in 1 of 3 runs, with no failover.
+  At `8ab73103`, a cluster shared 2 cores with 4 busy processes. If its JVMs had started on 4 cores, 4 of 4 runs passed. If they had started on 32, 2 of 2 failed, with 4 and 5 failovers.
+  The cause was not established, and no test reproduces it.
 - **Cost.** One thread per service process, and a new frame type. A handler that blocks the loop for good causes a failover after 11.3 s instead of 1.3 s. A pause of the whole JVM still counts as a freeze.
 - **Tests.** `StalledOwnerTest`, `StallReporterTest`, `SlowCommitsTest`.
