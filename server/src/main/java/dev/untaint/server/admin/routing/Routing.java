@@ -39,6 +39,8 @@ public final class Routing {
 
     private static final Duration LAYOUT_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration LAYOUT_RETRY_INTERVAL = Duration.ofMillis(20);
+    private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration LEADER_RETRY_INTERVAL = Duration.ofMillis(100);
     private static final String GROUP_PARAMETER = "group";
     private static final int ZSTD_LEVEL = 1;
 
@@ -118,6 +120,28 @@ public final class Routing {
     }
 
     /**
+     * Returns {@code call} with retries after a 503, for a part of a list. They apply once the response has started,
+     * since the client can then no longer retry, and an election would cut the list off.
+     */
+    public static <T> LayoutCall<T> addRetriesIfCommitted(Context context, LayoutCall<T> call) {
+        return topology -> {
+            long deadlineNanos = System.nanoTime() + LEADER_TIMEOUT.toNanos();
+            while (true) {
+                try {
+                    return call.call(topology);
+                } catch (ApiException error) {
+                    if (!error.isUnavailable()
+                            || !context.res().isCommitted()
+                            || System.nanoTime() - deadlineNanos >= 0) {
+                        throw error;
+                    }
+                }
+                Thread.sleep(LEADER_RETRY_INTERVAL);
+            }
+        };
+    }
+
+    /**
      * Streams the lines of one group, or of all groups in turn.
      *
      * @param prepareList runs on a group's leader, and throws any error before the response starts
@@ -136,19 +160,25 @@ public final class Routing {
                 context -> callInCommonLayout(topology -> relayGroupLists(context, topology)));
     }
 
-    private Context relayGroupLists(Context context, Topology topology) throws IOException {
+    private Context relayGroupLists(Context context, Topology topology) throws IOException, InterruptedException {
         if (context.res().isCommitted()) {
             throw ApiException.createUnavailable("the layout changed while the list was sent");
         }
         context.res().resetBuffer();
         setListType(context);
         for (int group = 0; group < topology.getGroupCount(); group++) {
-            try (InputStream lines = leaders.callInLayout(
-                    topology.getVersion(), group, getGroupTarget(context, group), null, LeaderClient.LONG_TIMEOUT)) {
+            try (InputStream lines = openGroupList(context, topology, group)) {
                 lines.transferTo(context.res().getOutputStream());
             }
         }
         return context;
+    }
+
+    private InputStream openGroupList(Context context, Topology topology, int group)
+            throws IOException, InterruptedException {
+        LayoutCall<InputStream> call = layout -> leaders.callInLayout(
+                layout.getVersion(), group, getGroupTarget(context, group), null, LeaderClient.LONG_TIMEOUT);
+        return addRetriesIfCommitted(context, call).call(topology);
     }
 
     /** Returns the body for JSON Lines. Closing it leaves the response open, so that a failure can still abort it. */

@@ -172,17 +172,17 @@ public final class SearchEndpoints {
 
     /** Prefixes each cursor of {@code source} with the layout version, since a move gives records new offsets. */
     private void respondWithPages(Context context, List<String> columns, LayoutPageSource source) throws Exception {
-        Lists.respond(
-                context,
-                columns,
-                (cursor, limit) -> services.routing().callInCommonLayout(topology -> {
-                    Lists.Page page = source.readPage(
-                            topology, cursor == null ? null : removeLayoutVersion(cursor, topology), limit);
-                    return new Lists.Page(
-                            page.items(),
-                            page.nextCursor() == null ? null : topology.getVersion() + "-" + page.nextCursor(),
-                            null);
-                }));
+        Lists.respond(context, columns, (cursor, limit) -> {
+            Routing.LayoutCall<Lists.Page> readPage = topology -> {
+                Lists.Page page =
+                        source.readPage(topology, cursor == null ? null : removeLayoutVersion(cursor, topology), limit);
+                return new Lists.Page(
+                        page.items(),
+                        page.nextCursor() == null ? null : topology.getVersion() + "-" + page.nextCursor(),
+                        null);
+            };
+            return services.routing().callInCommonLayout(Routing.addRetriesIfCommitted(context, readPage));
+        });
     }
 
     private static String removeLayoutVersion(String cursor, Topology topology) {
