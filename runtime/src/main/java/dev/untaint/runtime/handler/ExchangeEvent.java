@@ -11,6 +11,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What a handler learns during an {@link HttpExchange}. It is recorded, so the handler can run again without it. */
@@ -22,6 +24,9 @@ public sealed interface ExchangeEvent {
     /** The HTTP call has a result of the class {@code className}. */
     @Tag(1)
     record Returned(String className, byte[] json) implements ExchangeEvent {
+        private static final String SORTED_MAP = TreeMap.class.getName();
+        private static final String CASE_INSENSITIVE_MAP = SORTED_MAP + "(CASE_INSENSITIVE_ORDER)";
+
         /** Returns {@link Unrecorded} unless {@code result} is plain data whose JSON reads back as an equal value. */
         static ExchangeEvent create(@Nullable Object result) {
             Class<?> type = result == null || result instanceof List || result instanceof Map
@@ -29,8 +34,9 @@ public sealed interface ExchangeEvent {
                     : result.getClass();
             try {
                 byte[] json = isData(type) ? JsonCodec.encodeUnsorted(result) : null;
-                return json != null && isSame(result, json, JsonCodec.decode(json, type))
-                        ? new Returned(type.getName(), json)
+                String className = getRecordedName(result, type);
+                return json != null && isSame(result, json, decodeJson(json, type, className))
+                        ? new Returned(className, json)
                         : new Unrecorded(type.getName());
             } catch (RuntimeException error) {
                 return new Unrecorded(type.getName());
@@ -39,16 +45,41 @@ public sealed interface ExchangeEvent {
 
         /** Throws {@link ClassNotFoundException} unless this version of the service has the class as plain data. */
         @Nullable Object decode(ClassLoader loader) throws ClassNotFoundException {
-            Class<?> type = Class.forName(className, false, loader);
+            Class<?> type = isTreeMap(className) ? Object.class : Class.forName(className, false, loader);
             if (!isData(type)) {
                 throw new ClassNotFoundException(className);
             }
-            return JsonCodec.decode(json, type);
+            return decodeJson(json, type, className);
         }
 
-        /** {@code equals} ignores the order of sets and maps. */
+        private static String getRecordedName(@Nullable Object result, Class<?> type) {
+            return switch (result) {
+                case SortedMap<?, ?> map when map.comparator() == null -> SORTED_MAP;
+                case Map<?, ?> map when CaseInsensitiveMaps.ignoresCase(map) -> CASE_INSENSITIVE_MAP;
+                case null, default -> type.getName();
+            };
+        }
+
+        private static boolean isTreeMap(String className) {
+            return className.equals(SORTED_MAP) || className.equals(CASE_INSENSITIVE_MAP);
+        }
+
+        private static @Nullable Object decodeJson(byte[] json, Class<?> type, String className) {
+            Object value = JsonCodec.decode(json, type);
+            if (!isTreeMap(className) || !(value instanceof Map<?, ?> entries)) {
+                return value;
+            }
+            Map<String, @Nullable Object> map =
+                    className.equals(SORTED_MAP) ? new TreeMap<>() : new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+            entries.forEach((key, element) -> map.put((String) key, element));
+            return map;
+        }
+
+        /** {@code equals} ignores the order of sets and maps, and how a map compares keys. */
         private static boolean isSame(@Nullable Object result, byte[] json, @Nullable Object copy) {
-            return Objects.deepEquals(result, copy) && Arrays.equals(json, JsonCodec.encodeUnsorted(copy));
+            return Objects.deepEquals(result, copy)
+                    && Arrays.equals(json, JsonCodec.encodeUnsorted(copy))
+                    && CaseInsensitiveMaps.countMaps(result) == CaseInsensitiveMaps.countMaps(copy);
         }
 
         private static boolean isData(Class<?> type) {
