@@ -246,6 +246,50 @@ class AcceptLossTest {
         }
     }
 
+    /** A client that has missed the first response repeats its call id on any node. */
+    @Test
+    void retryOfAnAcceptedCallSucceedsAndAcceptsNoSecondLoss() throws Exception {
+        cluster.stopNode("log-0-2");
+        cluster.up(); // It is ready once it has caught up.
+        cluster.stopNode("log-0-2");
+        for (String name : List.of("log-0-0", "log-0-1")) {
+            cluster.stopNode(name);
+            removeDisk(name);
+        }
+        startNodesAndAwaitStop();
+        List<LogNodeConfig> nodes = cluster.getClusterFile().getLogNodes();
+        HttpResponse<String> first = postAcceptLoss(nodes.getFirst(), "first-call");
+        assertThat(first.statusCode()).as(first.body()).isEqualTo(200);
+        cluster.up();
+        admin.post("/v1/tokens", Map.of("name", "later", "role", "operator"));
+
+        for (LogNodeConfig node : nodes) {
+            HttpResponse<String> retry = postAcceptLoss(node, "first-call");
+            assertThat(retry.statusCode()).as(retry.body()).isEqualTo(200);
+            assertThat(AdminClient.parseLine(retry.body())).isEqualTo(AdminClient.parseLine(first.body()));
+            assertThat(postAcceptLoss(node, "other-call").statusCode()).isEqualTo(409);
+        }
+        assertThat(admin.getList("/v1/tokens").toString())
+                .as("the tokens, which a second acceptance would revoke")
+                .contains("later");
+    }
+
+    /** Returns the first response that is not a 503. */
+    private HttpResponse<String> postAcceptLoss(LogNodeConfig node, String callId) {
+        var request = HttpRequest.newBuilder(node.adminUrl().resolve("/v1/groups/0/accept-loss"))
+                .header("Authorization", "Bearer " + cluster.getClusterFile().readAdminToken())
+                .header("Untaint-Call-Id", callId)
+                .POST(HttpRequest.BodyPublishers.noBody())
+                .build();
+        try (HttpClient http =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            return await().atMost(Duration.ofMinutes(1))
+                    .until(
+                            () -> http.send(request, HttpResponse.BodyHandlers.ofString()),
+                            response -> response.statusCode() != 503);
+        }
+    }
+
     private void startNodesAndAwaitStop() {
         cluster.getClusterFile().nodes().forEach(node -> cluster.startNode(node.name()));
         for (NodeConfig node : cluster.getClusterFile().nodes()) {

@@ -7,6 +7,7 @@ import dev.untaint.core.loss.LogIds;
 import dev.untaint.replication.RaftReplica;
 import java.io.IOException;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -96,6 +97,11 @@ public final class LossMonitor {
             checkedByShards =
                     System.nanoTime() - leaderlessNanos > RECEIPT_TIMEOUT_NANOS || hasRecentAppend.getAsBoolean();
         }
+    }
+
+    /** Returns the last acceptance of each log of this node. They differ after an incomplete {@link #acceptLoss}. */
+    public List<LossAcceptance> listAcceptances() {
+        return logs.values().stream().map(RaftReplica::getLossAcceptance).toList();
     }
 
     /** Applies to all logs of this node: they share its disk, so each may have lost entries that nobody witnessed. */

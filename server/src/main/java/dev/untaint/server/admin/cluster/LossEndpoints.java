@@ -2,6 +2,7 @@ package dev.untaint.server.admin.cluster;
 
 import dev.untaint.config.ClusterFile;
 import dev.untaint.core.lineage.LossAcceptance;
+import dev.untaint.core.record.ByteSlice;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Parameters;
@@ -13,8 +14,12 @@ import dev.untaint.server.replica.NodeReplicas;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The call that resumes a log group which has stopped for a loss. Any node of that group runs it. */
 public final class LossEndpoints {
@@ -38,26 +43,50 @@ public final class LossEndpoints {
             throw ApiException.createInvalid("group must be below " + groupCount + ", but is " + group);
         }
         NodeReplicas replicas = services.replicas();
+        String callId = Objects.requireNonNullElseGet(
+                context.header(LeaderClient.CALL_ID_HEADER),
+                () -> UUID.randomUUID().toString());
         if (group != replicas.getContext().getGroup()) {
-            services.leaders().forward(context, (int) group, LeaderClient.LONG_TIMEOUT);
+            Map<String, String> headers = Map.of(LeaderClient.CALL_ID_HEADER, callId);
+            services.leaders().forward(context, (int) group, LeaderClient.LONG_TIMEOUT, headers);
             return;
         }
         String evidence = replicas.getLosses().getEvidence();
-        if (evidence.isEmpty()) {
+        String problem = replicas.getProblem();
+        // Read last, since a replica stores an acceptance before it resumes.
+        LossAcceptance acceptance = findAcceptance(callId);
+        if (acceptance == null && evidence.isEmpty()) {
             String message = "log group " + group + " has not stopped for a loss";
-            String problem = replicas.getProblem();
             throw problem.isEmpty()
                     ? ApiException.createConflict(message)
                     : ApiException.createUnavailable(message + ": " + problem);
         }
         StaleCalls.requireConnectedClient(context);
-        String actor = AccessControl.getIdentity(context).name();
+        String suffix = formatReasonSuffix(callId);
+        if (acceptance == null) {
+            String actor = AccessControl.getIdentity(context).name();
+            acceptance = new LossAcceptance(services.local().getClusterTimeMillis(), actor, evidence + suffix);
+        }
         try {
-            replicas.getLosses()
-                    .acceptLoss(new LossAcceptance(services.local().getClusterTimeMillis(), actor, evidence));
+            // A retry sends the same acceptance again, since the earlier attempt may have missed a log or a replica.
+            replicas.getLosses().acceptLoss(acceptance);
         } catch (IOException error) {
             throw ApiException.createUnavailable("cannot resume log group " + group + ": " + error.getMessage());
         }
-        Json.respond(context, Map.of("group", group, "reason", evidence));
+        Json.respond(
+                context, Map.of("group", group, "reason", acceptance.reason().replace(suffix, "")));
+    }
+
+    /** Returns the acceptance that an earlier attempt of the call {@code callId} has stored on this node, or null. */
+    private @Nullable LossAcceptance findAcceptance(String callId) {
+        return services.replicas().getLosses().listAcceptances().stream()
+                .filter(acceptance -> acceptance.reason().endsWith(formatReasonSuffix(callId)))
+                .max(Comparator.comparingLong(LossAcceptance::timeMillis))
+                .orElse(null);
+    }
+
+    /** The reason identifies the call, since the positional format of the lineage file has no component for it. */
+    private static String formatReasonSuffix(String callId) {
+        return " (call %016x)".formatted(ByteSlice.computeHash(0, callId));
     }
 }

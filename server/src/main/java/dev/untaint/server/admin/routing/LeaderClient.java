@@ -43,7 +43,7 @@ public final class LeaderClient implements AutoCloseable {
     /** Until the first byte of a list, or for a call that waits for the log. */
     public static final Duration LONG_TIMEOUT = Duration.ofSeconds(6);
 
-    /** Identifies the polls of one call. */
+    /** Identifies the polls and retries of one call. */
     public static final String CALL_ID_HEADER = "Untaint-Call-Id";
 
     /** A leader with another layout version than this header's responds with 412. */
@@ -83,8 +83,14 @@ public final class LeaderClient implements AutoCloseable {
 
     /** Sends the call of {@code context} to the leader of {@code group}, and relays the response. */
     public void forward(Context context, int group, Duration timeout) throws IOException {
+        forward(context, group, timeout, Map.of());
+    }
+
+    /** As above. Each attempt has {@code defaultHeaders}, unless the call has a relayed header of the same name. */
+    public void forward(Context context, int group, Duration timeout, Map<String, String> defaultHeaders)
+            throws IOException {
         String target = context.path() + (context.queryString() == null ? "" : "?" + context.queryString());
-        Map<String, String> headers = new HashMap<>();
+        Map<String, String> headers = new HashMap<>(defaultHeaders);
         headers.put(Header.AUTHORIZATION, Objects.requireNonNull(context.header(Header.AUTHORIZATION)));
         for (String name : List.of(StaleCalls.SEQUENCE_HEADER, CALL_ID_HEADER)) {
             String value = context.header(name);
