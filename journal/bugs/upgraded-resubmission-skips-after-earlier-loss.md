@@ -7,6 +7,8 @@ After the upgrade and the lift, `repair resubmit` warns of a loss, and lists the
 
 **Cause.** An earlier checkpoint gives `Resubmission.firstStartMillis` 0, which precedes every loss. A replay of the same command gives the time at which the repair was done, so replicas can disagree.
 
-**Open.** No fix was attempted. One would compute the value with `PolicyState.getFirstStartMillis` when a checkpoint has 0.
+**Fix.** If a checkpoint has 0, `PolicyState` computes the value as a replay does. It stays 0 for a repair that precedes a loss of the metadata group.
 
-**Test.** `MetadataStateTest.resubmissionInAnEarlierReleasesCheckpointStartsAfterItsRepair` is expected to fail. It shows the cause, not the skipped request.
+**Remains**, from reading. The log groups keep their copy of the policy until its version changes. So a resubmission that is running, and not paused, during the upgrade still has 0 there, and lists its remaining requests.
+
+**Test.** `MetadataStateTest.resubmissionInAnEarlierReleasesCheckpointStartsAfterItsRepair` and `restoredResubmissionHasNoStartTimeIfItsRepairPrecedesAMetadataLoss`.

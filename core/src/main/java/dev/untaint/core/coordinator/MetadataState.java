@@ -44,7 +44,8 @@ final class MetadataState {
         lastOrder = snapshot.lastOrder();
         lineage = new LineageState(LogIds.METADATA, snapshot.lineage());
         adminRecords = new AdminRecords(snapshot.adminRecords());
-        policies = new PolicyState(snapshot.policies());
+        policies = new PolicyState(
+                snapshot.policies(), repairs::get, lineage.getAcceptance().timeMillis());
         placement = new PlacementState(
                 snapshot.placement(), shardId -> layout.getTopology().findShard(shardId) != null);
         replacements = Objects.requireNonNullElse(snapshot.replacements(), ReplacementTable.EMPTY);

@@ -25,10 +25,27 @@ public final class PolicyState {
     private final Map<Long, Resubmission> resubmissions = new TreeMap<>();
     private Policy policy;
 
-    PolicyState(Snapshot snapshot) {
+    PolicyState(Snapshot snapshot, LongFunction<@Nullable Repair> findRepair, long lossMillis) {
         snapshot.containments.forEach(containment -> containments.put(containment.principal(), containment));
-        snapshot.resubmissions.forEach(resubmission -> resubmissions.put(resubmission.repairId(), resubmission));
+        for (Resubmission stored : snapshot.resubmissions) {
+            long id = stored.repairId();
+            resubmissions.put(id, restoreResubmission(stored, findRepair.apply(id), lossMillis));
+        }
         policy = createPolicy(snapshot.version);
+    }
+
+    /** A checkpoint of an earlier release has no {@code firstStartMillis}, so it is computed as in a log replay. */
+    private static Resubmission restoreResubmission(Resubmission stored, @Nullable Repair repair, long lossMillis) {
+        if (stored.firstStartMillis() != 0 || repair == null || !(repair.state() instanceof Repair.Done done)) {
+            return stored;
+        }
+        return new Resubmission(
+                stored.repairId(),
+                stored.epoch(),
+                stored.requestsPerSecond(),
+                stored.retryFailed(),
+                stored.result(),
+                getFirstStartMillis(0, done, lossMillis));
     }
 
     Snapshot createSnapshot() {
@@ -151,8 +168,9 @@ public final class PolicyState {
         boolean changesRate = running != null && running.repairId() == id;
         if (starts || changesRate) {
             boolean retryFailed = running == null ? resubmit.retryFailed() : running.retryFailed();
-            long firstStartMillis =
-                    current != null ? current.firstStartMillis() : getFirstStartMillis(resubmit, done, lossMillis);
+            long firstStartMillis = current != null
+                    ? current.firstStartMillis()
+                    : getFirstStartMillis(resubmit.timeMillis(), done, lossMillis);
             resubmissions.put(
                     id,
                     new Resubmission(
@@ -170,10 +188,10 @@ public final class PolicyState {
      * Returns 0 if the repair committed before this log's loss at {@code lossMillis}, which may then include a
      * resubmission. Each term after an acceptance exceeds the time of that acceptance.
      */
-    private static long getFirstStartMillis(MetadataCommand.Resubmit resubmit, Repair.Done done, long lossMillis) {
+    private static long getFirstStartMillis(long callMillis, Repair.Done done, long lossMillis) {
         return done.commit().isAdopted() || done.commit().attempt().term() < lossMillis
                 ? 0
-                : Math.max(resubmit.timeMillis(), done.doneMillis());
+                : Math.max(callMillis, done.doneMillis());
     }
 
     private Policy createPolicy(long version) {

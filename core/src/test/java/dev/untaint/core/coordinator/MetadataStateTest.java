@@ -9,10 +9,11 @@ import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.coordinator.CommandResult.Accepted;
 import dev.untaint.core.coordinator.CommandResult.Conflict;
+import dev.untaint.core.lineage.LossAcceptance;
+import dev.untaint.core.loss.LineageCommand;
 import dev.untaint.core.placement.Member;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.repair.TraceCounts;
-import dev.untaint.faults.ExpectedFailure;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -71,7 +72,6 @@ class MetadataStateTest {
 
     /** With a start time of 0, any accepted loss makes the resubmission skip its requests. */
     @Test
-    @ExpectedFailure(message = "the restored resubmissions.*firstStartMillis=0")
     void resubmissionInAnEarlierReleasesCheckpointStartsAfterItsRepair() {
         var commit = new Repair.Committed(1, new Stamp(1, 1), TraceCounts.ZERO, false);
         createRepair(true, "", 0);
@@ -98,6 +98,23 @@ class MetadataStateTest {
         assertThat(restored.createSnapshot().policies().resubmissions())
                 .as("the restored resubmissions")
                 .containsExactly(expected);
+    }
+
+    /** The lost commands may include an earlier resubmission of the repair. */
+    @Test
+    void restoredResubmissionHasNoStartTimeIfItsRepairPrecedesAMetadataLoss() {
+        var commit = new Repair.Committed(1, new Stamp(1, 1), TraceCounts.ZERO, false);
+        createRepair(true, "", 0);
+        state.apply(new MetadataCommand.Commit(1, commit));
+        state.apply(new MetadataCommand.ChangeLineage(
+                new LineageCommand.AcceptLoss(1, new LossAcceptance(4_000, "root", "test"))));
+        state.apply(new MetadataCommand.Finish(1, new Repair.Done(commit, 0, 0, 5_000)));
+        state.apply(new MetadataCommand.Resubmit(1, 500, false, true, 6_000));
+
+        var restored = new MetadataState(new Topology(1, List.of()), state.createSnapshot());
+
+        assertThat(restored.createSnapshot().policies().resubmissions())
+                .containsExactly(new Resubmission(1, 1, 500, false, null, 0));
     }
 
     private CommandResult createRepair(boolean apply, String key, long digest) {
