@@ -316,7 +316,10 @@ public final class AdminClient implements AutoCloseable {
         return Json.MAPPER.readTree(line);
     }
 
-    /** Returns a whole JSON Lines list. For a long one, use {@link #forEachLine}. */
+    /**
+     * Returns a whole JSON Lines list. For a long one, use {@link #forEachLine}. Only {@link #openListResponse} shows
+     * that a list without rows is incomplete.
+     */
     public List<JsonNode> getList(String path) throws InterruptedException {
         List<JsonNode> lines = new ArrayList<>();
         forEachLine(path, lines::add);
@@ -423,7 +426,7 @@ public final class AdminClient implements AutoCloseable {
         for (int attemptCount = 1; ; attemptCount++) {
             int index = urlIndex.get();
             try {
-                return sendOnce(method, urls.get(index).resolve(path), body, timeout, callHeaders);
+                return sendOnce(method, urls.get(index).resolve(path), body, timeout, callHeaders, onRetry);
             } catch (ApiException e) {
                 boolean unanswered = e.getStatus() == ApiException.NO_RESPONSE;
                 boolean retriable = unanswered || e.getStatus() == HttpURLConnection.HTTP_UNAVAILABLE;
@@ -441,7 +444,12 @@ public final class AdminClient implements AutoCloseable {
     }
 
     private HttpResponse<InputStream> sendOnce(
-            String method, URI url, @Nullable Object body, Duration timeout, Map<String, String> headers)
+            String method,
+            URI url,
+            @Nullable Object body,
+            Duration timeout,
+            Map<String, String> headers,
+            Runnable onRetry)
             throws InterruptedException {
         HttpRequest.Builder request =
                 HttpRequest.newBuilder(url).timeout(timeout).header("Authorization", "Bearer " + token);
@@ -458,6 +466,9 @@ public final class AdminClient implements AutoCloseable {
             HttpResponse<InputStream> response = ProbedCalls.sendRequest(http, request.build(), PROBE_TIMEOUT);
             if (response.statusCode() == HttpURLConnection.HTTP_OK) {
                 return response;
+            }
+            if (response.headers().firstValue("Untaint-Retried").isPresent()) {
+                onRetry.run();
             }
             try (InputStream error = response.body()) {
                 throw new ApiException(response.statusCode(), new String(error.readAllBytes(), UTF_8));

@@ -215,6 +215,16 @@ class DeploymentTest {
     }
 
     @Test
+    @ExpectedFailure(message = "threw java.lang.OutOfMemoryError")
+    void doesNotFailAChildForGoodWhileTheHeapIsFull() {
+        StepResult result = runStep(createExecution(true, (_, _) -> {
+            throw new OutOfMemoryError("Java heap space");
+        }));
+
+        assertThat(result).isNotInstanceOf(StepResult.Fail.class);
+    }
+
+    @Test
     void recordsAnHttpResultOnlyIfItReadsBackInItsOrder() {
         SortedSet<Integer> descending = new TreeSet<>(List.of(1, 2)).reversed();
 

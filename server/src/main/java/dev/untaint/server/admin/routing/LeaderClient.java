@@ -26,6 +26,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,9 @@ public final class LeaderClient implements AutoCloseable {
 
     /** A leader with another layout version than this header's responds with 412. */
     static final String LAYOUT_VERSION_HEADER = "Untaint-Layout-Version";
+
+    /** Marks the response to a change that this node has attempted more than once. */
+    private static final String RETRIED_HEADER = "Untaint-Retried";
 
     private static final Duration READY_TIMEOUT = Duration.ofSeconds(2);
     private static final String FORWARDED_HEADER = "Untaint-Forwarded";
@@ -98,8 +102,15 @@ public final class LeaderClient implements AutoCloseable {
                 headers.put(name, value);
             }
         }
-        Runnable beforeAttempt =
-                context.method().equals(HandlerType.GET) ? () -> {} : () -> StaleCalls.requireConnectedClient(context);
+        AtomicBoolean mayHaveRun = new AtomicBoolean(LocalReplicas.isAudited(context));
+        Runnable beforeAttempt = () -> {
+            if (!context.method().equals(HandlerType.GET)) {
+                StaleCalls.requireConnectedClient(context);
+                if (mayHaveRun.getAndSet(true)) {
+                    context.header(RETRIED_HEADER, "true");
+                }
+            }
+        };
         HttpResponse<InputStream> response =
                 send(headers, group, context.method().name(), target, context.bodyAsBytes(), timeout, beforeAttempt);
         try (InputStream body = response.body()) {

@@ -1,0 +1,7 @@
+# The admin client repeated a change that a forwarding node had retried
+
+- **Found by** a model-written test of the clients, on real processes. The coordinator committed a lift, and paused. Another operator contained the principal again. The first call lifted that containment too, which released a held payout.
+- **Cause.** The forwarding node tried the new coordinator, and relayed its 412. The client had made no retry of its own, so it skipped [its check of the audit log](unanswered-change-repeated-after-412.md).
+- **Fix.** A node that attempts a change more than once adds the header `Untaint-Retried`, which the client counts as its own retry. A check after every 412 was not tried: it would fail concurrent changes without any fault.
+- **Cost.** One more read of the audit log in that case.
+- **Test.** `ForwardedChangeTest`.
