@@ -9,6 +9,7 @@ import dev.untaint.core.repair.ArrayDigests.ObjectArray;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -64,7 +65,10 @@ public final class RecordedSetOrder {
                 && recordedDigests.stream().anyMatch(recorded -> ArrayDigests.hasSameElements(digest, recorded));
     }
 
-    /** Returns the {@code arrays} that read back the same after a reversal. */
+    /**
+     * Returns the {@code arrays} that read back the same after a reversal. It omits one whose recorded counterpart may
+     * be another subtype's list, since an attacker can choose that order.
+     */
     private static List<ObjectArray> selectSets(
             List<ObjectArray> arrays, byte[] json, byte[] knownJson, Class<?> type) {
         byte[] reversed = json.clone();
@@ -74,8 +78,13 @@ public final class RecordedSetOrder {
                 .filter(digestsByPath.entrySet()::contains)
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
+        Map<Long, Boolean> isListByPath = new HashMap<>();
         return arrays.stream()
                 .filter(array -> setPaths.contains(array.pathHash()))
+                .filter(array -> !isListByPath.computeIfAbsent(
+                        array.pathHash(),
+                        _ -> PathTypes.isListInASubtype(
+                                json, array.elements().getFirst().start() - 1, type)))
                 .toList();
     }
 

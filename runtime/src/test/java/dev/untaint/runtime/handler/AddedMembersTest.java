@@ -19,6 +19,7 @@ import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.transport.NodeEventLoop;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -457,6 +458,8 @@ class AddedMembersTest {
     @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
     @JsonSubTypes({
         @JsonSubTypes.Type(value = JobSet.class, name = "set"),
+        @JsonSubTypes.Type(value = TeamSets.class, name = "sets"),
+        @JsonSubTypes.Type(value = TeamArrays.class, name = "arrays"),
         @JsonSubTypes.Type(value = JobList.class, name = "list")
     })
     sealed interface JobQueue {}
@@ -467,8 +470,13 @@ class AddedMembersTest {
 
     record JobList(List<RankedJob> jobs) implements JobQueue {}
 
+    record TeamSets(Map<String, Set<RankedJob>> teams, Set<Row> rows) implements JobQueue {}
+
+    record TeamArrays(Optional<Map<String, RankedJob[]>> teams, Set<Seat> rows) implements JobQueue {}
+
+    record Schedule(List<JobQueue> queues) {}
+
     @Test
-    @ExpectedFailure(message = "the order of the clean set")
     void doesNotGiveASetTheOrderOfAForgedList() {
         String clean = "{'type':'set','jobs':[{'priority':1,'id':2},{'priority':5,'id':1}]}";
         String recorded = "{'type':'list','jobs':[{'priority':5,'id':1},{'priority':1,'id':2}]}";
@@ -478,6 +486,27 @@ class AddedMembersTest {
         assertThat(evaluateOperations(JobQueue.class, value -> value, clean, recorded))
                 .as("the order of the clean set")
                 .containsExactly(clean);
+    }
+
+    @Test
+    void restoresOnlyTheOrderOfANestedSetThatIsASetInEachSubtype() {
+        String rows = "]},'rows':[{'number':1,'legacy':'x'},{'number':10,'legacy':'x'}]}]}";
+        String clean = "{'queues':[{'type':'sets','teams':{'é':[{'priority':1,'id':2},{'priority':5,'id':1}" + rows;
+        String recorded =
+                "{'queues':[{'type':'arrays','teams':{'é':[{'priority':5,'id':1},{'priority':1,'id':2}" + rows;
+
+        assertThat(evaluateOperations(Schedule.class, value -> value, clean, recorded))
+                .containsExactly(clean);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the order of the earlier version")
+    void restoresTheOrderOfASetThatIsAListInAnotherSubtype() {
+        String queue = "{'type':'set','jobs':[{'code':1,'priority':5,'id':1},{'code':2,'priority':1,'id':2}]}";
+
+        assertThat(evaluateOperations(JobQueue.class, value -> value, queue, queue))
+                .as("the order of the earlier version")
+                .containsExactly(queue);
     }
 
     private static String removeNullMembers(String json) {
