@@ -7,5 +7,3 @@
 - **Cost.** At least one more search of the history, if such a descendant is undone. Not measured. A forged replacement needs `include`, as its original does.
 - **Left open.** Once the original child has expired too, its replacement is marked. A replacement does not record its original's parent, so it cannot be told from a resubmitted command. No fix was attempted.
 - **Tests.** `ExpiredAncestorTest.replacementOfAnExpiredSendersChildIsNeitherMarkedNorExcluded`. `replacementOfAnExpiredChildIsNotMarked` is an expected failure.
-
-**Also open.** In a model-written test, a repair that included the id of the expired, undone child from the warning was `cancelled` as past retention. A repair without `exclude.handlers` worked. This has no test, and no fix was attempted.

@@ -15,11 +15,14 @@ import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.Inclusion;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.simulator.workload.Instruction;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Repairs whose closure has a child request that was sent before the retention. It has steps in both log groups. */
 class DelayedChildTest {
@@ -48,10 +51,7 @@ class DelayedChildTest {
     void childThatStartedWithinTheRetentionCanBeSelectedById() {
         runChildAcrossAttack(DELAY_MILLIS, add(1), call(createCommand(B, add(1))));
 
-        long[] ids = {getChildId()};
-        scenario.getSimulation()
-                .getAdministrator()
-                .createRepair(now -> new Selector(null, 0, now, ids, null), true, _ -> {});
+        createRepairOfChild(false);
         scenario.waitForDone();
 
         assertThat(scenario.readField(A)).isEqualTo(new Value.Int(10));
@@ -63,11 +63,65 @@ class DelayedChildTest {
         runChildAcrossAttack(0, add(1), new Instruction.Sleep(DELAY_MILLIS), call(createCommand(B, GET)));
 
         scenario.startRepair(RETENTION_MILLIS / 2);
+
+        assertChildIsRefused();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void idOfAnUndoneChildThatStartedWithinTheRetentionSelectsItsReplacement(boolean isIncluded) {
+        undoAndResubmitChild();
+
+        createRepairOfChild(isIncluded);
+        scenario.waitUntil(
+                "the second repair has ended",
+                () -> getRepairs().size() == 2
+                        && getRepairs().stream()
+                                .allMatch(repair -> repair.state() instanceof Repair.Done
+                                        || repair.state() instanceof Repair.Cancelled));
+
+        assertThat(getRepairs()).extracting(Repair::state).hasOnlyElementsOfType(Repair.Done.class);
+        assertThat(scenario.readField(A)).isEqualTo(new Value.Int(10));
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(80));
+    }
+
+    @Test
+    void idOfAnUndoneChildThatStartedBeforeTheRetentionIsRefused() {
+        undoAndResubmitChild();
+        scenario.runFor(RETENTION_MILLIS);
+
+        createRepairOfChild(true);
+
+        assertChildIsRefused();
+    }
+
+    private void undoAndResubmitChild() {
+        runChildAcrossAttack(DELAY_MILLIS, add(1), call(createCommand(B, GET, add(1))));
+        scenario.startRepair(RETENTION_MILLIS / 2);
+        scenario.waitForDone();
+        var responder = scenario.getSimulation().getResponder();
+        responder.resubmitWhenDone(1, 500);
+        scenario.waitUntil("the resubmission is done", () -> !responder.hasWork());
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(81));
+    }
+
+    private void createRepairOfChild(boolean isIncluded) {
+        long[] ids = {getChildId()};
+        scenario.getSimulation()
+                .getAdministrator()
+                .createRepair(
+                        now -> new Selector(null, 0, now, isIncluded ? new long[0] : ids, null)
+                                .withInclusion(isIncluded ? new Inclusion(ids, List.of(), now) : null),
+                        true,
+                        _ -> {});
+    }
+
+    private void assertChildIsRefused() {
         scenario.waitUntil(
                 "the repair is cancelled",
                 () -> getRepairs().stream().anyMatch(repair -> repair.state() instanceof Repair.Cancelled));
 
-        assertThat(getRepairs().getFirst().state().toString())
+        assertThat(getRepairs().getLast().state().toString())
                 .contains(Ids.formatRequestId(getChildId()), "past retention");
         assertThat(scenario.readField(A)).isEqualTo(new Value.Int(11));
     }

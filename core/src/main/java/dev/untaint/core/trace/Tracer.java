@@ -91,7 +91,7 @@ public final class Tracer {
         feeds = new Feeds(context, workers, partitions);
         retention = new RetentionCheck(job);
         memberLoader = new MemberLoader(context, workers, partitions, feeds, retention);
-        markedSearch = new MarkedSearch(context);
+        markedSearch = new MarkedSearch(context, retention);
         tailScan = new TailScan(context, partitions, memberLoader, markedSearch);
         this.memory = new TracerMemory(memory, context, partitions, this::getAllocatedBytes);
         minBatchSize = Math.min(MEMBERS_PER_THREAD * workers.getParallelism(), MemberBatch.MAX_SIZE);

@@ -57,7 +57,7 @@ public final class RetentionCheck {
         return Ids.getTimeMillis(requestId) < sharedBeforeMillis;
     }
 
-    /** Adds the time of a member's {@code step} to {@code startTimes} if a group may need it. Any thread may call. */
+    /** Adds the time of {@code step} to {@code startTimes} if a group may need it. Any thread may call. */
     public void collectStartTime(RecordView step, Candidates startTimes) {
         if (step.isChildMarker() && needsStartTime(step.getRequestId())) {
             startTimes.add(

@@ -13,6 +13,7 @@ import dev.untaint.core.repair.Inclusion;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.trace.closure.Candidates;
+import dev.untaint.core.trace.closure.RetentionCheck;
 import dev.untaint.core.trace.closure.TraceContext;
 import dev.untaint.core.trace.fold.FoldState;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -36,6 +37,7 @@ public final class MarkedSearch {
     private record Lookup(Index index, long fromMillis) {}
 
     private final TraceContext context;
+    private final RetentionCheck retention;
     private final HistoryReader reader;
 
     /** The terms of the selector and of its inclusion, followed by {@link #undonePrincipalTerms}. */
@@ -50,13 +52,15 @@ public final class MarkedSearch {
     private final byte[][] principals;
 
     private final Candidates marked = new Candidates();
+    private final Candidates startTimes = new Candidates();
     private final LongArrayList offsets = new LongArrayList();
     private boolean searchesByRequest;
     private int termIndex;
     private long nextOffset;
 
-    public MarkedSearch(TraceContext context) {
+    public MarkedSearch(TraceContext context, RetentionCheck retention) {
         this.context = context;
+        this.retention = retention;
         this.reader = context.history.createReader();
         Selector selector = context.job.selector();
         List<String> names = context.job.listPrincipals();
@@ -135,6 +139,11 @@ public final class MarkedSearch {
         RequestInfo request = step.decodeRequest();
         if (context.job.marks(request) || isDelayedChild(shardId, step, request)) {
             mark(request.id(), request.principal(), offset);
+            // An undone request does not become a member, so MemberLoader never reads its start time.
+            if (searchesByRequest
+                    && context.earlierClosures.findRemovalEpoch(request.id(), offset) != FoldState.SURVIVES) {
+                retention.collectStartTime(step, startTimes);
+            }
         }
         for (OpCursor op = step.rewindOps(); op.next(); ) {
             if (op.getKind() == OpCursor.Kind.SEND && context.matchesChild(request, op.getCreatedId())) {
@@ -146,6 +155,7 @@ public final class MarkedSearch {
     /** Adds the requests that {@link #checkStep} has noted to the closure. */
     void addMembers() {
         context.members.addFound(marked);
+        retention.addFound(startTimes);
     }
 
     private boolean isDelayedChild(int shardId, RecordView record, RequestInfo request) {
