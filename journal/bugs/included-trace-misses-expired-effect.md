@@ -3,8 +3,8 @@
 - **Found by** a model-written test on real processes, as a gap in [an earlier fix](trace-selector-misses-expired-effect.md).
 - **Symptom.** A repair by principal had another principal's trace in `include.trace_ids`. It was `done`, and the delayed effect of that trace's expired request executed.
 - **Cause.** `ExpiredScope.create` ignored `include`.
-- **Fix.** If the selector has no `trace_ids`, the scope has the included ones, for every principal.
-- **Cost.** None measured, and no format changes.
-- **Left open.** A scope has one list of at most 1,000 trace ids, so a selector with `trace_ids` ignores the included ones. One with `request_ids` has no scope, and `include.request_ids` counts as those without a principal. No fix was attempted.
-- **Tests.** `ExpiredTraceTest.includedTraceOfAnotherPrincipalCancelsTheEffect`. `includedTraceCancelsTheEffectInASelectorWithTraceIds` is an expected failure.
-- **Also open.** In another model-written test, the effect executed if the selector had `from`, or a `to` before the request. A scope has one time bound for the principal and the included traces. No fix was attempted. `includedTraceCancelsTheEffectInASelectorThatEndsEarlier` is an expected failure.
+- **Incomplete first fix.** The included traces shared the list and the time bound of the selector's own terms. In another model-written test, the effect executed if the selector had `from`, or a `to` before the request.
+- **Fix.** The scope has the included traces in a list of their own, for every principal. Their bound is the start of the retained history, whatever the selector's other members are.
+- **Cost.** `ExpiredScope` gains two components, and can have 2,000 trace ids. It is sent in directives, and is not stored. A `from` no longer lets the effects of included traces execute.
+- **Left open.** Each list is ignored if it has over 1,000 ids.
+- **Tests.** In `ExpiredTraceTest`: `includedTraceOfAnotherPrincipalCancelsTheEffect`, `includedTraceCancelsTheEffectInASelectorWithTraceIds`, `includedTraceCancelsTheEffectInASelectorThatEndsEarlier` and `includedTraceCancelsTheEffectInASelectorWithFrom`.

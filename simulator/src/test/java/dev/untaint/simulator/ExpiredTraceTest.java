@@ -24,6 +24,7 @@ class ExpiredTraceTest {
     private final Scenario scenario = new Scenario(RETENTION_MILLIS);
     private final TraceId traceId = createExpiredRequest();
     private long maxToMillis = Long.MAX_VALUE;
+    private boolean hasExplicitFrom;
 
     @Test
     void selectorWithoutAPrincipalCancelsTheEffect() {
@@ -52,7 +53,6 @@ class ExpiredTraceTest {
     }
 
     @Test
-    @ExpectedFailure(message = "the executed effects")
     void includedTraceCancelsTheEffectInASelectorWithTraceIds() {
         assertThat(repairAndCountDeliveries(USER, List.of(new TraceId(-1, 0)), traceId))
                 .as("the executed effects")
@@ -73,13 +73,33 @@ class ExpiredTraceTest {
     }
 
     @Test
-    @ExpectedFailure(message = "the executed effects")
     void includedTraceCancelsTheEffectInASelectorThatEndsEarlier() {
         maxToMillis = 1;
 
         assertThat(repairAndCountDeliveries(USER, null, traceId))
                 .as("the executed effects")
                 .isZero();
+    }
+
+    @Test
+    void includedTraceCancelsTheEffectInASelectorWithFrom() {
+        hasExplicitFrom = true;
+
+        assertThat(repairAndCountDeliveries(USER, null, traceId)).isZero();
+    }
+
+    @Test
+    void fromKeepsThePrincipalsEffectDespiteAnotherIncludedTrace() {
+        hasExplicitFrom = true;
+
+        assertThat(repairAndCountDeliveries(FORGER, null, new TraceId(-1, 0))).isOne();
+    }
+
+    @Test
+    void earlierToKeepsThePrincipalsEffectDespiteAnotherIncludedTrace() {
+        maxToMillis = 1;
+
+        assertThat(repairAndCountDeliveries(FORGER, null, new TraceId(-1, 0))).isOne();
     }
 
     private TraceId createExpiredRequest() {
@@ -109,7 +129,7 @@ class ExpiredTraceTest {
                                     : new Inclusion(new long[0], List.of(includedId), nowMillis);
                             return new Selector(
                                     principal,
-                                    fromMillis,
+                                    hasExplicitFrom ? fromMillis + 1_000 : fromMillis,
                                     Math.min(nowMillis, maxToMillis),
                                     null,
                                     traceIds,

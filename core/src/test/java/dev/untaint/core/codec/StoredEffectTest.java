@@ -18,8 +18,15 @@ class StoredEffectTest {
         StoredEffect effect = StoredEffect.CODEC.decode(encoded);
 
         assertThat(StoredEffect.CODEC.encode(effect)).isEqualTo(encoded);
-        assertThat(new ExpiredScope(1, Long.MAX_VALUE, null, List.of(TraceId.NONE), null)
-                        .matchesTerms(effect.principal(), effect.traceId()))
+        assertThat(new ExpiredScope(
+                                1,
+                                Long.MAX_VALUE,
+                                null,
+                                List.of(TraceId.NONE),
+                                null,
+                                List.of(TraceId.NONE),
+                                Long.MAX_VALUE)
+                        .matchesRequest(0, effect.principal(), effect.traceId()))
                 .isFalse();
     }
 }

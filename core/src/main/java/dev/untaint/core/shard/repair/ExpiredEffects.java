@@ -46,8 +46,7 @@ final class ExpiredEffects {
 
     boolean matchesEffect(StoredEffect effect) {
         return scope != null
-                && scope.matchesTerms(effect.principal(), effect.traceId())
-                && Ids.getTimeMillis(effect.requestId()) < scope.beforeMillis()
+                && scope.matchesRequest(Ids.getTimeMillis(effect.requestId()), effect.principal(), effect.traceId())
                 && Ids.getTimeMillis(effect.emit().effectId()) <= commit.selectorEndMillis();
     }
 
