@@ -126,7 +126,8 @@ class ResubmissionOrderTest extends ResubmissionTestBase {
                                 sent.senderId(),
                                 sent.childId(),
                                 sent.delayMillis() + extraMillis,
-                                sent.replacesStarted()))
+                                sent.replacesStarted(),
+                                sent.replacedIds()))
                         .toList(),
                 tracked.conflictedIds());
     }
@@ -156,7 +157,6 @@ class ResubmissionOrderTest extends ResubmissionTestBase {
     }
 
     @Test
-    @ExpectedFailure(message = "the duration of the resubmission")
     void waitsForNoDelayedReceiptOfATransfer() {
         scenario.runCommand(USER, B, add(1_000));
         var receipt =
@@ -210,6 +210,35 @@ class ResubmissionOrderTest extends ResubmissionTestBase {
         scenario.runCommand(USER, B, add(10));
         Program credit = createCommand(B, new Instruction.Sleep(100), add(100));
         runTainted(A, delayMillis < 0 ? call(credit) : new Instruction.Send(credit, delayMillis));
+        scenario.runFor(2_000);
+        runPurchase(70, 1);
+        repairAndResubmit(FORGER);
+
+        scenario.assertPromisesHold();
+        assertValue(B, 40);
+    }
+
+    @Test
+    void runsAPurchaseAfterTheCreditThatADelayedChildSends() {
+        var credit = new Instruction.Send(createCommand(B, add(100)), 0);
+
+        assertPurchaseFollowsCredit(new Instruction.Send(createCommand(A, credit), 1_500));
+    }
+
+    /** Only the new run sends the credit, and the first run's child adds 1. */
+    @Test
+    void runsAPurchaseAfterADelayedCreditWithoutACounterpart() {
+        scenario.runCommand(FORGER, B, new Instruction.Add("bonus", -1));
+        var credit = new Instruction.Send(createCommand(B, add(99)), 1_000);
+        Program deposit = createCommand(B, add(1), new Instruction.AtLeast("bonus", 0, true), credit);
+
+        assertPurchaseFollowsCredit(
+                new Instruction.Send(deposit, 0), new Instruction.Send(createCommand(A, add(1)), 1_500));
+    }
+
+    private void assertPurchaseFollowsCredit(Instruction... sends) {
+        scenario.runCommand(USER, B, add(10));
+        runTainted(new ServiceKey("s1", "transfer"), sends);
         scenario.runFor(2_000);
         runPurchase(70, 1);
         repairAndResubmit(FORGER);
