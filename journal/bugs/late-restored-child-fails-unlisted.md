@@ -13,4 +13,7 @@
 **Test.** `LateRestoredChildTest.listsAChildThatFailsAfterTheRetention`.
 
 **Open.** In another model-written test, a child with a delay of 20 s failed unlisted, after a resubmission in the last 20 s of the retention. The records expire by the original's age, not by the delay.
-No fix was attempted. `listsAChildWithAShortDelayThatFailsAfterTheRetention` is expected to fail.
+`listsAChildWithAShortDelayThatFailsAfterTheRetention` is expected to fail.
+
+**Failed attempt.** The outbox listed each failed delayed child that was due at least 30 s after the original's start. That test then passed, but the condition holds in almost every resubmission.
+In a simulated one, 40 s after the original and with a long retention, a child with a delay of 2 s was listed as interrupted, which violated `ResumptionInvariant`. Each such entry would raise an alert, and ask the operator to complete work that a retry also repeats.
