@@ -12,8 +12,8 @@ That also covers a running or paused resubmission, and a stream that has moved. 
 **Cost.** Requests that never ran are skipped too. After a loss of group 0, that applies to the first resubmission of any repair that committed before it, since an earlier one may be lost.
 A resubmission that an earlier release started counts as preceding every loss. Three records gain a component, and `SkipReason` a constant.
 
-**Remains.** The API's counts are still the saved ones. If the restored log has the step that sends the request, but not its result, the outbox runs it again: a transfer debits 10 and credits 20, and its result is `completed`.
-The documented exception for child requests does not cover that, since the original can be a client's request. No fix was attempted for either.
+**Remains.** The API's counts are still the saved ones. No fix was attempted.
+A request whose start survives has [its own fix](started-resubmission-runs-twice-after-accept-loss.md).
 
 **Test.** `LostResubmissionTest`, `AcceptLossTest.resubmissionThatPrecedesALossNeedsFollowUp`.
-`LostResubmissionTest.runsRequestOnceIfOnlyItsSendingStepSurvives` and `AcceptLossTest.resubmissionStatusOmitsALostResult` are expected to fail.
+`AcceptLossTest.resubmissionStatusOmitsALostResult` is expected to fail.

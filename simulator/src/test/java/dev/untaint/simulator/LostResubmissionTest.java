@@ -10,18 +10,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.StreamRecord;
-import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.Selector;
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.cluster.GroupBackup;
 import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.ServiceKey;
+import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A resubmission after an accepted loss. {@code A} is in log group 0, and {@code B} in group 1. */
 class LostResubmissionTest extends ResubmissionTestBase {
+    /** After this long, a callee has deleted the journal entry that deduplicates a repeated call. */
+    private static final long JOURNAL_CLEANUP_MILLIS = 10_000;
+
     /** A loss of group 0 also removes the metadata group's record of the resubmission. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
@@ -53,23 +57,44 @@ class LostResubmissionTest extends ResubmissionTestBase {
         assertValue(B, -10);
     }
 
-    @Test
-    @ExpectedFailure(message = "the credit after the loss.*but was: [^\\n]*20")
-    void runsRequestOnceIfOnlyItsSendingStepSurvives() {
-        runTainted(B, add(-10), call(Program.createCommand(A, add(10))));
+    /** The restored log has the step that sends the request, and with {@code hasDebit} also its first step. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "0, true", "1, false", "1, true"})
+    void interruptsRequestIfOnlyItsStartSurvives(int group, boolean hasDebit) {
+        ServiceKey caller = group == 0 ? A : B;
+        ServiceKey callee = group == 0 ? B : A;
+        long originalId = runTainted(caller, add(-10), call(Program.createCommand(callee, add(10))));
         runRepair(now -> new Selector(FORGER, 0, now, null, null));
         startResubmission();
         scenario.waitUntil(
-                "the sending step is durable",
-                () -> scenario.listDurableRecords(B, StreamRecord.Step.class).stream()
-                        .anyMatch(step -> step.callPath().equals(Rerun.SENDER_PATH)));
-        GroupBackup backup = GroupBackup.create(scenario.getCluster(), 1);
+                "the last surviving step is durable",
+                () -> listRerunSteps(caller).stream()
+                        .anyMatch(step -> !hasDebit || !step.callPath().equals(Rerun.SENDER_PATH)));
+        long requestId = Objects.requireNonNull(
+                        listRerunSteps(caller).getFirst().request().rerun())
+                .requestId();
+        GroupBackup backup = GroupBackup.create(scenario.getCluster(), group);
         waitForResubmissions();
-        assertValue(A, 10);
+        assertValue(callee, 10);
+        scenario.runFor(JOURNAL_CLEANUP_MILLIS);
 
         scenario.restoreAndAcceptLoss(backup);
+        resubmitNow();
 
-        assertThat(scenario.readField(A)).as("the credit after the loss").isEqualTo(new Value.Int(10));
+        assertValue(callee, 10);
+        assertThat(getResult(originalId)).isEqualTo("OUTCOME_UNKNOWN");
+
+        runRepair(now -> new Selector(null, 0, now, new long[] {requestId}, null));
+        scenario.getSimulation().getAdministrator().submitAfter(0, new MetadataCommand.Resubmit(2, 500, true, true));
+        waitForResubmissions();
+        assertValue(caller, -10);
+        assertValue(callee, 10);
+    }
+
+    private List<StreamRecord.Step> listRerunSteps(ServiceKey key) {
+        return scenario.listDurableRecords(key, StreamRecord.Step.class).stream()
+                .filter(step -> step.request().rerun() != null)
+                .toList();
     }
 
     private GroupBackup repairAndCreateBackup(int group) {

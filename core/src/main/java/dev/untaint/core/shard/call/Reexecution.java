@@ -114,6 +114,10 @@ final class Reexecution {
         StreamRecord.Step last = readRecord(recordCount - 1);
         if (last != null) {
             call.transcript.stepIndex = last.details().stepIndex();
+            if (parts.resumption.mayHaveLostSteps(call)) {
+                stop(Resumption.LOST_STEPS_REASON);
+                return;
+            }
             StreamRecord.Step first = readRecord(0);
             if (first != null) {
                 long seed =

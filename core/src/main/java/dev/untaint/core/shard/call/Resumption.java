@@ -30,6 +30,8 @@ import org.slf4j.LoggerFactory;
  * lease, a split, a containment and a repair apply to it as to any step. Owner thread only.
  */
 public final class Resumption {
+    static final String LOST_STEPS_REASON = "may have run further steps before an accepted loss";
+
     private static final Logger LOG = LoggerFactory.getLogger(Resumption.class);
 
     /** Takes the place of a handler that cannot go on. */
@@ -112,6 +114,9 @@ public final class Resumption {
                     Outcome.OUTCOME_UNKNOWN,
                     "it has started, and has no record to resume from."
                             + " If an earlier attempt has stopped it, that process has logged why");
+        } else if (mayHaveLostSteps(call)) {
+            attempt.stopped = true;
+            call.execution = new StoppedExecution(Outcome.OUTCOME_UNKNOWN, "it " + LOST_STEPS_REASON);
         } else if (error != null && call.isInChildRequest()) {
             parts.runner.abort(call, Outcome.UNAVAILABLE, error);
         } else if (error != null) {
@@ -119,6 +124,16 @@ public final class Resumption {
             call.execution = new StoppedExecution(Outcome.INVALID_REQUEST, error);
         }
         return !call.hasEnded();
+    }
+
+    /**
+     * Returns whether {@code call} is the root of a resubmitted request that was sent before an accepted loss. Its
+     * callees in other log groups may have run and deleted their journal entries, so its calls must not be repeated.
+     */
+    boolean mayHaveLostSteps(Call call) {
+        return call.isRoot()
+                && call.request.isResubmitted()
+                && Ids.getTimeMillis(call.request.id()) <= context.lossMillis;
     }
 
     private boolean adoptEntry(Call call, Attempt attempt, CallJournal.Entry entry) {
