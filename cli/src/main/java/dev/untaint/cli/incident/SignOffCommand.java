@@ -24,7 +24,8 @@ final class SignOffCommand implements Callable<Integer> {
             boolean all,
             @Nullable Long reviewedTotal,
             @Nullable Long reviewedOpen,
-            @Nullable Long reviewedDigest) {}
+            @Nullable Long reviewedDigest,
+            @Nullable Long reviewedRepeated) {}
 
     @Mixin
     ConnectionOptions options;
@@ -62,6 +63,12 @@ final class SignOffCommand implements Callable<Integer> {
             description = "The digest that `repair worklist` showed. It detects a reopened effect at equal counts.")
     @Nullable Long reviewedDigest;
 
+    @Option(
+            names = "--reviewed-repeated",
+            paramLabel = "N",
+            description = "How many of the --effect-id effects `repair worklist` showed as repeated. Default: 0.")
+    @Nullable Long reviewedRepeated;
+
     @Option(names = "--note", required = true, paramLabel = "TEXT", description = "What was done about them.")
     String note = "";
 
@@ -97,7 +104,8 @@ final class SignOffCommand implements Callable<Integer> {
                             all,
                             reviewedTotal,
                             reviewedOpen,
-                            reviewedDigest));
+                            reviewedDigest,
+                            reviewedRepeated));
             if (options.json) {
                 options.printJson(summary);
             } else {

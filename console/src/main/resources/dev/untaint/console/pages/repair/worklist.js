@@ -125,7 +125,8 @@ export function renderWorklistTab(context) {
   }
 
   /** @param {Api.WorklistItem} item */
-  function createItemButton({ effect_id: effectId, sign_off: signOff, open, undone_by_repair: undoingRepairId }) {
+  function createItemButton(item) {
+    const { effect_id: effectId, sign_off: signOff, open, repeated, undone_by_repair: undoingRepairId } = item;
     if (!open && signOff === null)
       return renderMuted(
         undoingRepairId
@@ -134,9 +135,9 @@ export function renderWorklistTab(context) {
       );
     if (!context.isOperator) return open && createBadge("open");
     const subject = `effect ${effectId}`;
+    const scope = { effect_ids: [effectId], ...(repeated && { reviewed_repeated: 1 }) };
     /** @param {string} title @param {string} confirmLabel */
-    const confirmNote = (title, confirmLabel) =>
-      openConfirmation(createConfirmation({ effect_ids: [effectId] }, title, confirmLabel));
+    const confirmNote = (title, confirmLabel) => openConfirmation(createConfirmation(scope, title, confirmLabel));
     return signOff === null || open
       ? createButton("Sign off", () => confirmNote("Sign off 1 effect?", "Sign off"), { subject })
       : createButton("Add note", () => confirmNote(`Add a note to ${subject}?`, "Add the note"), {

@@ -8,7 +8,6 @@ import dev.untaint.core.report.block.ReportRow;
 import dev.untaint.core.report.worklist.EffectIdStorage.IdSet;
 import dev.untaint.core.trace.collection.RequestSet;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -31,6 +30,9 @@ import java.util.stream.Stream;
  * The first row of a withheld effect always does until it is signed off.
  */
 public final class WorklistView {
+    /** Limits {@link SignOff#repeatedIds} to 512 KiB. */
+    static final int MAX_REPEATED_IDS = 65_536;
+
     private final Map<Category, IdSet> idsByCategory;
     private final IdSet suspendedIds;
     private final Long2ObjectOpenHashMap<List<Entry>> entriesById = new Long2ObjectOpenHashMap<>();
@@ -50,7 +52,14 @@ public final class WorklistView {
 
     /** {@code index} is the order of the sign-offs in the log. */
     private record Entry(
-            int index, SignOff signOff, boolean includesSigned, LongSet omittedIds, LongPredicate closesReopened) {}
+            int index, Review review, boolean includesSigned, LongSet omittedIds, LongPredicate closesReopened) {}
+
+    /** A sign-off, with a lookup in its {@link SignOff#repeatedIds}. */
+    private record Review(SignOff signOff, LongPredicate wasRepeated) {
+        boolean precedesRepetition(long effectId, long timeMillis) {
+            return signOff.timeMillis() < timeMillis || !wasRepeated.test(effectId);
+        }
+    }
 
     WorklistView(
             Map<Category, IdSet> idsByCategory,
@@ -64,14 +73,15 @@ public final class WorklistView {
         this.suspendedIds = suspendedIds;
         for (int index = 0; index < signOffs.size(); index++) {
             SignOff signOff = signOffs.get(index);
-            addEntries(signOff.effectIds(), new Entry(index, signOff, true, LongSet.of(), _ -> true));
+            Review review = createReview(signOff);
+            addEntries(signOff.effectIds(), new Entry(index, review, true, LongSet.of(), _ -> true));
             for (SignOff.CategorySize signed : signOff.categories()) {
                 LongPredicate closesReopened = signed.reopenedIds() == null
                         ? repetitions::isRepeated
                         : new LongOpenHashSet(signed.reopenedIds())::contains;
                 Entry entry = new Entry(
                         index,
-                        signOff,
+                        review,
                         signed.includesSigned(),
                         new LongOpenHashSet(signed.omittedIds()),
                         closesReopened);
@@ -102,6 +112,30 @@ public final class WorklistView {
         }
     }
 
+    private Review createReview(SignOff signOff) {
+        long[] repeatedIds = signOff.repeatedIds();
+        if (repeatedIds == null) {
+            return new Review(signOff, _ -> true);
+        }
+        LongSet resolvedIds = LongOpenHashSet.toSet(Arrays.stream(repeatedIds).map(repetitions::resolveAlias));
+        return new Review(signOff, resolvedIds::contains);
+    }
+
+    /** Returns the new {@code signOff} with its {@link SignOff#repeatedIds} in this view. */
+    public SignOff addRepeatedIds(SignOff signOff) {
+        LongSet listedIds = LongOpenHashSet.toSet(signOff.streamListedIds());
+        LongPredicate isClosedByCategory = id -> signOff.categories().stream()
+                .map(SignOff.CategorySize::category)
+                .anyMatch(category ->
+                        Objects.requireNonNull(idsByCategory.get(category)).contains(id) && isOpen(id, category));
+        long[] repeatedIds = repetitions
+                .streamRepeatedIds()
+                .filter(id -> listedIds.contains(id) || isClosedByCategory.test(id))
+                .limit(MAX_REPEATED_IDS + 1L)
+                .toArray();
+        return repeatedIds.length > MAX_REPEATED_IDS ? signOff : signOff.withRepeatedIds(repeatedIds);
+    }
+
     /**
      * Returns whether {@code ids} has more effects than were open or closed at {@code signed}, as after an accepted
      * loss. Nothing says which ones are new, so it then covers none. Only the earlier sign-offs must have been added.
@@ -127,20 +161,19 @@ public final class WorklistView {
 
     /** {@code signOffs} are of another worklist. There the effects are in categories whose sign-offs list them. */
     private RequestSet findSignedBeforeRepetition(List<SignOff> signOffs, LongPredicate effectFilter) {
-        var firstMillisById = new Long2LongOpenHashMap();
+        var reviewsById = new Long2ObjectOpenHashMap<List<Review>>();
         for (SignOff signOff : signOffs) {
-            Stream.concat(
-                            Stream.of(signOff.effectIds()),
-                            signOff.categories().stream().map(SignOff.CategorySize::effectIds))
-                    .flatMapToLong(Arrays::stream)
+            List<Review> reviews = List.of(createReview(signOff));
+            signOff.streamListedIds()
                     .map(repetitions::resolveAlias)
                     .filter(effectFilter)
-                    .forEach(effectId -> firstMillisById.mergeLong(effectId, signOff.timeMillis(), Math::min));
+                    .forEach(effectId -> reviewsById.merge(effectId, reviews, WorklistView::concatLists));
         }
         var signedIds = new RequestSet();
-        if (!firstMillisById.isEmpty()) {
+        if (!reviewsById.isEmpty()) {
             repetitions.forEachRepetition((effectId, timeMillis) -> {
-                if (firstMillisById.getOrDefault(effectId, Long.MAX_VALUE) < timeMillis) {
+                if (reviewsById.getOrDefault(effectId, List.of()).stream()
+                        .anyMatch(review -> review.precedesRepetition(effectId, timeMillis))) {
                     signedIds.add(effectId);
                 }
             });
@@ -165,15 +198,17 @@ public final class WorklistView {
             if (isReversalCategory(category, ids)
                     && ids.contains(effectId)
                     && !isSuperseded(effectId, category)
-                    && listSignOffs(effectId, category, false).stream()
-                                    .mapToLong(SignOff::timeMillis)
-                                    .max()
-                                    .orElse(Long.MAX_VALUE)
-                            < timeMillis) {
+                    && isSignedOnlyBefore(effectId, category, timeMillis)) {
                 reopenedIds.add(effectId);
                 reopenedCounts.merge(category, 1, Integer::sum);
             }
         });
+    }
+
+    private boolean isSignedOnlyBefore(long effectId, Category category, long timeMillis) {
+        List<Review> reviews = listReviews(effectId, category, false);
+        return !reviews.isEmpty()
+                && reviews.stream().allMatch(review -> review.precedesRepetition(effectId, timeMillis));
     }
 
     private Stream<Entry> streamEntries(long effectId, Category category) {
@@ -200,12 +235,12 @@ public final class WorklistView {
     private void addEntries(long[] effectIds, Entry entry) {
         List<Entry> entries = List.of(entry);
         for (long effectId : effectIds) {
-            entriesById.merge(
-                    repetitions.resolveAlias(effectId),
-                    entries,
-                    (earlier, _) ->
-                            Stream.concat(earlier.stream(), Stream.of(entry)).toList());
+            entriesById.merge(repetitions.resolveAlias(effectId), entries, WorklistView::concatLists);
         }
+    }
+
+    private static <T> List<T> concatLists(List<T> first, List<T> second) {
+        return Stream.concat(first.stream(), second.stream()).toList();
     }
 
     public Worklist.Summary createSummary() {
@@ -269,6 +304,19 @@ public final class WorklistView {
                 .toArray();
     }
 
+    /**
+     * Returns whether a sign-off of {@code effectIds} may close a repeated effect that its signer saw as not repeated.
+     *
+     * @param reviewedRepeatedCount how many of {@code effectIds} the signer saw as repeated
+     */
+    public boolean hasUnreviewedRepetition(long[] effectIds, long reviewedRepeatedCount) {
+        long[] repeatedIds = Arrays.stream(effectIds).filter(this::isRepeated).toArray();
+        return repeatedIds.length != reviewedRepeatedCount
+                && idsByCategory.entrySet().stream()
+                        .anyMatch(entry -> Arrays.stream(repeatedIds)
+                                .anyMatch(id -> entry.getValue().contains(id) && isOpen(id, entry.getKey())));
+    }
+
     public boolean isOpen(long effectId, Category category) {
         return reopenedIds.contains(effectId)
                 || (!suspendedIds.contains(effectId)
@@ -288,22 +336,24 @@ public final class WorklistView {
 
     /** Returns the sign-offs of an effect, oldest first. */
     public List<SignOff> listSignOffs(long effectId, Category category) {
-        return listSignOffs(effectId, category, true);
+        return listReviews(effectId, category, true).stream()
+                .map(Review::signOff)
+                .toList();
     }
 
     /** With {@code includesNotes}, also those of a category that have only added their note to the closed row. */
-    private List<SignOff> listSignOffs(long effectId, Category category, boolean includesNotes) {
-        List<SignOff> signOffs = new ArrayList<>();
+    private List<Review> listReviews(long effectId, Category category, boolean includesNotes) {
+        List<Review> reviews = new ArrayList<>();
         streamEntries(effectId, category)
                 .sorted(Comparator.comparingInt(Entry::index))
                 .forEachOrdered(entry -> {
                     if ((includesNotes && entry.includesSigned)
-                            || signOffs.isEmpty()
+                            || reviews.isEmpty()
                             || entry.closesReopened.test(effectId)) {
-                        signOffs.add(entry.signOff);
+                        reviews.add(entry.review);
                     }
                 });
-        return signOffs;
+        return reviews;
     }
 
     private int countOpen(Category category, IdSet ids) {

@@ -204,6 +204,93 @@ class WorklistViewTest {
                 .isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "irreversible, false",
+        "irreversible, true",
+        "unknown, false",
+        "undone_effect, false",
+        "undone_effect, true"
+    })
+    void repetitionThatTheSignedViewLackedReopensItsRow(String status, boolean isById) {
+        var category = new SignOff.Category("ledger", "payout", status);
+        Worklist worklist = createTwoRowWorklist(category);
+        worklist.getRepetitions().addRepetition(createId(1), 21);
+        List<SignOff> signOffs = new ArrayList<>();
+        Runnable signOffRows = () -> signOffs.add(
+                isById
+                        ? createIdSignOff(worklist, createId(1), createId(2))
+                        : createCategorySignOff(worklist, signOffs, 30, false));
+        signOffRows.run();
+        worklist.getRepetitions().addRepetition(createId(2), 20);
+
+        WorklistView view = worklist.createView(signOffs, List.of(), _ -> List.of());
+        assertThat(view.isOpen(createId(1), category)).isFalse();
+        assertThat(view.isOpen(createId(2), category)).isTrue();
+        assertThat(view.createSummary().open()).isOne();
+
+        signOffRows.run();
+        view = worklist.createView(signOffs, List.of(), _ -> List.of());
+        assertThat(view.createSummary().open()).isZero();
+    }
+
+    @Test
+    void signOffOfAStaleLaterWorklistReopensOnlyItsRow() {
+        var executed = new SignOff.Category("ledger", "payout", "irreversible");
+        var undone = new SignOff.Category("ledger", "payout", Worklist.UNDONE_STATUS);
+        Worklist earlier = createTwoRowWorklist(executed);
+        Worklist later = createTwoRowWorklist(undone);
+        earlier.getRepetitions().addUndoneRepetition(createId(1), 1, 2);
+        List<SignOff> signOffs = List.of(createIdSignOff(later, createId(1)));
+        earlier.getRepetitions().addRepetition(createId(1), 20);
+        later.getRepetitions().addRepetition(createId(1), 20);
+
+        assertThat(later.createView(signOffs, List.of(), _ -> List.of()).isOpen(createId(1), undone))
+                .isTrue();
+        assertThat(earlier.createView(List.of(), signOffs, _ -> List.of()).isOpen(createId(1), executed))
+                .isFalse();
+    }
+
+    @Test
+    @ExpectedFailure(message = "whether the repeated effect is open")
+    void repetitionReopensItsRowAfterASignOffOfManyRepeatedEffects() {
+        var executed = new SignOff.Category("ledger", "payout", "irreversible");
+        Worklist worklist = createWorklist(new MemoryBudget(64 << 20));
+        for (int index = 1; index <= WorklistView.MAX_REPEATED_IDS + 1; index++) {
+            worklist.addEffect(executed, createId(index));
+            worklist.getRepetitions().addRepetition(createId(index), 10);
+        }
+        long lastId = createId(WorklistView.MAX_REPEATED_IDS + 2);
+        worklist.addEffect(executed, lastId);
+        SignOff signOff = createCategorySignOff(worklist, List.of(), 30, false);
+        worklist.getRepetitions().addRepetition(lastId, 20);
+
+        assertThat(worklist.createView(List.of(signOff), List.of(), _ -> List.of())
+                        .isOpen(lastId, executed))
+                .as("whether the repeated effect is open")
+                .isTrue();
+    }
+
+    @Test
+    void signOffByIdMustConfirmItsOpenRepeatedEffects() {
+        Worklist worklist = createTwoRowWorklist(new SignOff.Category("ledger", "payout", "irreversible"));
+        worklist.getRepetitions().addRepetition(createId(1), 20);
+        long[] effectIds = {createId(1), createId(2)};
+
+        WorklistView view = worklist.createView(List.of(), List.of(), _ -> List.of());
+        assertThat(view.hasUnreviewedRepetition(effectIds, 0)).isTrue();
+        assertThat(view.hasUnreviewedRepetition(effectIds, 1)).isFalse();
+        assertThat(view.hasUnreviewedRepetition(new long[] {createId(2)}, 0)).isFalse();
+
+        view = worklist.createView(List.of(createIdSignOff(worklist, createId(1))), List.of(), _ -> List.of());
+        assertThat(view.hasUnreviewedRepetition(effectIds, 0)).isFalse();
+    }
+
+    private static SignOff createIdSignOff(Worklist worklist, long... effectIds) {
+        return worklist.createView(List.of(), List.of(), _ -> List.of())
+                .addRepeatedIds(new SignOff(1, "alice", 30, "handled", effectIds, List.of()));
+    }
+
     private static Worklist createTwoRowWorklist(SignOff.Category category) {
         Worklist worklist = createWorklist(new MemoryBudget(1 << 20));
         for (int index = 1; index <= 2; index++) {
@@ -221,7 +308,7 @@ class WorklistViewTest {
         WorklistView view = worklist.createView(earlier, List.of(), _ -> List.of());
         SignOff.CategorySize selected =
                 view.selectEffects(view.createSummary().categories().getFirst(), includesSigned);
-        return new SignOff(1, "alice", timeMillis, "handled", new long[0], List.of(selected));
+        return view.addRepeatedIds(new SignOff(1, "alice", timeMillis, "handled", new long[0], List.of(selected)));
     }
 
     private static Worklist createWorklist(MemoryBudget budget) {

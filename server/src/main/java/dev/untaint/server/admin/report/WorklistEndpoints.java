@@ -46,7 +46,10 @@ public final class WorklistEndpoints {
     private static final int MAX_NOTE_LENGTH = 1_000;
     private static final int MAX_NAMED_IDS = 10;
 
-    /** Each {@code reviewed} member is the sum over the chosen categories, as the signer saw them. */
+    /**
+     * {@code reviewedRepeated} is how many of {@code effectIds} the signer saw as repeated. Each other {@code reviewed}
+     * member is the sum over the chosen categories, as the signer saw them.
+     */
     private record SignOffRequest(
             @Nullable String note,
             @Nullable List<String> effectIds,
@@ -56,7 +59,8 @@ public final class WorklistEndpoints {
             boolean all,
             @Nullable Long reviewedTotal,
             @Nullable Long reviewedOpen,
-            @Nullable Long reviewedDigest) {
+            @Nullable Long reviewedDigest,
+            @Nullable Long reviewedRepeated) {
         boolean matches(SignOff.Category category) {
             return (service == null || service.equals(category.service()))
                     && (type == null || type.equals(category.type()))
@@ -208,21 +212,36 @@ public final class WorklistEndpoints {
         // A client repeats a call whose response was lost, and that must add nothing.
         Predicate<SignOff> isSame =
                 other -> other.actor().equals(actor) && other.note().equals(note);
-        long[] effectIds = request.effectIds == null
+        long[] requestedIds = request.effectIds == null
                 ? new long[0]
-                : parseEffectIds(request.effectIds, worklist)
-                        .filter(id -> {
-                            SignOff.Category category = Objects.requireNonNull(worklist.findCategory(id));
-                            return view.isOpen(id, category)
-                                    || view.listSignOffs(id, category).stream().noneMatch(isSame);
-                        })
-                        .toArray();
+                : parseEffectIds(request.effectIds, worklist).toArray();
+        long reviewedRepeatedCount = Objects.requireNonNullElse(request.reviewedRepeated, 0L);
+        if (view.hasUnreviewedRepetition(requestedIds, reviewedRepeatedCount)) {
+            throw ApiException.createStaleReview(
+                    ("nothing is signed off: the number of repeated effects among these is %d, and"
+                                    + " reviewed_repeated (--reviewed-repeated) is %d. A restored request"
+                                    + " relies on a repeated effect: review the rows again, and execute it"
+                                    + " if you have reversed it")
+                            .formatted(
+                                    Arrays.stream(requestedIds)
+                                            .filter(view::isRepeated)
+                                            .count(),
+                                    reviewedRepeatedCount));
+        }
+        long[] effectIds = Arrays.stream(requestedIds)
+                .filter(id -> {
+                    SignOff.Category category = Objects.requireNonNull(worklist.findCategory(id));
+                    return view.isOpen(id, category)
+                            || view.listSignOffs(id, category).stream().noneMatch(isSame);
+                })
+                .toArray();
         List<SignOff.CategorySize> categories = request.effectIds == null
                 ? selectCategories(request, view, earlier.stream().filter(isSame))
                 : List.of();
         if (effectIds.length > 0 || !categories.isEmpty()) {
             long repairId = Parameters.getRepairId(context);
-            SignOff signOff = new SignOff(repairId, actor, local.getClusterTimeMillis(), note, effectIds, categories);
+            SignOff signOff = view.addRepeatedIds(
+                    new SignOff(repairId, actor, local.getClusterTimeMillis(), note, effectIds, categories));
             local.submit(
                     context,
                     "worklist.sign_off",
@@ -256,6 +275,9 @@ public final class WorklistEndpoints {
                 && (request.reviewedTotal != null || request.reviewedOpen != null || request.reviewedDigest != null)) {
             throw ApiException.createInvalid(
                     "reviewed_digest, reviewed_total and reviewed_open do not apply to effect_ids");
+        }
+        if (request.effectIds == null && request.reviewedRepeated != null) {
+            throw ApiException.createInvalid("reviewed_repeated applies only to effect_ids");
         }
         if (request.note == null || request.note.isBlank() || request.note.length() > MAX_NOTE_LENGTH) {
             throw ApiException.createInvalid("a sign-off needs a note of 1 to " + MAX_NOTE_LENGTH + " characters");
