@@ -396,7 +396,7 @@ class RepeatedEffectsTest {
         scenario.runCommand(USER, A, READ_FIRST, sendChild(B, DELAY_MILLIS, emitPayout("pay", 0)));
         incidents.runResubmission(incidents.runRepair(FIRST));
         scenario.runFor(1_000);
-        List<Object> cachedVersion = getWorklistVersion();
+        List<Object> cachedVersion = incidents.getWorklistVersion();
         assertThat(incidents.listWorklistPayloads()).isEmpty();
         scenario.waitUntil(
                 "the effect is withheld",
@@ -408,7 +408,7 @@ class RepeatedEffectsTest {
         }
         scenario.runFor(DELAY_MILLIS);
 
-        assertThat(getWorklistVersion()).isNotEqualTo(cachedVersion);
+        assertThat(incidents.getWorklistVersion()).isNotEqualTo(cachedVersion);
     }
 
     @Test
@@ -416,22 +416,14 @@ class RepeatedEffectsTest {
         Program program = Program.createCommand(
                 A, callKey(B, requireFlag(FIRST), emitPayout("500", 0)), SLEEP, callKey(B, emitPayout("80", 0)));
         incidents.abortRun(program, FIRST);
-        List<Object> cachedVersion = getWorklistVersion();
+        List<Object> cachedVersion = incidents.getWorklistVersion();
         scenario.runCommand(USER, B, emitPayout("unrelated", 0));
         scenario.runFor(1_000);
-        assertThat(getWorklistVersion()).isEqualTo(cachedVersion);
+        assertThat(incidents.getWorklistVersion()).isEqualTo(cachedVersion);
 
         incidents.completeRun(program);
         scenario.runFor(1_000);
-        assertThat(getWorklistVersion()).isNotEqualTo(cachedVersion);
-    }
-
-    private List<Object> getWorklistVersion() {
-        return scenario.getCluster().getMetadataNodes().stream()
-                .flatMap(node -> Stream.ofNullable(node.getCoordinator().findPolicyControl()))
-                .findFirst()
-                .orElseThrow()
-                .getWorklistVersion(1);
+        assertThat(incidents.getWorklistVersion()).isNotEqualTo(cachedVersion);
     }
 
     private void selectAmount(String principal, String amount) {
