@@ -49,10 +49,29 @@ public final class Main {
     /** An attacker can choose their values. */
     private static final Set<String> VERBATIM_OPTIONS = Set.of("--principal", "--field");
 
+    private static final int REPLACEMENT_CHARACTER = 0xFFFD;
+
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments));
+        if (hasUndecodedArgument(arguments)) {
+            System.err.println(
+                    "untaint: the locale's charset cannot decode an argument; set LC_ALL to an installed UTF-8 locale");
+            System.exit(CommandLine.ExitCode.USAGE);
+        }
+        int exitStatus = createCommandLine().execute(arguments);
+        // A PrintStream reports an IOException only through checkError.
+        if (System.out.checkError()) {
+            System.err.println("untaint: cannot write to standard output; the command may still have taken effect");
+            exitStatus = CommandLine.ExitCode.SOFTWARE;
+        }
+        System.exit(exitStatus);
+    }
+
+    /** The JVM substitutes U+FFFD for bytes outside the locale's charset. In UTF-8, a key may contain it. */
+    private static boolean hasUndecodedArgument(String[] arguments) {
+        return !"UTF-8".equals(System.getProperty("native.encoding"))
+                && String.join("", arguments).indexOf(REPLACEMENT_CHARACTER) >= 0;
     }
 
     static CommandLine createCommandLine() {
