@@ -66,6 +66,10 @@ final class ClusterOptions {
             int storedCount = base.shardCounts().getOrDefault(service.name(), 1);
             shardCounts.put(service.name(), requireNonNullElse(shardCount, storedCount));
         }
+        if (existing != null) {
+            // The spec has the initial services. A later one needs add-service, which writes only the cluster file.
+            shardCounts.keySet().retainAll(existing.shardCounts().keySet());
+        }
         return new ClusterSpec(
                 name,
                 applicationSettings,
