@@ -13,8 +13,10 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -74,11 +76,16 @@ public final class LocalCluster {
 
     /** Like {@link #up()}, for the selected nodes only, such as those of one host. */
     public void up(Predicate<NodeConfig> selection) throws InterruptedException {
+        up(selection, new Readiness(clusterFile)::findError);
+    }
+
+    /** {@code probe} returns why a node is not ready. */
+    void up(Predicate<NodeConfig> selection, Function<NodeConfig, Optional<String>> probe) throws InterruptedException {
         List<ProcessHandle> started = new ArrayList<>();
         Optional<String> stopReason;
         try {
             stopReason =
-                    startAndAwait(clusterFile.nodes().stream().filter(selection).toList(), started);
+                    startAndAwait(clusterFile.nodes().stream().filter(selection).toList(), probe, started);
         } catch (RuntimeException | InterruptedException e) {
             killAll(started);
             throw e;
@@ -140,15 +147,16 @@ public final class LocalCluster {
     }
 
     /** Returns empty when all {@code nodes} serve, or else the reason of a log group that has stopped for a loss. */
-    private Optional<String> startAndAwait(List<NodeConfig> nodes, List<ProcessHandle> started)
+    private Optional<String> startAndAwait(
+            List<NodeConfig> nodes, Function<NodeConfig, Optional<String>> probe, List<ProcessHandle> started)
             throws InterruptedException {
         ClusterSpec spec = directory.readSpec();
-        Readiness readiness = new Readiness(clusterFile);
         // Log nodes wait for each other and shards wait for them, so they start first and all at once.
         Queue<NodeConfig> queued = new ArrayDeque<>(nodes.stream()
                 .sorted(Comparator.comparing(node -> !node.isLogNodeOrSpare()))
                 .toList());
         Map<NodeProcess, ProcessHandle> starting = new LinkedHashMap<>();
+        Map<NodeProcess, ProcessHandle> ready = new LinkedHashMap<>();
         Instant progressTime = Instant.now();
         while (!queued.isEmpty() || !starting.isEmpty()) {
             while (!queued.isEmpty()
@@ -162,9 +170,9 @@ public final class LocalCluster {
             Thread.sleep(POLL_INTERVAL);
             starting.forEach(LocalCluster::requireAlive);
             for (NodeProcess node : List.copyOf(starting.keySet())) {
-                Optional<String> error = readiness.findError(node.getNode());
+                Optional<String> error = probe.apply(node.getNode());
                 if (error.isEmpty()) {
-                    starting.remove(node);
+                    ready.put(node, Objects.requireNonNull(starting.remove(node)));
                     progressTime = Instant.now();
                 } else if (error.get().contains(LogIds.ACCEPT_LOSS_COMMAND)
                         && Instant.now().isAfter(progressTime.plus(STOPPED_GROUP_TIMEOUT))) {
@@ -175,6 +183,15 @@ public final class LocalCluster {
                 NodeProcess node = starting.keySet().iterator().next();
                 throw new LaunchException("node %s did not become ready within %d s; %s"
                         .formatted(node.getNode().name(), START_PROGRESS_TIMEOUT.toSeconds(), node.describeLogTail()));
+            }
+            if (queued.isEmpty() && starting.isEmpty()) {
+                // A log node is ready before the metadata group has checked it, and its group may have no shard.
+                ready.forEach((node, process) -> {
+                    if (node.getNode().isLogNodeOrSpare()
+                            && probe.apply(node.getNode()).orElse("").contains(LogIds.ACCEPT_LOSS_COMMAND)) {
+                        starting.put(node, process);
+                    }
+                });
             }
         }
         return Optional.empty();

@@ -1,0 +1,40 @@
+package dev.untaint.launcher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.config.NodeConfig;
+import dev.untaint.core.loss.LogIds;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LocalClusterTest {
+    @Test
+    void upWaitsForALogNodeThatReportsALossAfterItWasReady(@TempDir Path path) throws Exception {
+        ClusterDirectory directory = ClusterDirectory.create(
+                path, ClusterSpec.builder("script").service("s0", 1).build());
+        NodeConfig node = directory.readClusterFile().getNode("log-0-0");
+        Optional<String> lossError = Optional.of(LogIds.ACCEPT_LOSS_COMMAND);
+        Queue<Optional<String>> probeResults = new ArrayDeque<>(List.of(Optional.empty(), lossError, lossError));
+        List<String> command = new ArrayList<>(List.of("sh", "-c", "echo; read line"));
+        command.addAll(NodeCommand.getArguments(directory.getClusterFilePath(), node));
+        Process process = new ProcessBuilder(command).start();
+        try {
+            // The first output proves that /proc has the command line.
+            assertThat(process.getInputStream().read()).isEqualTo('\n');
+            NodeProcess.writePidFile(node, process.pid());
+
+            LocalCluster.open(path)
+                    .up(node::equals, _ -> probeResults.isEmpty() ? Optional.empty() : probeResults.remove());
+
+            assertThat(probeResults).isEmpty();
+        } finally {
+            process.destroyForcibly();
+        }
+    }
+}
