@@ -40,10 +40,16 @@ public final class ClusterGrowth implements AutoCloseable {
 
     /** New nodes take ports from {@code basePort}, or else after the highest one on their host. */
     public ClusterGrowth(ClusterDirectory directory, @Nullable Integer basePort, Consumer<Layout> onProgress) {
+        this(directory, new AdminClient(directory.readClusterFile()), basePort, onProgress);
+    }
+
+    /** Like the other constructor, but uses and closes {@code admin} instead of a client with the root token. */
+    public ClusterGrowth(
+            ClusterDirectory directory, AdminClient admin, @Nullable Integer basePort, Consumer<Layout> onProgress) {
         this.directory = directory;
         this.basePort = basePort;
         this.onProgress = onProgress;
-        admin = new AdminClient(directory.readClusterFile());
+        this.admin = admin;
     }
 
     /** Writes the next log group into the cluster file, with its replicas spread over {@code hosts}. */
@@ -239,6 +245,7 @@ public final class ClusterGrowth implements AutoCloseable {
     private List<NodeConfig> writeNodes(ClusterFile file, List<NodeConfig> nodes) {
         ClusterFile extended = file.withAddedNodes(nodes);
         if (isLocal(extended)) {
+            nodes.forEach(ClusterGrowth::requireNoData);
             nodes.forEach(Ports::requireFree);
             if (extended.settings().tlsEnabled()) {
                 CertificateIssuer.issueCertificates(extended, Instant.now());
@@ -246,6 +253,16 @@ public final class ClusterGrowth implements AutoCloseable {
         }
         extended.write(directory.getClusterFilePath());
         return nodes;
+    }
+
+    /** Data from before a restore would make the cluster report a loss, and adopt the abandoned layout. */
+    private static void requireNoData(NodeConfig node) {
+        String[] entries = node.dataDirectory().toFile().list((_, name) -> !name.equals("lost+found"));
+        require(
+                entries == null || entries.length == 0,
+                "the data directory %s of the new node %s is not empty; move its contents away first",
+                node.dataDirectory(),
+                node.name());
     }
 
     private void startLocalNodes(List<? extends NodeConfig> nodes) throws InterruptedException {

@@ -12,9 +12,12 @@ import java.io.RandomAccessFile;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * The operating system process of one node, found through its pid file and Linux's {@code /proc}. A pid counts only
@@ -23,6 +26,7 @@ import java.util.Optional;
  */
 final class NodeProcess {
     private static final int LOG_TAIL_BYTES = 2_000;
+    private static final Pattern CONFIG_OPTION = Pattern.compile("\0--config[=\0]([^\0]+)");
 
     private final ClusterDirectory directory;
     private final NodeConfig node;
@@ -41,10 +45,24 @@ final class NodeProcess {
             long pid = Long.parseLong(Files.readString(node.pidFile()).strip());
             String commandLine = new String(Files.readAllBytes(Path.of("/proc/" + pid + "/cmdline")), UTF_8);
             String suffix = "\0" + String.join("\0", NodeCommand.getArguments(directory.getClusterFilePath(), node));
-            return commandLine.endsWith(suffix + "\0") ? ProcessHandle.of(pid) : Optional.empty();
-        } catch (IOException | NumberFormatException e) {
+            return commandLine.endsWith(suffix + "\0") || isNodeCommand(pid, commandLine)
+                    ? ProcessHandle.of(pid)
+                    : Optional.empty();
+        } catch (IOException | NumberFormatException | InvalidPathException e) {
             return Optional.empty();
         }
+    }
+
+    /** Returns whether {@code commandLine} is {@code untaint node} for this node, with any path to its cluster file. */
+    private boolean isNodeCommand(long pid, String commandLine) throws IOException {
+        Matcher configOption = CONFIG_OPTION.matcher(commandLine);
+        return commandLine.contains("\0node\0")
+                && commandLine.contains("\0" + node.name() + "\0")
+                && configOption.find()
+                && Path.of("/proc/" + pid + "/cwd")
+                        .resolve(configOption.group(1))
+                        .toRealPath()
+                        .equals(directory.getClusterFilePath().toRealPath());
     }
 
     /** Starts the node and returns its process, or throws if it is running. */

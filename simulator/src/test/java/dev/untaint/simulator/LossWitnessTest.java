@@ -93,6 +93,38 @@ class LossWitnessTest {
     }
 
     @Test
+    @ExpectedFailure(message = "the value written after the restore")
+    void staleDisksOfAnAddedGroupDisplaceNoLaterWrite() {
+        scenario.runCommand(USER, B, set(100));
+        GroupBackup old = GroupBackup.create(cluster, 0);
+        InMemoryStore oldStoreOfA = getStore(A).copy();
+        InMemoryStore oldStoreOfB = getStore(B).copy();
+        moveStreamToNewGroup();
+        scenario.runCommand(USER, B, set(500));
+        GroupBackup stale = GroupBackup.create(cluster, 1);
+        crashGroup(1);
+        old.restore();
+        restartShard(A, oldStoreOfA);
+        restartShard(B, oldStoreOfB);
+        scenario.waitUntilServing(B);
+        scenario.runCommand(USER, B, set(700));
+
+        stale.restore();
+        scenario.runFor(20_000);
+        if (hasGroupStopped(cluster)) {
+            old.acceptLoss();
+            scenario.runFor(20_000);
+            stale.acceptLoss();
+        }
+        scenario.runFor(20_000);
+        restartShard(B, getStore(B).copy());
+
+        assertThat(scenario.readField(B))
+                .as("the value written after the restore")
+                .isEqualTo(new Value.Int(700));
+    }
+
+    @Test
     void groupThatNeverStartedDelaysARestartOnlyBriefly() {
         scenario.runCommand(USER, B, set(100));
         cluster.startGroup();

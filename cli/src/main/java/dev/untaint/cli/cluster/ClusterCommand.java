@@ -83,12 +83,12 @@ public final class ClusterCommand extends GrowthCommands {
 
     @Command(name = "drain", description = "Moves all shards off a process, and returns when it has none.")
     void drainProcess(
-            @Mixin DirectoryOption directory,
+            @Mixin AdminOptions options,
             @Parameters(paramLabel = "NAME") String name,
             @Option(names = "--remove", description = "Then removes it from the cluster. Only for a joined process.")
                     boolean remove)
             throws InterruptedException {
-        try (AdminClient admin = directory.createAdminClient()) {
+        try (AdminClient admin = options.createAdminClient()) {
             admin.setProcessState(name, "draining");
             command.commandLine()
                     .getErr()
@@ -104,9 +104,9 @@ public final class ClusterCommand extends GrowthCommands {
     }
 
     @Command(name = "activate", description = "Lets a drained process get shards again.")
-    void activateProcess(@Mixin DirectoryOption directory, @Parameters(paramLabel = "NAME") String name)
+    void activateProcess(@Mixin AdminOptions options, @Parameters(paramLabel = "NAME") String name)
             throws InterruptedException {
-        try (AdminClient admin = directory.createAdminClient()) {
+        try (AdminClient admin = options.createAdminClient()) {
             admin.setProcessState(name, "active");
         }
         getOut().printf("%s is active.%n", name);

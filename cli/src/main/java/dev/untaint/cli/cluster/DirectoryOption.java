@@ -1,7 +1,5 @@
 package dev.untaint.cli.cluster;
 
-import dev.untaint.client.AdminClient;
-import dev.untaint.launcher.ClusterDirectory;
 import dev.untaint.launcher.LocalCluster;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
@@ -13,9 +11,5 @@ public final class DirectoryOption {
 
     public LocalCluster openCluster() {
         return LocalCluster.open(path);
-    }
-
-    public AdminClient createAdminClient() {
-        return new AdminClient(ClusterDirectory.open(path).readClusterFile());
     }
 }

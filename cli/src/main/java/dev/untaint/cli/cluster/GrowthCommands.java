@@ -35,11 +35,11 @@ abstract class GrowthCommands {
 
     @Command(name = "add-group", description = "Adds a log group to the running cluster.")
     void addGroup(
-            @Mixin DirectoryOption directory,
+            @Mixin AdminOptions options,
             @Option(names = "--host", split = ",", description = HOST_DESCRIPTION) @Nullable List<String> host,
             @Option(names = "--base-port", paramLabel = "P", description = PORT_DESCRIPTION) @Nullable Integer basePort)
             throws InterruptedException {
-        try (ClusterGrowth growth = openGrowth(directory, basePort)) {
+        try (ClusterGrowth growth = openGrowth(options, basePort)) {
             if (host == null) {
                 printTable(growth.addGroup());
             } else {
@@ -50,7 +50,7 @@ abstract class GrowthCommands {
 
     @Command(name = "add-shard", description = "Adds a shard to a service, with half the keys of one of its shards.")
     void addShard(
-            @Mixin DirectoryOption directory,
+            @Mixin AdminOptions options,
             @Parameters(paramLabel = "SERVICE") String service,
             @Option(names = "--group", paramLabel = "N", description = "Default: the log group with the fewest shards.")
                     @Nullable Integer group,
@@ -59,7 +59,7 @@ abstract class GrowthCommands {
             @Option(names = "--host", paramLabel = "HOST", description = HOST_DESCRIPTION) @Nullable String host,
             @Option(names = "--base-port", paramLabel = "P", description = PORT_DESCRIPTION) @Nullable Integer basePort)
             throws InterruptedException {
-        try (ClusterGrowth growth = openGrowth(directory, basePort)) {
+        try (ClusterGrowth growth = openGrowth(options, basePort)) {
             if (host == null) {
                 printTable(growth.addShard(service, group, source));
             } else {
@@ -73,7 +73,7 @@ abstract class GrowthCommands {
 
     @Command(name = "add-service", description = "Adds a service to the running cluster, or reinstates a retired one.")
     void addService(
-            @Mixin DirectoryOption directory,
+            @Mixin AdminOptions options,
             @Parameters(paramLabel = "SERVICE") String service,
             @Option(names = "--shards", paramLabel = "N", defaultValue = "2", description = "Default: 2.")
                     int shardCount,
@@ -86,7 +86,7 @@ abstract class GrowthCommands {
             @Option(names = "--base-port", paramLabel = "P", description = PORT_DESCRIPTION) @Nullable Integer basePort)
             throws InterruptedException {
         Map<String, String> applicationSettings = settings == null ? Map.of() : settings;
-        try (ClusterGrowth growth = openGrowth(directory, basePort)) {
+        try (ClusterGrowth growth = openGrowth(options, basePort)) {
             if (host == null) {
                 printTable(growth.addService(service, shardCount, applicationSettings));
             } else {
@@ -99,9 +99,9 @@ abstract class GrowthCommands {
     }
 
     @Command(name = "retire-service", description = "Makes a service refuse new calls. Its history stays repairable.")
-    void retireService(@Mixin DirectoryOption directory, @Parameters(paramLabel = "SERVICE") String service)
+    void retireService(@Mixin AdminOptions options, @Parameters(paramLabel = "SERVICE") String service)
             throws InterruptedException {
-        try (AdminClient admin = directory.createAdminClient()) {
+        try (AdminClient admin = options.createAdminClient()) {
             printTable(admin.setServiceRetired(service, true));
         }
         getOut().println("Repairs and reports still need one of its processes. Drain and stop the others.");
@@ -109,13 +109,13 @@ abstract class GrowthCommands {
 
     @Command(name = "move-stream", description = "Moves the history of shards to another log group, one by one.")
     void moveStreams(
-            @Mixin DirectoryOption directory,
+            @Mixin AdminOptions options,
             @Option(names = "--group", required = true, paramLabel = "N", description = "The target log group.")
                     int group,
             @Parameters(paramLabel = "NAME", arity = "1..*") List<String> nodeNames)
             throws InterruptedException {
-        nodeNames.forEach(ClusterDirectory.open(directory.path).readClusterFile()::getServiceNode);
-        try (ClusterGrowth growth = openGrowth(directory, null)) {
+        nodeNames.forEach(ClusterDirectory.open(options.directory.path).readClusterFile()::getServiceNode);
+        try (ClusterGrowth growth = openGrowth(options, null)) {
             for (String nodeName : nodeNames) {
                 growth.moveStream(nodeName, group);
                 getOut().printf("The stream of %s is in log group %d.%n", nodeName, group);
@@ -124,15 +124,15 @@ abstract class GrowthCommands {
     }
 
     @Command(name = "layout", description = "Lists the shards with their log groups, and the change in progress.")
-    void printLayout(@Mixin DirectoryOption directory) throws InterruptedException {
-        try (AdminClient admin = directory.createAdminClient()) {
+    void printLayout(@Mixin AdminOptions options) throws InterruptedException {
+        try (AdminClient admin = options.createAdminClient()) {
             printTable(admin.getLayout());
         }
     }
 
     @Command(name = "cancel-change", description = "Cancels the layout change in progress, unless it is handing over.")
-    void cancelChange(@Mixin DirectoryOption directory) throws InterruptedException {
-        try (AdminClient admin = directory.createAdminClient()) {
+    void cancelChange(@Mixin AdminOptions options) throws InterruptedException {
+        try (AdminClient admin = options.createAdminClient()) {
             printTable(admin.cancelLayoutChange());
         }
     }
@@ -141,13 +141,14 @@ abstract class GrowthCommands {
         return command.commandLine().getOut();
     }
 
-    private ClusterGrowth openGrowth(DirectoryOption directory, @Nullable Integer basePort) {
-        return new ClusterGrowth(ClusterDirectory.open(directory.path), basePort, layout -> {
-            if (Instant.now().isAfter(nextProgressTime)) {
-                nextProgressTime = Instant.now().plus(PROGRESS_INTERVAL);
-                printChange(layout.change(), command.commandLine().getErr());
-            }
-        });
+    private ClusterGrowth openGrowth(AdminOptions options, @Nullable Integer basePort) {
+        return new ClusterGrowth(
+                ClusterDirectory.open(options.directory.path), options.createAdminClient(), basePort, layout -> {
+                    if (Instant.now().isAfter(nextProgressTime)) {
+                        nextProgressTime = Instant.now().plus(PROGRESS_INTERVAL);
+                        printChange(layout.change(), command.commandLine().getErr());
+                    }
+                });
     }
 
     private void printTable(Layout layout) {

@@ -1,17 +1,11 @@
 package dev.untaint.cli.incident;
 
-import dev.untaint.cli.cluster.DirectoryOption;
+import dev.untaint.cli.cluster.AdminOptions;
 import dev.untaint.cli.terminal.Table;
 import dev.untaint.cli.terminal.TerminalText;
 import dev.untaint.client.AdminClient;
-import dev.untaint.config.ClusterFile;
-import dev.untaint.config.TextFiles;
-import dev.untaint.launcher.ClusterDirectory;
-import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Path;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -28,33 +22,13 @@ final class ConnectionOptions {
     CommandSpec command;
 
     @Mixin
-    DirectoryOption directory;
-
-    @Option(
-            names = "--token-file",
-            paramLabel = "FILE",
-            defaultValue = "${env:UNTAINT_TOKEN_FILE}",
-            description = "A named token. Default: $UNTAINT_TOKEN_FILE, or else the root token.")
-    @Nullable Path tokenFile;
+    AdminOptions adminOptions;
 
     @Option(names = "--json", description = "Prints JSON, one object per line.")
     boolean json;
 
     AdminClient createAdminClient() {
-        if (tokenFile == null) {
-            return directory.createAdminClient();
-        }
-        ClusterFile cluster = ClusterDirectory.open(directory.path).readClusterFile();
-        try {
-            String token = TextFiles.readString(tokenFile).strip();
-            if (!token.matches("\\p{Graph}+")) {
-                throw new IllegalArgumentException("--token-file " + tokenFile
-                        + " must hold one token and nothing else, in UTF-8 or with a byte order mark");
-            }
-            return new AdminClient(cluster, token);
-        } catch (IOException e) {
-            throw new IllegalArgumentException("cannot read --token-file " + tokenFile + ": " + e, e);
-        }
+        return adminOptions.createAdminClient();
     }
 
     PrintWriter getOut() {
@@ -91,6 +65,6 @@ final class ConnectionOptions {
 
     /** Returns the command line of a subcommand on the same cluster, for a hint. */
     String formatCommand(String subcommand, String arguments) {
-        return "untaint " + subcommand + " --dir " + directory.path + " " + arguments;
+        return "untaint " + subcommand + " --dir " + adminOptions.directory.path + " " + arguments;
     }
 }

@@ -1,0 +1,19 @@
+# After a restore, an added log group on stale disks displaced the later writes
+
+**Found by** a model-written test of the operator's tools.
+
+**Symptom.** A backup from before `add-group` and `move-stream` was restored, and the data directories of the added group stayed. A second `add-group` stopped group 0.
+After the advised `accept-loss` of both groups, all 40 writes since the restore were gone.
+
+**Cause.** The new nodes got the same directories. Their data is evidence that the metadata group has lost entries, and an acceptance adopts their newer layout.
+
+**Fix.** On a development cluster, `add-group`, `add-shard` and `add-service` refuse a new node whose data directory is not empty, before they write or start anything.
+
+**Cost.** None.
+
+**Remains.** The command cannot see the disks of other hosts, so nodes that an operator starts there on stale data still cause this.
+
+**Failed attempt.** `LossGuard` ignored the evidence of a group that the layout lacks. That kept the writes, but a metadata group that has really lost the addition no longer stopped:
+`LossWitnessTest.restartedMetadataGroupWaitsForAGroupWhoseAdditionWasLost` failed.
+
+**Test.** `ClusterGrowthTest`. `LossWitnessTest.staleDisksOfAnAddedGroupDisplaceNoLaterWrite` is expected to fail.
