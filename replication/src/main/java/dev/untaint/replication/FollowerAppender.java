@@ -82,7 +82,10 @@ final class FollowerAppender extends LogAppenderBase {
             try (PeerConnection opened = network.connect(RatisTransport.toReplica(getFollowerId()))) {
                 connection = opened;
                 lineage.createStatus(() -> new PeerStatus(term, inheritedEntry, PeerStatus.Health.CAUGHT_UP))
-                        .sendRequest(opened, PeerConnection.RequestType.FOLLOW_LEADER);
+                        .sendRequest(
+                                opened,
+                                PeerConnection.RequestType.FOLLOW_LEADER,
+                                getFollower()::updateLastRpcResponseTime);
                 replicateLog(opened);
             } catch (IOException | RuntimeException e) {
                 LOG.debug("{}: replication failed", this, e);

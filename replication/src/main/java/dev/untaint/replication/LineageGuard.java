@@ -82,14 +82,12 @@ final class LineageGuard {
         return true;
     }
 
-    /** Answers {@code FOLLOW_LEADER}, which precedes a leader's entries on each connection. */
-    void handleLeader(PeerConnection connection, PeerStatus own) throws IOException {
-        PeerStatus leader = PeerStatus.readFrom(connection);
+    /** Stores the lineage of {@code leader}, unless {@code own} has diverged from it. */
+    void handleLeader(PeerStatus leader, PeerStatus own) throws IOException {
         if (own.hasDivergedFrom(leader)) {
             throw new IOException("this replica holds another history than the leader");
         }
         file.update(lineage -> lineage.merge(leader.getLineageOrEmpty()));
-        connection.beginReply();
     }
 
     /** See {@link RaftReplica#acceptLoss}. A group that {@code hasLeader} does not need its third replica for it. */
@@ -115,7 +113,7 @@ final class LineageGuard {
         PeerStatus survivor = new GroupAssessment(statuses).selectSurvivor(acceptance);
         for (int replica : reachablePeers) {
             try (PeerConnection connection = network.connect(replica)) {
-                survivor.sendRequest(connection, PeerConnection.RequestType.ACCEPT_LOSS);
+                survivor.sendRequest(connection, PeerConnection.RequestType.ACCEPT_LOSS, () -> {});
             }
         }
         followSurvivor(survivor, own);

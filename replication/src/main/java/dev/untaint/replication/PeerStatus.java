@@ -70,10 +70,11 @@ record PeerStatus(
         }
     }
 
-    void sendRequest(PeerConnection connection, PeerConnection.RequestType type) throws IOException {
+    void sendRequest(PeerConnection connection, PeerConnection.RequestType type, Runnable progressListener)
+            throws IOException {
         connection.beginRequest(type);
         writeTo(connection);
-        connection.awaitReply();
+        connection.awaitReply(progressListener);
     }
 
     void sendReply(PeerConnection connection) throws IOException {

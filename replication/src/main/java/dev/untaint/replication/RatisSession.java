@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -48,6 +49,7 @@ final class RatisSession implements Closeable {
     private final RaftServer.Division division;
     private final ElectionStallDetector elections = new ElectionStallDetector();
     private final FirstElectionDelay electionDelay;
+    private final PreVoteDelay preVoteDelay = new PreVoteDelay();
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private final CountDownLatch closeSignal = new CountDownLatch(1);
     /** Held from the arrival of an append request until its entries are fsynced, even if its connection is gone. */
@@ -78,7 +80,8 @@ final class RatisSession implements Closeable {
                     .setProperties(RatisSettings.createProperties(
                             options, context.logFiles().getStorageDirectory()))
                     .setParameters(
-                            new RatisTransport(context, elections, electionDelay, this::recordFailure).toParameters())
+                            new RatisTransport(context, elections, electionDelay, preVoteDelay, this::recordFailure)
+                                    .toParameters())
                     .build();
             division = server.getDivision(group.getGroupId());
         } catch (IOException | RuntimeException e) {
@@ -201,9 +204,18 @@ final class RatisSession implements Closeable {
         if (isCopyingToSpare()) {
             throw new IOException("this replica is a spare that has not caught up");
         }
+        int candidate = RatisTransport.toReplica(
+                RaftPeerId.valueOf(request.getServerRequest().getRequestorId()));
+        long startNanos = System.nanoTime();
+        if (request.getPreVote()) {
+            preVoteDelay.checkElapsed(candidate, startNanos);
+        }
         // Ratis ignores a voter that reports an empty log. The guard has already decided that this one may vote.
         RequestVoteReplyProto reply =
                 server.requestVote(request).toBuilder().clearLastEntry().build();
+        if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
+            preVoteDelay.recordGrantedVote(candidate, startNanos, System.nanoTime());
+        }
         connection.beginReply();
         connection.writeMessage(reply);
     }
@@ -256,9 +268,33 @@ final class RatisSession implements Closeable {
         connection.writeMessage(reply);
     }
 
+    /** Answers {@code FOLLOW_LEADER}, which precedes a leader's entries on each connection. */
+    void handleFollowLeader(PeerConnection connection) throws IOException {
+        PeerStatus leader = PeerStatus.readFrom(connection);
+        LineageGuard lineage = context.lineage();
+        FutureTask<Boolean> update = new FutureTask<>(() -> {
+            lineage.handleLeader(leader, lineage.createStatus(this::getStatus));
+            return true;
+        });
+        Thread thread = context.options().newThreadBuilder("lineage").start(update);
+        preVoteDelay.beginLineageUpdate();
+        try {
+            awaitReply(update, connection);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw IOUtils.toInterruptedIOException("interrupted while storing the leader's lineage", e);
+        } finally {
+            preVoteDelay.endLineageUpdate();
+            // The limit on inbound connections then also bounds these threads if the disk hangs.
+            Threads.joinThread(thread);
+        }
+        connection.beginReply();
+    }
+
     void handleAppendEntries(PeerConnection connection) throws IOException {
         AppendEntriesRequestProto request = connection.readMessage(AppendEntriesRequestProto.parser());
         electionDelay.recordLeaderRequest();
+        preVoteDelay.recordLeaderRequest();
         AppendEntriesReplyProto reply;
         try {
             while (!appendPermit.tryAcquire(PROGRESS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {

@@ -21,7 +21,6 @@ final class RatisSettings {
     private static final int MIN_ELECTION_TIMEOUT_MILLIS = 420;
     private static final int MAX_ELECTION_TIMEOUT_MILLIS = 520;
     private static final int PREFERRED_FIRST_TIMEOUT_MILLIS = 100;
-    private static final int FIRST_TIMEOUT_JITTER_MILLIS = 100;
     private static final long MAX_SEGMENT_BYTES = 8L << 20;
     private static final long PREALLOCATED_BYTES = 1L << 20;
 
@@ -43,8 +42,8 @@ final class RatisSettings {
         RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toDuration(MAX_ELECTION_TIMEOUT_MILLIS));
         int firstTimeoutMillis = isPreferredLeader ? PREFERRED_FIRST_TIMEOUT_MILLIS : MIN_ELECTION_TIMEOUT_MILLIS;
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, toDuration(firstTimeoutMillis));
-        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(
-                properties, toDuration(firstTimeoutMillis + FIRST_TIMEOUT_JITTER_MILLIS));
+        // Until its role changes, a candidate waits only this long for votes, which the voters must fsync first.
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, toDuration(MAX_ELECTION_TIMEOUT_MILLIS));
         // By default a deposed leader stays out of elections for 10 s, and a pause of 60 s closes the server.
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, TimeDuration.ONE_SECOND);
         RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.ONE_DAY);

@@ -41,6 +41,7 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     private final RejoinGuard guard;
     private final ElectionStallDetector elections;
     private final FirstElectionDelay electionDelay;
+    private final PreVoteDelay preVoteDelay;
     private final LineageGuard lineage;
     private final Consumer<Throwable> failureListener;
 
@@ -61,9 +62,11 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
             ReplicaContext context,
             ElectionStallDetector elections,
             FirstElectionDelay electionDelay,
+            PreVoteDelay preVoteDelay,
             Consumer<Throwable> failureListener) {
         this.elections = elections;
         this.electionDelay = electionDelay;
+        this.preVoteDelay = preVoteDelay;
         options = context.options();
         network = context.network();
         guard = context.guard();
@@ -104,6 +107,9 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         elections.recordVoteRequest();
         electionDelay.checkElapsed(System.nanoTime());
+        if (request.getPreVote()) {
+            preVoteDelay.checkElapsed(options.replica(), System.nanoTime());
+        }
         guard.checkCandidate(request);
         return callPeer(
                 request.getServerRequest(),

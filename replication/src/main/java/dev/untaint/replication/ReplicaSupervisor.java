@@ -467,7 +467,7 @@ final class ReplicaSupervisor implements RaftReplica {
             case APPEND_ENTRIES -> requireSession().handleAppendEntries(connection);
             case REQUEST_VOTE -> requireSession().handleRequestVote(connection);
             case GET_STATUS -> getStatus().sendReply(connection);
-            case FOLLOW_LEADER -> lineage.handleLeader(connection, lineage.createStatus(requireSession()::getStatus));
+            case FOLLOW_LEADER -> requireSession().handleFollowLeader(connection);
             case ACCEPT_LOSS -> lineage.handleAcceptance(connection, getStatus());
             case CHECK_INTEGRITY -> quarantine.handleIntegrityCheck(requireSession(), connection);
             case OFFER_CHECKPOINT -> {
