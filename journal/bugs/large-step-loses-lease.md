@@ -9,6 +9,9 @@
 - **Rejected.** Announcing a large step before it runs misses a small input that causes much work. Moving the step to another thread leaves its commit on the loop.
 - **Left open.** On cores so starved that such a step and its commit take about 10 s, requests behind it reach their timeout. That happened in 1 of 3 runs, with no failover.
   At `8ab73103`, a cluster shared 2 cores with 4 busy processes. If its JVMs had started on 4 cores, 4 of 4 runs passed. If they had started on 32, 2 of 2 failed, with 4 and 5 failovers.
-  The cause was not established, and no test reproduces it.
+- **Cause of those failovers.** A report shows no progress, so reports count for only 10 s, and a longer stall is taken for a blocked loop. In a run with `-XX:ActiveProcessorCount=32`,
+  the only failover followed a stall of 11.7 s, in which the loop got 0.46 s of the process's 3.5 s of CPU time. Stalls of up to 7.5 s caused none.
+  The first step stalled for 5.6 s in another such run, and for 4.8 s with a count of 4. That the JVM's additional threads make the difference is likely, but unproven.
+- **Failed attempt.** With a `MAX_STALL_MILLIS` of 20 s, the simulated owner keeps its shard. That only moves the threshold, and adds 10 s to the outage after a blocked loop, so it was not adopted.
 - **Cost.** One thread per service process, and a new frame type. A handler that blocks the loop for good causes a failover after 11.3 s instead of 1.3 s. A pause of the whole JVM still counts as a freeze.
-- **Tests.** `StalledOwnerTest`, `StallReporterTest`, `SlowCommitsTest`.
+- **Tests.** `StalledOwnerTest`, `StallReporterTest`, `SlowCommitsTest`. `StalledOwnerTest.ownerKeepsItsShardThroughALargeStepOnStarvedCores` is expected to fail.

@@ -9,6 +9,7 @@ import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.shard.stream.ShardOptions;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.cluster.ShardNode;
@@ -25,6 +26,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StalledOwnerTest {
     private static final long REPORT_INTERVAL_MILLIS = 100;
     private static final long FAILOVER_MILLIS = 2_000;
+
+    /** Measured for a step with 100,000 operations on starved cores, and rounded up. */
+    private static final long STARVED_STALL_MILLIS = 11_700;
 
     private final Scenario scenario =
             new Scenario(new ClusterOptions(2, 2, 2, ClusterOptions.LONG_RETENTION_MILLIS, 0, ShardOptions.DEFAULTS));
@@ -49,7 +53,9 @@ class StalledOwnerTest {
         home.getProcess().pause();
         sendReports(home.getNodeId(), stallMillis);
         ClientRequest waiting = scenario.startCommand(USER, B, add(1));
-        assertThat(isServedByStandby()).isFalse();
+        assertThat(isServedByStandby())
+                .as("a standby serves the stalled owner's shard")
+                .isFalse();
         home.getProcess().resume();
 
         assertThat(List.of(running, waiting)).map(scenario::waitForOutcome).containsOnly(Outcome.OK);
@@ -57,6 +63,13 @@ class StalledOwnerTest {
             assertThat(isServedByStandby()).isFalse();
             scenario.runFor(REPORT_INTERVAL_MILLIS);
         }
+    }
+
+    /** A report does not show progress, so the group cannot tell a starved event loop from a blocked one. */
+    @Test
+    @ExpectedFailure(message = "a standby serves the stalled owner's shard")
+    void ownerKeepsItsShardThroughALargeStepOnStarvedCores() {
+        ownerKeepsItsShardAndItsCommands(STARVED_STALL_MILLIS);
     }
 
     @Test
