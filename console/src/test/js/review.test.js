@@ -69,6 +69,27 @@ describe("the console's reviews", () => {
     await tab.waitForText("No principal is contained.");
   });
 
+  it("does not lift a containment that was created after the lift was sent", async () => {
+    const body = { principal: "repeater" };
+    await runCommand("repeater", "s0", "repeat", { op: "set", field: "value", value: 1 });
+    await cluster.callAdmin("/containments", body);
+    await waitForHeldCount(0);
+    await tab.page.route("**/v1/containments/lift", async (route) => {
+      await cluster.callAdmin("/containments/lift", body);
+      await cluster.callAdmin("/containments", body);
+      await waitForHeldCount(0);
+      await route.continue();
+    });
+    await tab.clickButton("Lift repeater");
+    await tab.clickButton("Lift and release effects");
+    await tab.waitForDialogText("Another change was accepted meanwhile");
+    await tab.page.unrouteAll({ behavior: "wait" });
+    assert.match(JSON.stringify(await cluster.callAdmin("/containments")), /"repeater"/);
+    await tab.page.keyboard.press("Escape");
+    await tab.page.getByRole("dialog").waitFor({ state: "hidden" });
+    await cluster.callAdmin("/containments/lift", body);
+  });
+
   it("keeps the review of a refresh on a list tab when someone else refreshes", async () => {
     const { path, taintRequest, waitForTrace } = await createPlan("refresher");
     await openFragment(`${path}/apply`);

@@ -27,14 +27,19 @@ export class ApiError extends Error {
 /**
  * Returns a successful response, whose body is still unread. A refusal of the session's token ends the session.
  * @param {string} target
- * @param {{method?: string, body?: object, gzipBody?: ArrayBuffer, signal?: AbortSignal, token?: string, timeoutMillis?: number}} [options]
+ * @param {{method?: string, headers?: Record<string, string>, body?: object, gzipBody?: ArrayBuffer,
+ *   signal?: AbortSignal, token?: string, timeoutMillis?: number}} [options]
  */
-export async function sendRequest(target, { method = "GET", body, gzipBody, signal, token, timeoutMillis } = {}) {
+export async function sendRequest(
+  target,
+  { method = "GET", headers, body, gzipBody, signal, token, timeoutMillis } = {},
+) {
   const timeout = new AbortController();
   const timer = setTimeout(() => timeout.abort(), timeoutMillis ?? RESPONSE_TIMEOUT_MILLIS);
   const response = await fetch(`v1${target}`, {
     method,
     headers: {
+      ...headers,
       Authorization: `Bearer ${token ?? getToken()}`,
       ...(gzipBody ? { "Content-Encoding": "gzip" } : { "Content-Type": "application/json" }),
     },
@@ -69,6 +74,21 @@ export async function getJson(path, query, signal) {
 /** @param {string} path @param {object} [body] */
 export async function postJson(path, body = {}) {
   return parseJson(await (await sendRequest(path, { method: "POST", body })).text());
+}
+
+/**
+ * Posts a change that must not revert a later one, as a forwarding node's retry of it could.
+ * @param {string} path @param {object} body
+ */
+export async function postSequencedChange(path, body) {
+  const { sequence } = await (await sendRequest("/audit-sequence")).json();
+  try {
+    await sendRequest(path, { method: "POST", headers: { "Untaint-Audit-Sequence": String(sequence) }, body });
+  } catch (error) {
+    if (!(error instanceof ApiError && error.code === "stale_call")) throw error;
+    const message = "Another change was accepted meanwhile, which may have been this one. Check the audit log first.";
+    throw new ApiError(error.status, message, error.code);
+  }
 }
 
 /** Returns the rows of a JSON Lines stream. @param {string} path @param {Query} query @param {AbortSignal} signal */

@@ -1,4 +1,4 @@
-import { ApiError, getJson, postJson } from "../lib/api.js";
+import { ApiError, getJson, postJson, postSequencedChange } from "../lib/api.js";
 import { parseTimeRange } from "../lib/input.js";
 import { createAsyncView, createSlot } from "../ui/async-view.js";
 import { openConfirmation, openCurrentConfirmation } from "../ui/dialog.js";
@@ -59,7 +59,8 @@ function confirmRelease(path, body, { describe, ...texts }) {
           ` There is no count for ${status.uncounted.join(", ")}, so any maximum is refused. Wait until they respond, or leave it empty.`,
       ],
       fields: [boundField],
-      onConfirm: ({ maxHeld }) => postJson(path, { ...body, max_held: maxHeld === "" ? null : Number(maxHeld) }),
+      onConfirm: ({ maxHeld }) =>
+        postSequencedChange(path, { ...body, max_held: maxHeld === "" ? null : Number(maxHeld) }),
     };
   });
 }
