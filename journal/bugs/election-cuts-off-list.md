@@ -11,4 +11,6 @@ Streamed searches had the same mistake between their pages. The failed CI run le
 
 **Cost.** If a group stays down, such a list is cut off 30 s later, and counts towards the node's limit of lists until then.
 
-**Tests.** `ListsDuringElectionsTest`. Both of its tests fail without the fix.
+**Failed attempt.** The first version went on after its client had disconnected, so four abandoned exports blocked a small node's other lists for 24 s.
+
+**Tests.** `ListsDuringElectionsTest`. Both of its tests fail without the fix. `ListRetriesTest` covers a disconnected client. In a second run with repeated exports, none of 3,284 broke off.

@@ -9,6 +9,8 @@
 **Fix.** A result that is a map in natural order, or that ignores case, is recorded as such, and restored as a `TreeMap`. A result that would lose a nested map of the second kind, or its order, is not recorded, so the request stops and is listed.
 Other comparators are not restored, and `docs/resumption.md` names the classes that a resumed handler gets.
 
-**Cost.** Two more passes over each result, which were not timed. A request with nested headers now stops at a resumption, even if it would not have read them.
+**Cost.** Two more passes over each result, which were not timed. A request with nested or unsorted headers now stops at a resumption, even if it would not have read them, and a graceful stop waits up to 20 s for it.
+
+**Failed attempt.** The first version also stopped a request whose map had a comparator that throws for an unknown key.
 
 **Tests.** `RecordedHttpResultTest`.

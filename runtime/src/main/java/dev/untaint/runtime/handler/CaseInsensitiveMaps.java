@@ -22,7 +22,15 @@ final class CaseInsensitiveMaps {
                 .flatMap(key -> Stream.of(key.toLowerCase(Locale.ROOT), key.toUpperCase(Locale.ROOT)))
                 .filter(key -> !exactKeys.contains(key))
                 .limit(1)
-                .anyMatch(map::containsKey);
+                .anyMatch(key -> containsKey(map, key));
+    }
+
+    private static boolean containsKey(Map<?, ?> map, String key) {
+        try {
+            return map.containsKey(key);
+        } catch (RuntimeException _) {
+            return false; // A comparator may be defined only for the map's own keys.
+        }
     }
 
     /** Counts such maps in the records, collections and maps of {@code value}, which has no cycle. */

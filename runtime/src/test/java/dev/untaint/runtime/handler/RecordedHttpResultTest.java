@@ -3,6 +3,7 @@ package dev.untaint.runtime.handler;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.http.HttpHeaders;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -30,6 +31,15 @@ class RecordedHttpResultTest {
 
         assertThat(rates.firstKey()).isEqualTo("B");
         assertThat(rates.get("A")).isNull();
+    }
+
+    @Test
+    void restoresAMapWhoseComparatorRefusesOtherKeys() throws ClassNotFoundException {
+        Map<String, Integer> prices = Map.of("apple", 2, "pear", 1);
+        Map<String, Integer> sortedPrices = new TreeMap<>(Comparator.comparing(prices::get));
+        sortedPrices.putAll(prices);
+
+        assertThat(restoreResult(sortedPrices)).hasToString("{pear=1, apple=2}");
     }
 
     @Test

@@ -136,6 +136,7 @@ public final class Routing {
                         throw error;
                     }
                 }
+                StaleCalls.requireConnectedClient(context);
                 Thread.sleep(LEADER_RETRY_INTERVAL);
             }
         };
