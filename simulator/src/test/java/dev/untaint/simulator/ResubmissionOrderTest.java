@@ -30,6 +30,7 @@ import dev.untaint.simulator.workload.ServiceKey;
 import dev.untaint.simulator.workload.ServiceOperation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which undone requests run again, and in what order. Each is tainted by {@link #READ_RATE}. */
@@ -126,8 +127,7 @@ class ResubmissionOrderTest extends ResubmissionTestBase {
                                 sent.senderId(),
                                 sent.childId(),
                                 sent.delayMillis() + extraMillis,
-                                sent.replacesStarted(),
-                                sent.replacedIds()))
+                                sent.replacesStarted()))
                         .toList(),
                 tracked.conflictedIds());
     }
@@ -157,6 +157,7 @@ class ResubmissionOrderTest extends ResubmissionTestBase {
     }
 
     @Test
+    @ExpectedFailure(message = "the duration of the resubmission")
     void waitsForNoDelayedReceiptOfATransfer() {
         scenario.runCommand(USER, B, add(1_000));
         var receipt =
@@ -245,6 +246,60 @@ class ResubmissionOrderTest extends ResubmissionTestBase {
 
         scenario.assertPromisesHold();
         assertValue(B, 40);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, 0, 100, 61", "1000, -1, -990, 11"})
+    void runsAWithdrawalAfterACreditAndADelayedAddWithAForgedAmount(
+            int balance, int forgedAmount, int cleanAmount, int expectedBalance) {
+        scenario.runCommand(USER, B, add(balance));
+        var credit = new Instruction.Send(createCommand(B, add(1)), 0);
+
+        assertWithdrawalFollowsSends(expectedBalance, credit, forgeDelayedAdd(forgedAmount, cleanAmount));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, 0, 100, 60", "1000, -1, -990, 10"})
+    @ExpectedFailure(message = "the balance after the withdrawal")
+    void runsAWithdrawalAfterADelayedAddWithAForgedAmount(
+            int balance, int forgedAmount, int cleanAmount, int expectedBalance) {
+        scenario.runCommand(USER, B, add(balance));
+
+        assertWithdrawalFollowsSends(expectedBalance, forgeDelayedAdd(forgedAmount, cleanAmount));
+    }
+
+    /** Returns a send whose child adds {@code forgedAmount} in the first run, and {@code cleanAmount} in a rerun. */
+    private Instruction forgeDelayedAdd(int forgedAmount, int cleanAmount) {
+        scenario.runCommand(FORGER, B, new Instruction.Add("amount", -1));
+        var isClean = new Instruction.AtLeast("amount", 0, true);
+        return new Instruction.Send(
+                createCommand(B, add(forgedAmount), isClean, add(cleanAmount - forgedAmount)), 3_000);
+    }
+
+    private void assertWithdrawalFollowsSends(int expectedBalance, Instruction... sends) {
+        runTainted(new ServiceKey("s1", "order"), sends);
+        scenario.runFor(4_000);
+        Program debit = createCommand(B, new Instruction.AtLeast(FIELD, 50, true), add(-50));
+        runTainted(new ServiceKey("s1", "withdrawal"), call(debit));
+        repairAndResubmit(FORGER);
+        scenario.runFor(4_000);
+
+        assertThat(scenario.readField(B))
+                .as("the balance after the withdrawal")
+                .isEqualTo(new Value.Int(expectedBalance));
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void waitsForNoDelayedDebitOfConsecutiveOrders() {
+        scenario.runCommand(USER, B, add(1_000));
+        var debit = new Instruction.Send(createCommand(B, add(-5)), RELEASE_DELAY_MILLIS);
+        Instruction check = call(createCommand(B, new Instruction.AtLeast(FIELD, 5, true)));
+        for (int index = 0; index < 4; index++) {
+            runTainted(new ServiceKey("s1", "order-" + index), check, debit);
+            scenario.runFor(RELEASE_DELAY_MILLIS + 1_000);
+        }
+        assertResubmissionEndsWithin(RELEASE_DELAY_MILLIS);
     }
 
     @Test

@@ -227,7 +227,7 @@ final class ResubmissionScheduler {
                 plan.getRequests(),
                 id -> plan.isRequired(task.node, id),
                 requestId,
-                child -> plan.mayPrecedeSuccessor(task.node, child),
+                task.node.hasFieldSuccessors() || task.node.hasDelayedCheckSuccessors(),
                 task.footprint.getMaxDelayMillis(),
                 getClusterMillis());
         task.tracker = tracker;
@@ -257,7 +257,8 @@ final class ResubmissionScheduler {
                     answer.conflictedIds()
                             .forEach(id -> Objects.requireNonNull(ended.get(id)).onConflict());
                     for (Answer.Sent sent : answer.sent()) {
-                        Objects.requireNonNull(ended.get(sent.senderId())).onSent(sent);
+                        Objects.requireNonNull(ended.get(sent.senderId()))
+                                .onSent(sent.childId(), sent.delayMillis(), sent.replacesStarted());
                     }
                 },
                 () -> finishIteration(plan));

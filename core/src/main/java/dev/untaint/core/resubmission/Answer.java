@@ -24,13 +24,6 @@ public sealed interface Answer {
 
     record Ended(long requestId, Outcome outcome) {}
 
-    /**
-     * A child request that a resubmitted request or its descendant has sent.
-     *
-     * @param replacesStarted an earlier run has started the child at the same site
-     * @param replacedIds the requests that the child may repeat; empty if unknown or over {@link #MAX_REPLACED_IDS}
-     */
-    record Sent(long senderId, long childId, long delayMillis, boolean replacesStarted, List<Long> replacedIds) {
-        static final int MAX_REPLACED_IDS = 4;
-    }
+    /** With {@code replacesStarted}, an earlier run has started the child at the same site. */
+    record Sent(long senderId, long childId, long delayMillis, boolean replacesStarted) {}
 }

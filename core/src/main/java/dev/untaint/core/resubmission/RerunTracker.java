@@ -22,7 +22,7 @@ public final class RerunTracker {
 
     private final UndoneRequests requests;
     private final LongPredicate isRequired;
-    private final Predicate<Answer.Sent> tracksDelayedChild;
+    private final boolean tracksDelayedChildren;
     private final long maxDelayMillis;
     private final long deadlineMillis;
 
@@ -39,12 +39,12 @@ public final class RerunTracker {
             UndoneRequests requests,
             LongPredicate isRequired,
             long requestId,
-            Predicate<Answer.Sent> tracksDelayedChild,
+            boolean tracksDelayedChildren,
             long maxDelayMillis,
             long nowMillis) {
         this.requests = requests;
         this.isRequired = isRequired;
-        this.tracksDelayedChild = tracksDelayedChild;
+        this.tracksDelayedChildren = tracksDelayedChildren;
         this.maxDelayMillis = maxDelayMillis;
         deadlineMillis = nowMillis + TIMEOUT_MILLIS;
         addRequest(requestId, 0);
@@ -77,11 +77,9 @@ public final class RerunTracker {
         }
     }
 
-    public void onSent(Answer.Sent sent) {
-        long childId = sent.childId();
-        long delayMillis = sent.delayMillis();
-        long limitMillis = sent.replacesStarted() ? 2 * maxDelayMillis + TIMEOUT_MILLIS : maxDelayMillis;
-        boolean isTracked = delayMillis == 0 || (tracksDelayedChild.test(sent) && delayMillis <= limitMillis);
+    public void onSent(long childId, long delayMillis, boolean replacesStarted) {
+        long limitMillis = replacesStarted ? 2 * maxDelayMillis + TIMEOUT_MILLIS : maxDelayMillis;
+        boolean isTracked = delayMillis == 0 || (tracksDelayedChildren && delayMillis <= limitMillis);
         if (isTracked && ++childCount <= Footprint.MAX_ENTRIES) {
             addRequest(childId, delayMillis == 0 ? 0 : Ids.getTimeMillis(childId) + delayMillis);
         }

@@ -7,7 +7,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongIterators;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Comparator;
 import java.util.List;
@@ -34,9 +33,6 @@ public final class ResubmissionPlan {
 
     /** Their skips are created on demand, since their number has no bound if the entries have overflowed. */
     private final LongIterator unlistedIds;
-
-    /** The descendants that have an add with a {@link PlanEntry.CheckAccess}, and their ancestors below the root. */
-    private final LongSet checkedAddIds = new LongOpenHashSet();
 
     private final LongSet dependentIds;
     private final LongArrayFIFOQueue cyclicIds = new LongArrayFIFOQueue();
@@ -137,9 +133,7 @@ public final class ResubmissionPlan {
                 if (requestId == Ids.NONE) {
                     builder = new EdgeBuilder(PlanNode::addCheckSuccessor);
                 } else if (node != null) {
-                    if (kind != AccessKind.READ) {
-                        registerCheckedAdd(node, requestId);
-                    }
+                    node.hasDescendantAdd |= kind != AccessKind.READ && requestId != node.id;
                     builder.addAccess(node, kind);
                 }
             }
@@ -150,20 +144,6 @@ public final class ResubmissionPlan {
                 .toList();
         CycleFinder.findCyclicNodes(senders, node -> node.checkSuccessors)
                 .forEach(node -> node.hasDescendantAdd = false);
-    }
-
-    private void registerCheckedAdd(PlanNode node, long requestId) {
-        for (long id = requestId; id != node.id && checkedAddIds.add(id); id = requests.getParentId(id)) {
-            node.hasDescendantAdd = true;
-        }
-    }
-
-    /** Returns whether a successor of {@code node} may depend on {@code child}, a descendant of its replacement. */
-    public boolean mayPrecedeSuccessor(PlanNode node, Answer.Sent child) {
-        return node.hasFieldSuccessors()
-                || (node.hasDelayedCheckSuccessors()
-                        && (child.replacedIds().isEmpty()
-                                || child.replacedIds().stream().anyMatch(id -> checkedAddIds.contains((long) id))));
     }
 
     public UndoneRequests getRequests() {

@@ -211,15 +211,7 @@ public final class SurvivorHistory {
                             step.request().createChild(send.childId()).rerun());
                     boolean replacesStarted = child.listDescendants(child.requestSite()).stream()
                             .anyMatch(Rerun.PriorDescendant::started);
-                    List<Long> replacedIds = replacesStarted && send.delayMillis() > 0
-                            ? step.request().createChild(send.childId()).listReplacedIds()
-                            : List.of();
-                    sent.add(new Answer.Sent(
-                            step.request().id(),
-                            send.childId(),
-                            send.delayMillis(),
-                            replacesStarted,
-                            replacedIds.size() <= Answer.Sent.MAX_REPLACED_IDS ? replacedIds : List.of()));
+                    sent.add(new Answer.Sent(step.request().id(), send.childId(), send.delayMillis(), replacesStarted));
                 }
             }
         }

@@ -114,7 +114,7 @@ public final class UndoneRequests {
         path.forEach(memberId -> rootIds.put(memberId, rootId));
     }
 
-    long getParentId(long requestId) {
+    private long getParentId(long requestId) {
         PlanEntry.Member member = members.get(requestId);
         return member == null ? Ids.NONE : member.parentId();
     }
