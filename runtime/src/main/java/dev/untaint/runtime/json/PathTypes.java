@@ -65,14 +65,19 @@ final class PathTypes {
             addWithSubtypes(type.getContentType(), member, types);
             return;
         }
-        types.add(type);
-        context
+        List<JavaType> subtypes = context
                 .getConfig()
                 .getSubtypeResolver()
                 .collectAndResolveSubtypesByClass(context.getConfig(), member, type)
                 .stream()
                 .filter(subtype -> !type.hasRawClass(subtype.getType()))
-                .forEach(subtype -> types.add(context.constructType(subtype.getType())));
+                .map(subtype -> context.constructType(subtype.getType()))
+                .toList();
+        types.addAll(subtypes);
+        // The subtypes of an abstract type have all of its members, but not its type arguments.
+        if (subtypes.isEmpty() || type.isConcrete() || type.isContainerType() || type.hasGenericTypes()) {
+            types.add(type);
+        }
     }
 
     private static boolean isArray(JavaType type) {

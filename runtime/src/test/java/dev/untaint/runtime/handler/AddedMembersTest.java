@@ -1,6 +1,5 @@
 package dev.untaint.runtime.handler;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
@@ -8,32 +7,22 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import dev.untaint.api.Operation;
-import dev.untaint.api.Service;
-import dev.untaint.api.ValueType;
-import dev.untaint.core.record.Value;
-import dev.untaint.core.repair.Evaluation;
-import dev.untaint.core.repair.FeedItem.OperationCall;
-import dev.untaint.core.shard.repair.CleanValues;
 import dev.untaint.faults.ExpectedFailure;
-import dev.untaint.transport.NodeEventLoop;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A repair runs operations again that a version with fewer members has recorded. */
-class AddedMembersTest {
+class AddedMembersTest extends RepeatedOperationTestBase {
     record Terms(long rate, @Nullable String note, long fee) {}
 
     record Seat(long number, @Nullable String note) {}
@@ -105,13 +94,6 @@ class AddedMembersTest {
             long j,
             long k,
             long l) {}
-
-    private final NodeEventLoop loop = new NodeEventLoop("test");
-
-    @AfterEach
-    void closeLoop() {
-        loop.close();
-    }
 
     @Test
     void unchangedResultHasTheRecordedBytesOfEachVersion() {
@@ -511,30 +493,5 @@ class AddedMembersTest {
 
     private static String removeNullMembers(String json) {
         return json.replaceAll(",'[a-z]+':null|'[a-z]+':null,", "");
-    }
-
-    /** Runs {@code body} once for each of {@code recordedResults}, starting from {@code base}. */
-    private <T> List<String> evaluateOperations(
-            Class<T> type, UnaryOperator<T> body, String base, String... recordedResults) {
-        Service service = Service.named("shop")
-                .operation(new Operation<>(
-                        "update", ValueType.json(type), ValueType.INT64, (value, _) -> body.apply(value)))
-                .build();
-        var host = new ServiceHost(
-                service, loop, new DefaultScheduler(), new ContextTickets(0, loop, null, _ -> null), false);
-        List<OperationCall> calls = Stream.of(recordedResults)
-                .map(result -> new OperationCall(
-                        "update", new Value.Int(0), true, OperationCall.listResultShapes(createJson(result))))
-                .toList();
-        return CleanValues.evaluateAll(host, List.of(new Evaluation(createJson(base), calls, 0)))
-                .getFirst()
-                .values()
-                .stream()
-                .map(value -> new String(((Value.Bytes) value).value(), UTF_8).replace('"', '\''))
-                .toList();
-    }
-
-    private static Value createJson(String text) {
-        return new Value.Bytes(text.replace('\'', '"').getBytes(UTF_8));
     }
 }
