@@ -13,10 +13,10 @@ After the advised `accept-loss` of both groups, all 40 writes since the restore 
 
 **Remains.** The command cannot see the disks of other hosts, so nodes that an operator starts there on stale data still cause this.
 
-**Failed attempt.** `LossGuard` ignored the evidence of a group that the layout lacks. That kept the writes, but a metadata group that has really lost the addition no longer stopped:
+**Failed attempts.** `LossGuard` ignored the evidence of a group that the layout lacks. That kept the writes, but a metadata group that has really lost the addition no longer stopped:
 `LossWitnessTest.restartedMetadataGroupWaitsForAGroupWhoseAdditionWasLost` failed.
 
-**Failed attempt.** Once the metadata group had been checked, `LossGuard` ignored the evidence of a group that the layout lacks. The simulator then kept the later write.
+A second attempt ignored that evidence only once the metadata group had been checked. The simulator then kept the later write.
 But in a second scenario, group 0 had really lost the addition, and the added group returned after the 10 s timeout. Group 0 no longer stopped, so that loss went undetected.
 Both cases send the same evidence. Ignoring all messages of such a group also kept `add-group` from completing.
 
