@@ -66,7 +66,8 @@ final class SignOffCommand implements Callable<Integer> {
     @Option(
             names = "--reviewed-repeated",
             paramLabel = "N",
-            description = "How many of the --effect-id effects `repair worklist` showed as repeated. Default: 0.")
+            description = "How many of the --effect-id effects `repair worklist` showed as repeated. Default: 0."
+                    + " Sign off repeated effects separately from the others.")
     @Nullable Long reviewedRepeated;
 
     @Option(names = "--note", required = true, paramLabel = "TEXT", description = "What was done about them.")

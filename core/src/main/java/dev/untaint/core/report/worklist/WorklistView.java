@@ -311,10 +311,15 @@ public final class WorklistView {
      */
     public boolean hasUnreviewedRepetition(long[] effectIds, long reviewedRepeatedCount) {
         long[] repeatedIds = Arrays.stream(effectIds).filter(this::isRepeated).toArray();
-        return repeatedIds.length != reviewedRepeatedCount
-                && idsByCategory.entrySet().stream()
-                        .anyMatch(entry -> Arrays.stream(repeatedIds)
-                                .anyMatch(id -> entry.getValue().contains(id) && isOpen(id, entry.getKey())));
+        // A count identifies the reviewed effects only if it covers all of effectIds.
+        if (reviewedRepeatedCount == effectIds.length && repeatedIds.length == effectIds.length) {
+            return false;
+        }
+        // A repetition closes a suspended or superseded row, which the signer may have seen as open.
+        return idsByCategory.entrySet().stream()
+                .anyMatch(entry -> Arrays.stream(repeatedIds)
+                        .filter(entry.getValue()::contains)
+                        .anyMatch(id -> isOpen(id, entry.getKey()) || !hasSignOff(id, entry.getKey())));
     }
 
     public boolean isOpen(long effectId, Category category) {

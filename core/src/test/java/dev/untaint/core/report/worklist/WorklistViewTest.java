@@ -279,11 +279,44 @@ class WorklistViewTest {
 
         WorklistView view = worklist.createView(List.of(), List.of(), _ -> List.of());
         assertThat(view.hasUnreviewedRepetition(effectIds, 0)).isTrue();
-        assertThat(view.hasUnreviewedRepetition(effectIds, 1)).isFalse();
+        assertThat(view.hasUnreviewedRepetition(new long[] {createId(1)}, 1)).isFalse();
         assertThat(view.hasUnreviewedRepetition(new long[] {createId(2)}, 0)).isFalse();
 
         view = worklist.createView(List.of(createIdSignOff(worklist, createId(1))), List.of(), _ -> List.of());
         assertThat(view.hasUnreviewedRepetition(effectIds, 0)).isFalse();
+    }
+
+    @Test
+    void signOffByIdMustConfirmARowThatItsRepetitionHasClosed() {
+        var undone = new SignOff.Category("ledger", "payout", Worklist.UNDONE_STATUS);
+        Worklist worklist = createWorklist(new MemoryBudget(1 << 20));
+        worklist.addResubmissionEffect(undone, createId(1), true);
+        worklist.getRepetitions().addRepetition(createId(1), 20);
+        long[] effectIds = {createId(1)};
+
+        WorklistView view = worklist.createView(List.of(), List.of(), _ -> List.of());
+        assertThat(view.isOpen(createId(1), undone)).isFalse();
+        assertThat(view.hasUnreviewedRepetition(effectIds, 0)).isTrue();
+        assertThat(view.hasUnreviewedRepetition(effectIds, 1)).isFalse();
+
+        view = worklist.createView(List.of(createIdSignOff(worklist, effectIds)), List.of(), _ -> List.of());
+        assertThat(view.hasUnreviewedRepetition(effectIds, 0)).isFalse();
+    }
+
+    @Test
+    void undoneRepetitionDoesNotOffsetANewOne() {
+        Worklist worklist = createTwoRowWorklist(new SignOff.Category("ledger", "payout", "irreversible"));
+        worklist.getRepetitions().addUndoneRepetition(createId(1), 1, 2);
+        worklist.getRepetitions().addRepetition(createId(2), 20);
+        long[] effectIds = {createId(1), createId(2)};
+
+        WorklistView view = worklist.createView(List.of(), List.of(), _ -> List.of());
+        assertThat(view.hasUnreviewedRepetition(effectIds, 1)).isTrue();
+        assertThat(view.hasUnreviewedRepetition(effectIds, 2)).isTrue();
+
+        worklist.getRepetitions().addRepetition(createId(1), 21);
+        view = worklist.createView(List.of(), List.of(), _ -> List.of());
+        assertThat(view.hasUnreviewedRepetition(effectIds, 2)).isFalse();
     }
 
     private static SignOff createIdSignOff(Worklist worklist, long... effectIds) {

@@ -50,7 +50,7 @@ public final class WorklistEndpoints {
      * {@code reviewedRepeated} is how many of {@code effectIds} the signer saw as repeated. Each other {@code reviewed}
      * member is the sum over the chosen categories, as the signer saw them.
      */
-    private record SignOffRequest(
+    record SignOffRequest(
             @Nullable String note,
             @Nullable List<String> effectIds,
             @Nullable String service,
@@ -217,16 +217,15 @@ public final class WorklistEndpoints {
                 : parseEffectIds(request.effectIds, worklist).toArray();
         long reviewedRepeatedCount = Objects.requireNonNullElse(request.reviewedRepeated, 0L);
         if (view.hasUnreviewedRepetition(requestedIds, reviewedRepeatedCount)) {
-            throw ApiException.createStaleReview(
-                    ("nothing is signed off: the number of repeated effects among these is %d, and"
-                                    + " reviewed_repeated (--reviewed-repeated) is %d. A restored request"
-                                    + " relies on a repeated effect: review the rows again, and execute it"
-                                    + " if you have reversed it")
-                            .formatted(
-                                    Arrays.stream(requestedIds)
-                                            .filter(view::isRepeated)
-                                            .count(),
-                                    reviewedRepeatedCount));
+            throw ApiException.createStaleReview(("nothing is signed off: %d of these %d effects are repeated, and"
+                            + " reviewed_repeated (--reviewed-repeated) is %d. A restored request"
+                            + " relies on a repeated effect: review the rows again, and execute it"
+                            + " if you have reversed it. Then sign off the repeated effects separately from"
+                            + " the others, with their number as reviewed_repeated")
+                    .formatted(
+                            Arrays.stream(requestedIds).filter(view::isRepeated).count(),
+                            requestedIds.length,
+                            reviewedRepeatedCount));
         }
         long[] effectIds = Arrays.stream(requestedIds)
                 .filter(id -> {
@@ -306,7 +305,7 @@ public final class WorklistEndpoints {
      *
      * @param sameSignOffs the earlier sign-offs with the request's actor and note
      */
-    private static List<SignOff.CategorySize> selectCategories(
+    static List<SignOff.CategorySize> selectCategories(
             SignOffRequest request, WorklistView view, Stream<SignOff> sameSignOffs) {
         List<Worklist.CategoryCounts> matches = view.createSummary().categories().stream()
                 .filter(counts -> request.matches(counts.toCategory()))
