@@ -8,10 +8,10 @@ After `accept-loss`, the transfer had debited 10 and credited 20, and was listed
 **Cause.** The outbox delivered the request again. The callee had deleted the journal entry that deduplicates the call, since the request had ended.
 
 **Fix.** A shard neither starts nor resumes the handler of a resubmitted request whose id precedes its stream's last accepted loss. It records a last step with `outcome_unknown`, so the request is listed as failed.
-The surviving steps have that request's id, so a repair of the failed ids with `--retry-failed` restores the transfer once.
+The operator checks its surviving steps, and completes it by hand. A repair of the failed ids with `--retry-failed` [can credit twice](retry-repeats-child-of-lost-step.md).
 
-**Cost.** A resubmitted request that was unfinished when its group stopped fails too, even if none of its steps is lost, and can be half done until that repair. A shard runs at most 32 at a time.
+**Cost.** A resubmitted request that was unfinished when its group stopped fails too, [even if none of its steps is lost](accept-loss-fails-intact-resubmitted-request.md), and can stay half done. A shard runs at most 32 at a time.
 
 **Remains.** A child request whose completion is lost may run again, as documented. That includes the children of a resubmitted request.
 
-**Test.** `LostResubmissionTest.interruptsRequestIfOnlyItsStartSurvives`.
+**Test.** `LostResubmissionTest.interruptsRequestIfOnlyItsStartSurvives`, with an immediate restore, and with one after 10 s.

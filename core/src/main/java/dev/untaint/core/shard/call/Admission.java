@@ -192,11 +192,15 @@ public final class Admission {
         }
     }
 
-    /** A resubmitted request that has started finishes like a client's, since its resubmission waits for it. */
+    /**
+     * A resubmitted request that has started finishes like a client's, since its resubmission waits for it. One that
+     * may have lost steps only records its failure, and does not run its handler.
+     */
     private boolean isHeldChild(Call call) {
         return call.childDueMillis != 0
                 && call.stepCount == 0
                 && !(call.request.isResubmitted() && call.attempt != null && call.attempt.repeated)
+                && !parts.resumption.mayHaveLostSteps(call)
                 && parts.effects.holds.holdsChild(call.request);
     }
 

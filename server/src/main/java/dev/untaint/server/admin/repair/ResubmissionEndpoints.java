@@ -29,7 +29,8 @@ public final class ResubmissionEndpoints {
     private static final int DEFAULT_RATE = 500;
     private static final int MAX_RATE = 100_000;
     private static final String LOSS_WARNING = "an accepted loss may have removed steps and results of this"
-            + " resubmission, so a completed or skipped request may be partly applied";
+            + " resubmission, so a completed or skipped request may be partly applied, and the retry of a failed one"
+            + " can repeat its child requests and effects";
 
     private record StartRequest(
             @Nullable Integer requestsPerSecond,
