@@ -13,4 +13,7 @@ Streamed searches had the same mistake between their pages. The failed CI run le
 
 **Failed attempt.** The first version went on after its client had disconnected, so four abandoned exports blocked a small node's other lists for 24 s.
 
+**Remains.** The check for a disconnect reads from the connection. While a list waits, a half-closed client is therefore cut off, and a pipelined call gets 400.
+It runs only between attempts, so with a paused group an abandoned list keeps its slot for about 10 s, as it did before. Neither has a test or an attempted fix.
+
 **Tests.** `ListsDuringElectionsTest`. Both of its tests fail without the fix. `ListRetriesTest` covers a disconnected client. In a second run with repeated exports, none of 3,284 broke off.

@@ -192,7 +192,11 @@ describe("the console's current state", () => {
     await tab.waitForDialogText("It is paused.");
     await resubmitRequests();
     await cluster.callAdmin("/containments/lift", { principal: "delayed" });
+    const change = tab.page.waitForRequest((request) => request.method() === "POST");
     await tab.clickButton("Confirm");
+    const { sequence } = await cluster.callAdmin("/audit-sequence");
+    const sentSequence = Number((await change).headers()["untaint-audit-sequence"]);
+    assert.ok(sentSequence > 0 && sentSequence <= sequence, "a forwarder's retry could revert a later pause");
     await tab.waitForDialogText("nothing was changed");
     await tab.waitForDialogText("The resubmission is done now.");
     await tab.clickButton("Go back");

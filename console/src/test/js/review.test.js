@@ -80,11 +80,31 @@ describe("the console's reviews", () => {
       await waitForHeldCount(0);
       await route.continue();
     });
+    await openFragment("/contain");
     await tab.clickButton("Lift repeater");
     await tab.clickButton("Lift and release effects");
     await tab.waitForDialogText("Another change was accepted meanwhile");
     await tab.page.unrouteAll({ behavior: "wait" });
     assert.match(JSON.stringify(await cluster.callAdmin("/containments")), /"repeater"/);
+    await tab.page.keyboard.press("Escape");
+    await tab.page.getByRole("dialog").waitFor({ state: "hidden" });
+    await cluster.callAdmin("/containments/lift", body);
+  });
+
+  it("does not lift a containment that was created after its dialog opened", async () => {
+    const body = { principal: "returner" };
+    await runCommand("returner", "s0", "return", { op: "set", field: "value", value: 1 });
+    await cluster.callAdmin("/containments", body);
+    await waitForHeldCount(0);
+    await openFragment("/contain");
+    await tab.clickButton("Lift returner");
+    await tab.waitForDialogText("0 effects and 0 child requests held.");
+    await cluster.callAdmin("/containments/lift", body);
+    await cluster.callAdmin("/containments", body);
+    await waitForHeldCount(0);
+    await tab.clickButton("Lift and release effects");
+    await tab.waitForDialogText("was lifted after this dialog opened");
+    assert.match(JSON.stringify(await cluster.callAdmin("/containments")), /"returner"/);
     await tab.page.keyboard.press("Escape");
     await tab.page.getByRole("dialog").waitFor({ state: "hidden" });
     await cluster.callAdmin("/containments/lift", body);

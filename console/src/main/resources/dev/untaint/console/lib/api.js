@@ -79,9 +79,11 @@ export async function postJson(path, body = {}) {
 /**
  * Posts a change that must not revert a later one, as a forwarding node's retry of it could.
  * @param {string} path @param {object} body
+ * @param {() => Promise<void>} [verifyState] throws to refuse the change, which follows it with no other in between
  */
-export async function postSequencedChange(path, body) {
+export async function postSequencedChange(path, body, verifyState) {
   const { sequence } = await (await sendRequest("/audit-sequence")).json();
+  await verifyState?.();
   try {
     await sendRequest(path, { method: "POST", headers: { "Untaint-Audit-Sequence": String(sequence) }, body });
   } catch (error) {

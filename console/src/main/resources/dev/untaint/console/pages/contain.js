@@ -42,8 +42,13 @@ function confirmRelease(path, body, { describe, ...texts }) {
   openCurrentConfirmation(async (signal) => {
     /** @type {Api.Containments} */
     const status = await getJson("/containments", {}, signal);
-    if (!status.containments.some(({ principal }) => principal === body.principal))
-      throw new Error("This principal is no longer contained.");
+    const findCreationTime = (/** @type {Api.Containments} */ { containments }) =>
+      containments.find(({ principal }) => principal === body.principal)?.created_at;
+    if (findCreationTime(status) === undefined) throw new Error("This principal is no longer contained.");
+    async function verifyContainment() {
+      if (findCreationTime(await getJson("/containments", {}, signal)) !== findCreationTime(status))
+        throw new ApiError(409, "Nothing was released: the containment was lifted after this dialog opened.");
+    }
     const boundField = {
       name: "maxHeld",
       label: "Release at most",
@@ -60,7 +65,7 @@ function confirmRelease(path, body, { describe, ...texts }) {
       ],
       fields: [boundField],
       onConfirm: ({ maxHeld }) =>
-        postSequencedChange(path, { ...body, max_held: maxHeld === "" ? null : Number(maxHeld) }),
+        postSequencedChange(path, { ...body, max_held: maxHeld === "" ? null : Number(maxHeld) }, verifyContainment),
     };
   });
 }

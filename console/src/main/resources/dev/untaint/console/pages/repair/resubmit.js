@@ -1,4 +1,4 @@
-import { getJson, postJson } from "../../lib/api.js";
+import { getJson, postSequencedChange } from "../../lib/api.js";
 import { parseLocation } from "../../lib/location.js";
 import { createAsyncView, createSlot } from "../../ui/async-view.js";
 import { openCurrentConfirmation } from "../../ui/dialog.js";
@@ -87,7 +87,8 @@ function createRateButton(path, state) {
         ],
         confirmLabel: "Confirm",
         style: "primary",
-        onConfirm: ({ rate }) => postJson(path, { requests_per_second: Number(rate), reviewed_state: state }),
+        onConfirm: ({ rate }) =>
+          postSequencedChange(path, { requests_per_second: Number(rate), reviewed_state: state }),
       };
     });
   return createButton(label, confirmRate, {
