@@ -10,4 +10,6 @@
 
 **Cost.** A change now fails if the variable names a viewer's token, or an invalid one.
 
+**Remains.** With a viewer's token, an addition fails only after its nodes are in the cluster file and run. No fix was attempted.
+
 **Test.** `StoppedClusterCommandTest.readsTheNamedToken`.

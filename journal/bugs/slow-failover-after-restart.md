@@ -27,5 +27,5 @@ In 855 of their failovers, four at a time on 3 cores that also ran builds, detec
 
 **A false failure of the test.** It once reached its 1,560 ms on a machine with a load above 100. It counted time in sleeps, which starved cores prolong far less than the thread starts of a pre-vote.
 In one run on starved cores, 6 of 22 failovers exceeded the limit, with up to 2,950 ms, although those followers had timed out within 1,010 ms. Counted in polls that also wait for a new thread, none took over 890 ms.
-The test now uses such polls after the follower's timeout, with the same limit. Three later runs with busy processes did not reproduce the failure: the old test passed 187 times, and the new one 178 times.
+A test with such polls was tried and undone: on a busy core its limit lasted 3.3 s, longer than the delay that it must detect. So the test can still fail on starved cores. Three later runs with busy processes did not reproduce the failure: the old test passed 187 times, and the new one 178 times.
 With the 2.5 s timeout restored, or with a `FirstElectionDelay` that no leader cancels, each failed 53 of 53 times.

@@ -10,6 +10,6 @@
 
 **Cost.** One more probe per log node.
 
-**Remains.** `start-host` on a host without shards can return before the check. `/health/ready` then has the reason.
+**Remains.** `cluster up` or `start-host` that starts no shard can return before the check. `/health/ready` then has the reason.
 
 **Test.** `LocalClusterTest`.

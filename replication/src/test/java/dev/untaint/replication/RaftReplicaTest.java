@@ -123,7 +123,7 @@ class RaftReplicaTest {
         for (int round = 0; round < 3; round++) {
             TestReplica leader = group.awaitLeader();
             long startNanos = System.nanoTime();
-            assertBoundedFailover(leader, group.getOthers(leader));
+            assertBoundedFailover(leader);
             outages.add(Duration.ofNanos(System.nanoTime() - startNanos));
             leader.stop();
             leader.setIsolated(false);
@@ -147,16 +147,11 @@ class RaftReplicaTest {
         leader.setIsolated(true);
         followers.getLast().setIsolated(false);
 
-        assertBoundedFailover(leader, List.of(followers.getFirst()));
+        assertBoundedFailover(leader);
     }
 
-    /**
-     * Time is counted in sleeps, which a busy machine prolongs as it delays the election timers. The pre-vote that
-     * follows a timeout in one of the {@code electableFollowers} starts several threads in turn. A busy machine delays
-     * those far longer than a wake-up, so from then on a poll also lasts until a new thread has run.
-     */
-    private void assertBoundedFailover(TestReplica leader, List<TestReplica> electableFollowers)
-            throws InterruptedException {
+    /** Time is counted in sleeps, which a busy machine prolongs as it delays the replicas' threads. */
+    private void assertBoundedFailover(TestReplica leader) throws InterruptedException {
         long term = leader.getLog().getMetrics().term();
         List<TestReplica> followers = group.getOthers(leader);
         leader.setIsolated(true);
@@ -167,12 +162,7 @@ class RaftReplicaTest {
             assertThat(sleepCount * POLL_MILLIS)
                     .as("ms until an election starts")
                     .isLessThan(MAX_DETECTION_MILLIS);
-            long startNanos = System.nanoTime();
-            if (electableFollowers.stream()
-                    .anyMatch(follower -> follower.getLog().getLeaderReplica() < 0)) {
-                Thread.ofPlatform().start(() -> {}).join();
-            }
-            Thread.sleep(Duration.ofMillis(POLL_MILLIS).minusNanos(System.nanoTime() - startNanos));
+            Thread.sleep(POLL_MILLIS);
         }
         assertThat(group.awaitLeader().getLog().getMetrics().term() - term)
                 .as("election rounds")
