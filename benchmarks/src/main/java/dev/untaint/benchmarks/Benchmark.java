@@ -47,7 +47,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -202,15 +201,15 @@ public final class Benchmark implements AutoCloseable {
 
     /** Sends a bounded phase as fast as the cluster takes it, and fails unless nearly all of it was acknowledged. */
     private Interval loadPhase(Phase phase, int concurrency) throws InterruptedException {
-        var paused = new AtomicBoolean();
         long startNanos = System.nanoTime();
+        var throttle = new BacklogThrottle((long) MAX_BACKLOG_FACTOR * concurrency, startNanos);
         long reportNanos = startNanos;
         long requestCount = workload.countRequests(phase);
-        LoadRun load = generator.startClosedLoop(phase, concurrency, paused::get);
+        LoadRun load = generator.startClosedLoop(phase, concurrency, () -> throttle.isPaused(System.nanoTime()));
         for (LoadRun.Progress state = load.getProgress(); !state.finished(); state = load.getProgress()) {
             Thread.sleep(POLL_INTERVAL);
             long backlog = monitor.readBacklog();
-            paused.set(backlog > (long) MAX_BACKLOG_FACTOR * concurrency);
+            throttle.recordBacklog(backlog, System.nanoTime());
             var elapsed = new Interval(startNanos, System.nanoTime());
             if (elapsed.endNanos() - reportNanos > PROGRESS_INTERVAL.toNanos()) {
                 reportNanos = elapsed.endNanos();
