@@ -9,6 +9,7 @@ Found by a model-written test, on real processes, without faults or a deployment
 | declaration | why the list is not found |
 |---|---|
 | `@JsonSubTypes` is on a `List` member, and the element type is not sealed | `findTypes` passes no member for a container's content. |
+| Only `defaultImpl` or `Id.CLASS` names the list's subtype | It is no declared subtype, and a `Collection` in the supertype [does not count](repair-reorders-set-declared-as-collection.md). Only `defaultImpl` has a test. |
 | The list is in a `@JsonValue` record | `isArray` does not resolve `@JsonValue`. |
 | `JsonTypeInfo.As.WRAPPER_ARRAY` | The path has a level without a declared type. |
 

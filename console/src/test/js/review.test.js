@@ -103,7 +103,7 @@ describe("the console's reviews", () => {
     await cluster.callAdmin("/containments", body);
     await waitForHeldCount(0);
     await tab.clickButton("Lift and release effects");
-    await tab.waitForDialogText("was lifted after this dialog opened");
+    await tab.waitForDialogText("was lifted or changed after this dialog opened");
     assert.match(JSON.stringify(await cluster.callAdmin("/containments")), /"returner"/);
     await tab.page.keyboard.press("Escape");
     await tab.page.getByRole("dialog").waitFor({ state: "hidden" });

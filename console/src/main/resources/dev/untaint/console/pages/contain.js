@@ -47,7 +47,10 @@ function confirmRelease(path, body, { describe, ...texts }) {
     if (findCreationTime(status) === undefined) throw new Error("This principal is no longer contained.");
     async function verifyContainment() {
       if (findCreationTime(await getJson("/containments", {}, signal)) !== findCreationTime(status))
-        throw new ApiError(409, "Nothing was released: the containment was lifted after this dialog opened.");
+        throw new ApiError(
+          409,
+          "Nothing was released: the containment was lifted or changed after this dialog opened.",
+        );
     }
     const boundField = {
       name: "maxHeld",

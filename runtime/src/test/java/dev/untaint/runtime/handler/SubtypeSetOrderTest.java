@@ -67,6 +67,17 @@ class SubtypeSetOrderTest extends RepeatedOperationTestBase {
             @JsonSubTypes({@JsonSubTypes.Type(SetBacklog.class), @JsonSubTypes.Type(ListBacklog.class)})
             Backlog backlog) {}
 
+    @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, defaultImpl = DefaultBacklog.class)
+    @JsonSubTypes(@JsonSubTypes.Type(value = NamedBacklog.class, name = "SetBacklog"))
+    interface CollectionBacklog {
+        @JsonProperty
+        Collection<RankedJob> jobs();
+    }
+
+    record NamedBacklog(Set<RankedJob> jobs) implements CollectionBacklog {}
+
+    record DefaultBacklog(List<RankedJob> jobs) implements CollectionBacklog {}
+
     @ParameterizedTest
     @MethodSource("listUnresolvedDeclarations")
     @ExpectedFailure(message = "the order of the clean set")
@@ -89,6 +100,7 @@ class SubtypeSetOrderTest extends RepeatedOperationTestBase {
                         AnnotatedListBoard.class,
                         "{'backlog':[{'@type':'%s','jobs':[%s]}]}",
                         "ListBacklog"),
+                argumentSet("defaultImpl", CollectionBacklog.class, "{'@type':'%s','jobs':[%s]}", "DefaultBacklog"),
                 argumentSet("JsonValue", ValueBoard.class, "{'backlog':{'@type':'%s','jobs':[%s]}}", "ValueBacklog"),
                 argumentSet("WRAPPER_ARRAY", WrapperBoard.class, "{'backlog':['%s',{'jobs':[%s]}]}", "ListBacklog"));
     }
