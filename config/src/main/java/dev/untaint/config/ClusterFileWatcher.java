@@ -17,9 +17,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Reloads the cluster file when it changes, which is how the new address of a replaced machine reaches its peers.
  *
- * <p>One virtual thread polls the file's attributes and calls the listener. Polling needs no inotify instance, of
+ * <p>One thread polls the file's attributes and calls the listener. Polling needs no inotify instance, of
  * which Linux allows 128 per user by default. An invalid file, or one with another {@code cluster_id},
- * {@code tracking_enabled} or initial layout, is logged and ignored.
+ * {@code tracking_enabled} or initial layout, is logged once and read again at each poll.
  */
 public final class ClusterFileWatcher implements AutoCloseable {
     public static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
@@ -31,6 +31,8 @@ public final class ClusterFileWatcher implements AutoCloseable {
     private final Thread poller =
             Thread.ofPlatform().daemon().name("cluster-file-watcher").unstarted(this::poll);
     private List<@Nullable Object> lastVersion;
+    private boolean hasFailed;
+    private boolean isListenerPending;
     private volatile ClusterFile current;
 
     private ClusterFileWatcher(Path file, Consumer<ClusterFile> listener) {
@@ -61,9 +63,10 @@ public final class ClusterFileWatcher implements AutoCloseable {
             while (true) {
                 Thread.sleep(POLL_INTERVAL);
                 List<@Nullable Object> version = readVersion(file);
-                if (!version.equals(lastVersion)) {
-                    lastVersion = version;
-                    reload();
+                boolean hasChanged = !version.equals(lastVersion);
+                lastVersion = version;
+                if (hasChanged || hasFailed) {
+                    reloadFile(hasChanged);
                 }
             }
         } catch (InterruptedException e) {
@@ -71,7 +74,7 @@ public final class ClusterFileWatcher implements AutoCloseable {
         }
     }
 
-    private void reload() {
+    private void reloadFile(boolean logsFailure) {
         try {
             ClusterFile next = ClusterFile.read(file);
             require(next.clusterId().equals(current.clusterId()), "cluster_id changed to %s", next.clusterId());
@@ -82,13 +85,20 @@ public final class ClusterFileWatcher implements AutoCloseable {
             require(
                     next.toTopology().getInitialDigest() == current.toTopology().getInitialDigest(),
                     "the initial layout changed; a node that came later must be listed in added_nodes");
-            if (!next.equals(current)) {
+            // After a failure of the listener, current already has the change.
+            if (!next.equals(current) || isListenerPending) {
                 current = next;
-                LOG.info("Reloaded {}", file);
+                isListenerPending = true;
                 listener.accept(next);
+                isListenerPending = false;
+                LOG.info("Reloaded {}", file);
             }
+            hasFailed = false;
         } catch (RuntimeException e) {
-            LOG.warn("Cannot apply the change to {}", file, e);
+            hasFailed = true;
+            if (logsFailure) {
+                LOG.warn("Cannot apply the change to {}", file, e);
+            }
         }
     }
 

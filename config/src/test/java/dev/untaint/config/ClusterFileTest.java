@@ -156,6 +156,22 @@ class ClusterFileTest {
         }
     }
 
+    @Test
+    void watcherRepeatsAFailedReload() {
+        List<ClusterFile> changes = new CopyOnWriteArrayList<>();
+        try (var _ = ClusterFileWatcher.start(file, next -> {
+            changes.add(next);
+            if (changes.size() == 1) {
+                throw new IllegalStateException("the first reload fails");
+            }
+        })) {
+            ClusterFile changed = createCluster("one", 7300);
+            changed.write(file);
+
+            await().untilAsserted(() -> assertThat(changes).containsExactly(changed, changed));
+        }
+    }
+
     private static ClusterFile createCluster(String clusterId, int shardPort) {
         Path root = Path.of("/cluster");
         List<NodeConfig> nodes = new ArrayList<>();
