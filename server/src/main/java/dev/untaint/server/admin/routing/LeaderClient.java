@@ -1,6 +1,7 @@
 package dev.untaint.server.admin.routing;
 
 import dev.untaint.config.ClusterFile;
+import dev.untaint.config.InvalidConfigException;
 import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.http.ProbedCalls;
 import dev.untaint.core.cluster.NodeIds;
@@ -58,7 +59,7 @@ public final class LeaderClient implements AutoCloseable {
 
     private final HttpClient http;
     private final Supplier<ClusterFile> cluster;
-    private final String rootAuthorization;
+    private volatile String rootAuthorization;
     private final Map<Integer, Integer> leaderReplicas = new ConcurrentHashMap<>();
 
     LeaderClient(Supplier<ClusterFile> cluster, String nodeName) {
@@ -77,8 +78,15 @@ public final class LeaderClient implements AutoCloseable {
         return TokenSecrets.redactSecrets(text, rootAuthorization.substring(AccessControl.SCHEME.length()));
     }
 
+    /** Reads the token file at each call, so that a rotation needs no restart. An unusable file changes nothing. */
     String getRootAuthorization() {
-        return rootAuthorization;
+        try {
+            String authorization = AccessControl.SCHEME + cluster.get().readAdminToken();
+            rootAuthorization = authorization;
+            return authorization;
+        } catch (InvalidConfigException _) {
+            return rootAuthorization;
+        }
     }
 
     public static boolean isForwarded(Context context) {
@@ -131,7 +139,7 @@ public final class LeaderClient implements AutoCloseable {
     /** As {@link #get}, for any method. {@code request} is sent as JSON. */
     public InputStream call(int group, String method, String target, @Nullable Object request, Duration timeout)
             throws IOException {
-        return callAs(rootAuthorization, group, method, target, request, timeout);
+        return callAs(getRootAuthorization(), group, method, target, request, timeout);
     }
 
     /** As {@link #call}, with the given value of the {@code Authorization} header. */
@@ -149,7 +157,11 @@ public final class LeaderClient implements AutoCloseable {
     InputStream callInLayout(int layoutVersion, int group, String target, @Nullable Object request, Duration timeout)
             throws IOException {
         return callWithHeaders(
-                Map.of(Header.AUTHORIZATION, rootAuthorization, LAYOUT_VERSION_HEADER, Integer.toString(layoutVersion)),
+                Map.of(
+                        Header.AUTHORIZATION,
+                        getRootAuthorization(),
+                        LAYOUT_VERSION_HEADER,
+                        Integer.toString(layoutVersion)),
                 group,
                 request == null ? "GET" : "POST",
                 target,
