@@ -23,14 +23,22 @@ final class CsvIds {
     private static final Pattern QUOTED = Pattern.compile("\"[^\"]*\"");
     private static final Pattern WORD = Pattern.compile("\\w+");
 
+    /** No request id, or a gateway's own. A mistyped id must not match, since its trace may have other requests. */
+    private static final Pattern GATEWAY_ID = Pattern.compile("([0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12})?");
+
     /** The line below the header of a table that a database client or Markdown prints. */
     private static final Pattern RULE = Pattern.compile("[-+:= ]*");
 
-    /** The line that names the columns. {@code column} is that of the ids. A plain list has no {@code kind}. */
+    /**
+     * The line that names the columns. {@code column} is that of the ids. A plain list has no {@code kind}.
+     *
+     * @param traceColumn the only column of trace ids, or -1
+     */
     private record Header(
             int lineNumber,
             char delimiter,
             int column,
+            int traceColumn,
             int columnCount,
             @Nullable IdKind kind) {}
 
@@ -73,7 +81,13 @@ final class CsvIds {
                             ? " has several columns, and no header names one request_id or trace_id"
                             : " has more columns than the header"));
         }
-        ids.addId(cell, header.kind, lineNumber);
+        if (header.traceColumn != header.column
+                && row.isSet(header.traceColumn)
+                && GATEWAY_ID.matcher(IdCollector.normalizeCell(cell)).matches()) {
+            ids.addId(row.get(header.traceColumn), IdKind.TRACE, lineNumber);
+        } else {
+            ids.addId(cell, header.kind, lineNumber);
+        }
     }
 
     /** In a file without quoting, a cell that starts with a double quote takes in the following rows. */
@@ -111,21 +125,32 @@ final class CsvIds {
         }
         return singleName != null
                 ? singleName
-                : new Header(0, listDelimiters(prefix).getFirst(), 0, 1, null);
+                : new Header(0, listDelimiters(prefix).getFirst(), 0, -1, 1, null);
     }
 
     private static @Nullable Header parseHeader(int lineNumber, char delimiter, String[] names) {
         for (IdKind kind : IdKind.values()) {
-            int[] columns = IntStream.range(0, names.length)
-                    .filter(column -> IdKind.findByName(names[column]) == kind)
-                    .toArray();
+            int[] columns = findColumns(names, kind);
             if (columns.length > 1) {
                 throw new IllegalArgumentException("line " + lineNumber + " names two columns of ids; keep one");
             } else if (columns.length == 1) {
-                return new Header(lineNumber, delimiter, columns[0], names.length, kind);
+                int[] traceColumns = findColumns(names, IdKind.TRACE);
+                return new Header(
+                        lineNumber,
+                        delimiter,
+                        columns[0],
+                        traceColumns.length == 1 ? traceColumns[0] : -1,
+                        names.length,
+                        kind);
             }
         }
         return null;
+    }
+
+    private static int[] findColumns(String[] names, IdKind kind) {
+        return IntStream.range(0, names.length)
+                .filter(column -> IdKind.findByName(names[column]) == kind)
+                .toArray();
     }
 
     /** Returns the delimiters that occur outside quotes, the most frequent first, or else the comma. */

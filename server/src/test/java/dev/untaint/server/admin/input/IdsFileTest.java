@@ -44,7 +44,16 @@ class IdsFileTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"time\tTrace ID\r\n1\tT1\r\n", "T1", "{\"traceId\": \"T1\"}"})
+    @ValueSource(
+            strings = {
+                "time\tTrace ID\r\n1\tT1\r\n",
+                "T1",
+                "{\"traceId\": \"T1\"}",
+                "{\"preview\":false,\"result\":{\"trace_id\":\"T1\"}}\n{\"result\":{\"trace_id\":\"T1\"},\"lastrow\":true}",
+                "{\"data\":[{\"traceID\":\"T1\",\"spans\":[{\"spanID\":\"1\"}]}]}",
+                "{\"data\":{\"request_id\":\"R1\"},\"result\":null,\"trace_id\":\"T1\"}",
+                "request_id,trace_id\n0b9f6d1e-5c1a-4f7e-9d2b-7a3c8e4f6a10,T1\n0b9f6d1e5c1a4f7e9d2b7a3c8e4f6a10,T1\n,T1\n"
+            })
     void readsTraceIdsFromUtf16(String text) throws IOException {
         assertThat(parseFile("\ufeff" + text, StandardCharsets.UTF_16LE))
                 .isEqualTo(new IdsFile(List.of(), List.of(TRACE_ID)));
@@ -63,6 +72,8 @@ class IdsFileTest {
                         Map.entry("request_id\nT1\n", "which is a trace id"),
                         Map.entry("request_id\tagent\nR1\t\"a\nR2\tb\"\n", "line 3 ends a quoted cell"),
                         Map.entry("agent | request_id\n\"a | R1\nb\" | R2\n", "line 3 ends a quoted cell"),
+                        Map.entry("request_id,trace_id\nR1x,T1\n", "not a request id"),
+                        Map.entry("{\"data\":[{\"traceID\":\"T1\"},{}]}", "no member request_id"),
                         Map.entry("PK\0\0", "not text"),
                         Map.entry("request_id\n\"R1\n", "EOF reached"),
                         Map.entry("R1\n" + "x".repeat(11 << 20), "a row exceeds the limit"),
