@@ -13,8 +13,10 @@ import java.io.UncheckedIOException;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
@@ -36,18 +38,28 @@ final class ListExport {
         HttpResponse<InputStream> response = admin.openListResponse(
                 new Query(path).add("format", csv ? "csv" : null).toString());
         try (InputStream rows = response.body()) {
-            Path partial = Files.createTempFile(
-                    Objects.requireNonNull(file.toAbsolutePath().getParent()), "untaint-", ".partial");
-            try (OutputStream out = Files.newOutputStream(partial)) {
-                long byteCount = rows.transferTo(out);
-                Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
-                options.printNote("Wrote %,d bytes to %s.".formatted(byteCount, file));
-                return checkComplete(options, path, findIncompleteReasons(response));
-            } finally {
-                Files.deleteIfExists(partial);
-            }
+            options.printNote("Wrote %,d bytes to %s.".formatted(copyToFile(rows, file), file));
+            return checkComplete(options, path, findIncompleteReasons(response));
         } catch (IOException e) {
             throw new UncheckedIOException("cannot export to " + file + ": " + e, e);
+        }
+    }
+
+    /** A rename would replace a FIFO, a device or a symbolic link, so those are written in place. */
+    static long copyToFile(InputStream rows, Path file) throws IOException {
+        if (Files.exists(file, LinkOption.NOFOLLOW_LINKS) && !Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
+            try (OutputStream out = Files.newOutputStream(file, StandardOpenOption.TRUNCATE_EXISTING)) {
+                return rows.transferTo(out);
+            }
+        }
+        Path partial = Files.createTempFile(
+                Objects.requireNonNull(file.toAbsolutePath().getParent()), "untaint-", ".partial");
+        try (OutputStream out = Files.newOutputStream(partial)) {
+            long byteCount = rows.transferTo(out);
+            Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+            return byteCount;
+        } finally {
+            Files.deleteIfExists(partial);
         }
     }
 
