@@ -10,6 +10,7 @@ import dev.untaint.config.SpareNodeConfig;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.ShardInfo;
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -102,7 +103,11 @@ final class NodeAllocator {
     }
 
     private URI allocateUrl(String host) {
-        return URI.create(urlScheme + "://" + host + ":" + allocatePorts(host, 1));
+        try {
+            return new URI(urlScheme, null, host, allocatePorts(host, 1), null, null, null);
+        } catch (URISyntaxException error) {
+            throw new LaunchException("host '" + host + "' is not valid in a URL: " + error.getReason());
+        }
     }
 
     /** Returns the first of {@code count} consecutive ports. */
