@@ -2,5 +2,5 @@
 
 - **Found by** a model-written test of the clients, on real processes. After a shard's crash, `getList` returned no exposed queries and no error, although the response had `Untaint-Incomplete`.
 - **Cause.** `getList`, `forEachLine` and `openList` drop the headers, and without a row there is no `list_incomplete`.
-- **Not fixed.** No fix was attempted. An exception would break programs that read such lists. `openListResponse` has the headers.
-- **Test.** `EmptyIncompleteListTest` is expected to fail.
+- **Fix.** They throw. That breaks programs that read such lists, which now have to ask for one with `openListResponse`.
+- **Test.** `EmptyIncompleteListTest`.
