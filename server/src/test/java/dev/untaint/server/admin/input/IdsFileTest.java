@@ -49,10 +49,11 @@ class IdsFileTest {
                 "time\tTrace ID\r\n1\tT1\r\n",
                 "T1",
                 "{\"traceId\": \"T1\"}",
-                "{\"preview\":false,\"result\":{\"trace_id\":\"T1\"}}\n{\"result\":{\"trace_id\":\"T1\"},\"lastrow\":true}",
+                "{\"result\":{\"trace_id\":\"T1\"}}\n{\"result\":{\"trace_id\":\"T1\"},\"lastrow\":true}",
                 "{\"data\":[{\"traceID\":\"T1\",\"spans\":[{\"spanID\":\"1\"}]}]}",
                 "{\"data\":{\"request_id\":\"R1\"},\"result\":null,\"trace_id\":\"T1\"}",
-                "request_id,trace_id\n0b9f6d1e-5c1a-4f7e-9d2b-7a3c8e4f6a10,T1\n0b9f6d1e5c1a4f7e9d2b7a3c8e4f6a10,T1\n,T1\n"
+                "request_id,trace_id\n0b9f6d1e-5c1a-4f7e-9d2b-7a3c8e4f6a10,T1\n",
+                "request_id,trace_id\n0b9f6d1e5c1a4f7e9d2b7a3c8e4f6a10,T1\n,T1\n"
             })
     void readsTraceIdsFromUtf16(String text) throws IOException {
         assertThat(parseFile("\ufeff" + text, StandardCharsets.UTF_16LE))
