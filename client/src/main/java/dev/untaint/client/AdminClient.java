@@ -316,7 +316,10 @@ public final class AdminClient implements AutoCloseable {
         return Json.MAPPER.readTree(line);
     }
 
-    /** Returns a whole JSON Lines list, or throws if it is incomplete. For a long one, use {@link #forEachLine}. */
+    /**
+     * Returns a whole JSON Lines list. For a long one, use {@link #forEachLine}. Only {@link #openListResponse} shows
+     * that a list without rows is incomplete.
+     */
     public List<JsonNode> getList(String path) throws InterruptedException {
         List<JsonNode> lines = new ArrayList<>();
         forEachLine(path, lines::add);
@@ -336,20 +339,12 @@ public final class AdminClient implements AutoCloseable {
         }
     }
 
-    /** Returns the bytes of a JSON Lines list, or throws if it is incomplete. The caller closes the stream. */
+    /** Returns the bytes of a JSON Lines list, for a caller with its own parser. The caller closes the stream. */
     public InputStream openList(String path) throws InterruptedException {
-        HttpResponse<InputStream> response = openListResponse(path);
-        if (!response.headers().allValues("Untaint-Incomplete").contains("true")) {
-            return response.body();
-        }
-        try (InputStream _ = response.body()) {
-            throw new IOException(String.join("; ", response.headers().allValues("Untaint-Incomplete-Reasons")));
-        } catch (IOException e) {
-            throw new ApiException("the list " + path + " is incomplete", e);
-        }
+        return openListResponse(path).body();
     }
 
-    /** As {@link #openList}, but also returns a list whose header {@code Untaint-Incomplete} is true. */
+    /** As {@link #openList}, with the headers. */
     public HttpResponse<InputStream> openListResponse(String path) throws InterruptedException {
         return send("GET", path, null, LIST_TIMEOUT, Map.of(), () -> {});
     }
