@@ -121,14 +121,11 @@ class RandomIncidentsTest {
                     responder.liftContainment(forger);
                 }
                 while (random.nextInt(3) > 0) {
-                    incidents.runResubmission(drawElement(repairIds));
                     scenario.runFor(random.nextLong(3_000));
                 }
             }
             repeatCommands();
             runWithFaults(2_000);
-            Collections.shuffle(repairIds, random);
-            repairIds.forEach(incidents::runResubmission);
         }
 
         void runWithFaults(long millis) {

@@ -33,7 +33,6 @@ final class Tampering {
                         reply.saturated(),
                         reply.mayHaveOutputs(),
                         reply.mayHaveOrphans(),
-                        reply.rerunOutputs(),
                         reply.timestamp()));
             case CallMessage.ForwardReply reply ->
                 envelope.withMessage(new CallMessage.ForwardReply(

@@ -75,7 +75,6 @@ class StoredDataTest {
             for (StoredIncident incident : INCIDENTS) {
                 incident.verifyFields(script);
                 incident.verifyRepair(script);
-                incident.verifyResubmission(admin);
                 incident.verifySignOffs(admin);
                 incident.verifyTokens(script.cluster());
             }

@@ -72,16 +72,6 @@ record StoredIncident(String suffix, int firstRepairId, int firstEpoch, String v
         assertThat(countBy(script.getList(repair, "exposed"), "/principal")).isEqualTo(Map.of("bob", 1L));
     }
 
-    void verifyResubmission(AdminClient admin) throws InterruptedException {
-        String path = AdminClient.getResubmissionPath(String.valueOf(firstRepairId));
-        JsonNode status = admin.get(path);
-        assertThat(status.path("state").asString()).isEqualTo("done");
-        assertThat(status.path("completed").asInt()).isEqualTo(1);
-        assertThat(countBy(admin.getList(path + "/requests"), "/status"))
-                .isEqualTo(Map.of("completed", 1L, "skipped", 2L));
-        assertThat(countBy(admin.getList(path + "/withheld"), "/kind")).isEqualTo(Map.of("unchanged_effect", 1L));
-    }
-
     void verifySignOffs(AdminClient admin) throws InterruptedException {
         assertThat(countSignOffNotes(admin, firstRepairId)).isEqualTo(Map.of("refunded", 3L, "", 38L));
         assertThat(countSignOffNotes(admin, firstRepairId + 1)).isEqualTo(Map.of("apologized", 2L));

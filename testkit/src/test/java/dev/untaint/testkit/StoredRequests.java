@@ -160,8 +160,9 @@ final class StoredRequests implements AutoCloseable {
                 createSend("s1", "order", CHILD_DELAY, Op.add("total", 10), Op.emit("email", 0)));
         await().atMost(TIMEOUT).until(() -> sink.executedIds.size() == 1);
         String id = script.cluster().repair(Selector.ofPrincipal("mallory")).getId();
-        admin.post(AdminClient.getResubmissionPath(id), Map.of());
-        admin.awaitResubmission(id, status -> status.path("state").asString().equals("done"));
+        String path = AdminClient.getRepairPath(id) + "/resubmission";
+        admin.post(path, Map.of());
+        admin.pollUntil(path, status -> status.path("state").asString().equals("done"));
     }
 
     private void writeAbortedRun() throws Exception {

@@ -2,9 +2,7 @@ package dev.untaint.testkit;
 
 import static dev.untaint.testkit.StoredRequests.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
-import dev.untaint.client.AdminClient;
 import dev.untaint.client.Placement;
 import dev.untaint.client.RepairStatus;
 import dev.untaint.client.Selector;
@@ -84,9 +82,5 @@ class StoredRequestsTest {
         assertThat(cluster.script.getFields("s1", "transfer")).isEqualTo(Map.of("credit", 10));
         assertThat(cluster.script.getFields("s1", "order")).isEqualTo(Map.of("total", 10));
         assertThat(cluster.admin.getList("/v1/children")).isEmpty();
-        await().atMost(TIMEOUT)
-                .untilAsserted(() -> assertThat(StoredIncident.countBy(
-                                cluster.admin.getList(AdminClient.getResubmissionPath("1") + "/withheld"), "/kind"))
-                        .isEqualTo(Map.of("unchanged_effect", 1L, "new_effect", 1L)));
     }
 }

@@ -10,11 +10,9 @@ import dev.untaint.core.selection.RetentionWindow;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Drives the {@link Policy} for one term of the coordinator: reports on the containments, and ends
@@ -40,13 +38,11 @@ public final class PolicyControl {
         groups = term.groups;
     }
 
-    /** Returns the time from which the retention, the runs and the resubmissions need the history. */
+    /** Returns the time from which the retention and the runs need the history. */
     long getRetainedFromMillis(long nowMillis) {
-        Resubmission running = state.getPolicies().findRunning();
         long retentionMillis = term.node.retentionMillis();
         return state.getRepairs().stream()
-                .filter(repair -> (running != null && running.repairId() == repair.id())
-                        || keepsContainedHistory(repair, nowMillis))
+                .filter(repair -> keepsContainedHistory(repair, nowMillis))
                 .mapToLong(repair -> repair.getRetainedFromMillis(retentionMillis))
                 .reduce(containmentRuns.getPinnedMillis(nowMillis) - retentionMillis, Math::min);
     }
@@ -66,10 +62,8 @@ public final class PolicyControl {
         }
         Resubmission running = state.getPolicies().findRunning();
         if (running != null) {
-            ResubmissionStatus status = createStatus(running);
-            if (status.waitingFor().isEmpty()) {
-                proposeCommand(new MetadataCommand.FinishResubmission(running.repairId(), status.progress()));
-            }
+            proposeCommand(new MetadataCommand.FinishResubmission(
+                    running.repairId(), ResubmissionProgress.createEmpty(running.epoch())));
         }
     }
 
@@ -160,54 +154,25 @@ public final class PolicyControl {
                 .reduce(Long.MAX_VALUE, Math::min);
     }
 
-    /** Returns null if the repair has not been resubmitted. */
-    public @Nullable ResubmissionStatus findResubmissionStatus(long repairId) {
-        Resubmission resubmission = state.getPolicies().findResubmission(repairId);
-        return resubmission == null ? null : createStatus(resubmission);
-    }
-
-    /** Returns whether a log group has reported an accepted loss that may include records of {@code resubmission}. */
-    public boolean mayHaveLostRecords(Resubmission resubmission) {
-        return groups.getLossMillis() > resubmission.firstStartMillis();
-    }
-
     /** Returns whether the repair's principal is known to have sent a command after the end of the selector. */
     public boolean hasLaterCommands(long repairId) {
         return streamReports().anyMatch(report -> report.activeRepairIds().contains(repairId));
     }
 
     /**
-     * Returns a value that changes when a resubmission, a new run or a later repair may have changed the worklist of
+     * Returns a value that changes when a new run or a later repair may have changed the worklist of
      * the repair.
      */
     public List<Object> getWorklistVersion(long repairId) {
         return List.of(
-                Optional.ofNullable(state.getPolicies().findResubmission(repairId)),
                 state.getRepairs().stream()
                         .filter(repair -> repair.state() instanceof Repair.Done)
                         .count(),
                 streamReports().mapToLong(PolicyReport::worklistDigest).sum());
     }
 
-    /** Returns a number that increases whenever a resubmission starts or ends, among other changes. */
-    public long getPolicyVersion() {
-        return getPolicy().version();
-    }
-
     public boolean isContained(String principal) {
         return getPolicy().findContainment(principal) != null;
-    }
-
-    private ResubmissionStatus createStatus(Resubmission resubmission) {
-        if (resubmission.result() != null) {
-            return new ResubmissionStatus(resubmission, resubmission.result(), List.of());
-        }
-        ResubmissionProgress total = streamReports()
-                .map(PolicyReport::resubmission)
-                .filter(progress -> progress.epoch() == resubmission.epoch())
-                .findFirst()
-                .orElse(ResubmissionProgress.createEmpty(resubmission.epoch()));
-        return new ResubmissionStatus(resubmission, total, describeWaits(PolicyReport::resubmissionWaits));
     }
 
     /** Names the groups that have not saved the policy, and the shards that the others list. */

@@ -122,10 +122,7 @@ final class GroupLeader {
     }
 
     boolean isIdle() {
-        return isCoordinatorLive()
-                && participant.isIdle()
-                && !failover.isFailoverPending()
-                && term.state.getPolicy().resubmission() == null;
+        return isCoordinatorLive() && participant.isIdle() && !failover.isFailoverPending();
     }
 
     private boolean isCoordinatorLive() {
@@ -301,7 +298,6 @@ final class GroupLeader {
             case ControlMessage.CopyRequest request -> copySource.onRequest(senderNodeId, request);
             case ControlMessage.LineageEnvelope envelope -> onLineageMessage(envelope.senderLogId(), envelope.body());
             case ControlMessage.CopyReply reply -> copyTarget.onReply(reply);
-            case ControlMessage.ResubmissionMessage resubmission -> policy.onMessage(senderNodeId, resubmission);
             case ControlMessage.GroupReport _, ControlMessage.TimeSample _ -> {}
         }
     }

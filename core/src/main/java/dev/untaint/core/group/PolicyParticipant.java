@@ -19,7 +19,6 @@ final class PolicyParticipant {
     private final HoldChecks holdChecks;
     private final SenderLookups senderLookups;
     private final DependentLookups dependentLookups;
-    private final ResubmissionParticipant resubmission;
     private final ActivityWatcher activity;
     private ControlMessage.PolicyDirective directive = ControlMessage.PolicyDirective.EMPTY;
     private long proposedVersion;
@@ -30,7 +29,6 @@ final class PolicyParticipant {
         holdChecks = new HoldChecks(term, runs);
         senderLookups = new SenderLookups(term);
         dependentLookups = new DependentLookups(term, runs);
-        resubmission = new ResubmissionParticipant(term, sessions);
         activity = new ActivityWatcher(term);
     }
 
@@ -48,13 +46,7 @@ final class PolicyParticipant {
             case StreamMessage.HoldCheck check -> holdChecks.add(shardId, check);
             case StreamMessage.SenderLookup lookup -> senderLookups.onLookup(shardId, lookup);
             case StreamMessage.DependentLookup lookup -> dependentLookups.onLookup(shardId, lookup);
-            case StreamMessage.FetchCandidates fetch -> resubmission.onFetch(shardId, fetch);
-            case StreamMessage.KeyWritesLookup lookup -> resubmission.onLookup(shardId, lookup);
         }
-    }
-
-    void onMessage(int senderNodeId, ControlMessage.ResubmissionMessage message) {
-        resubmission.onMessage(senderNodeId, message);
     }
 
     void reconcile() {
@@ -70,7 +62,6 @@ final class PolicyParticipant {
         }
         holdChecks.reconcile();
         dependentLookups.reconcile();
-        resubmission.reconcile();
         activity.reconcile(directive.watches());
     }
 
@@ -121,12 +112,6 @@ final class PolicyParticipant {
             }
         }
         return new ControlMessage.PolicyReport(
-                policy.version(),
-                lagging,
-                createHoldReport(),
-                worklistDigest,
-                resubmission.getProgress(),
-                resubmission.describeWaits(),
-                activity.listActiveRepairIds());
+                policy.version(), lagging, createHoldReport(), worklistDigest, activity.listActiveRepairIds());
     }
 }

@@ -5,7 +5,6 @@ import dev.untaint.core.record.CallId;
 import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
-import dev.untaint.core.record.RerunOutputs;
 import dev.untaint.core.record.TraceId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +63,6 @@ public sealed interface CallMessage extends ShardMessage {
      * @param saturated a shard in the subtree has a backlog, so the root must admit fewer commands
      * @param mayHaveOutputs false only if the subtree has written, sent and emitted nothing, and never will
      * @param mayHaveOrphans a call in the subtree may still run, because its caller has stopped waiting for it
-     * @param rerunOutputs {@link RerunOutputs#NONE} unless the request has a rerun
      */
     @Tag(66)
     record Reply(
@@ -79,7 +77,6 @@ public sealed interface CallMessage extends ShardMessage {
             boolean saturated,
             boolean mayHaveOutputs,
             boolean mayHaveOrphans,
-            RerunOutputs rerunOutputs,
             long timestamp)
             implements CallMessage {}
 

@@ -5,7 +5,6 @@ import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.codec.EncodedName;
 import dev.untaint.core.codec.Since;
 import dev.untaint.core.codec.Tag;
-import dev.untaint.core.record.ResubmissionProgress;
 import dev.untaint.core.repair.ContainmentScope;
 import dev.untaint.core.repair.LiveLoad;
 import dev.untaint.core.repair.MemberBatch;
@@ -13,8 +12,6 @@ import dev.untaint.core.repair.Policy;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.repair.TraceCounts;
 import dev.untaint.core.repair.WorkShare;
-import dev.untaint.core.resubmission.Answer;
-import dev.untaint.core.resubmission.Question;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -233,8 +230,6 @@ public sealed interface ControlMessage extends Message {
             List<String> laggingShards,
             HoldReport holds,
             @EncodedName("worklistEffects") long worklistDigest,
-            ResubmissionProgress resubmission,
-            List<String> resubmissionWaits,
             List<Long> activeRepairIds) {}
 
     /**
@@ -254,17 +249,6 @@ public sealed interface ControlMessage extends Message {
             long oldestMemberMillis,
             long expiredBeforeMillis,
             long lossMillis) {}
-
-    /** A message between the scheduler of a resubmission and a group. */
-    sealed interface ResubmissionMessage extends ControlMessage {}
-
-    /** A group answers only if it has at least {@code policyVersion}, and exactly {@code committedEpoch}. */
-    @Tag(56)
-    record ResubmissionQuestion(Stamp id, long policyVersion, int committedEpoch, Question question)
-            implements ResubmissionMessage {}
-
-    @Tag(57)
-    record ResubmissionAnswer(Stamp id, Answer answer) implements ResubmissionMessage {}
 
     /** A message between the leaders of two logs. The metadata group and log group 0 share their node ids. */
     @Tag(124)

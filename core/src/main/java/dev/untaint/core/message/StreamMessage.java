@@ -16,9 +16,6 @@ import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.LiveLoad;
 import dev.untaint.core.repair.Policy;
 import dev.untaint.core.repair.WorkShare;
-import dev.untaint.core.resubmission.Candidate;
-import dev.untaint.core.resubmission.FieldWrites;
-import dev.untaint.core.resubmission.ServiceTraits;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -386,21 +383,6 @@ public sealed interface StreamMessage extends ShardMessage {
 
     @Tag(88)
     record DependentResult(long lookupId, BoundedIds requests) implements FromGroup {}
-
-    /** The shard runs no resubmitted request, and has recorded no result after {@code position}. */
-    @Tag(26)
-    record FetchCandidates(long fetchId, long policyVersion, int shardEpoch, long position, ServiceTraits traits)
-            implements PolicyRequest {}
-
-    @Tag(27)
-    record CandidatePage(long fetchId, List<Candidate> candidates) implements PolicyReply {}
-
-    /** Asks for the writes to {@code keys}, at least up to {@code position}, that survive in {@code epoch}. */
-    @Tag(28)
-    record KeyWritesLookup(long lookupId, int epoch, long position, List<String> keys) implements PolicyRequest {}
-
-    @Tag(29)
-    record KeyWritesResult(long lookupId, List<List<FieldWrites>> writesByKey) implements PolicyReply {}
 
     /** Asks for the results of service-defined operations, which a trace needs. It is repeated until it is answered. */
     @Tag(13)

@@ -1,9 +1,6 @@
 package dev.untaint.core.shard;
 
 import dev.untaint.core.message.StreamMessage;
-import dev.untaint.core.record.Op;
-import dev.untaint.core.record.Outcome;
-import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.repair.LiveLoad;
 import dev.untaint.core.repair.Policy;
 import dev.untaint.core.repair.WorkShare;
@@ -60,11 +57,6 @@ final class SessionUpcalls implements OutboxHost, RepairHost {
     @Override
     public long getIdFloorMillis() {
         return session.calls.admission.getIdFloorMillis();
-    }
-
-    @Override
-    public void onRerunEnded(RequestInfo request, Op.Send send, Outcome outcome) {
-        session.calls.policy.resubmitter.onEnded(request, send, outcome);
     }
 
     @Override

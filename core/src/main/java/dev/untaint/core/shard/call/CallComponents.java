@@ -86,7 +86,6 @@ public final class CallComponents {
     }
 
     public void restore(RecoveredState state) {
-        policy.resubmitter.restore(state);
         recorder.codeVersions.restore(state);
         cleaner.restore(state);
         crashGuard.start();

@@ -2,11 +2,9 @@ package dev.untaint.core.shard.call;
 
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.CallMessage.WaitCause;
-import dev.untaint.core.message.MessagePolicy;
 import dev.untaint.core.record.CallOwner;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
-import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.shard.outbox.ChildMarkers;
 import dev.untaint.core.shard.outbox.Outbox;
 import dev.untaint.core.shard.stream.SessionScope;
@@ -96,7 +94,7 @@ public final class Inbox {
             reportRunning(call);
             return;
         }
-        if (!session.isRecovered() || session.isDraining() || isWithdrawn(delivery.request())) {
+        if (!session.isRecovered() || session.isDraining()) {
             return;
         }
         long watermarkMillis = markers.updateWatermark(delivery);
@@ -183,30 +181,12 @@ public final class Inbox {
                     logChildState(call, "failed with " + outcome, output.getMessage());
                 }
                 reportEnd(childId, output, call.saturated || parts.outbox.isSaturated() || parts.effects.isSaturated());
-            } else if (output.outcome() == Outcome.PRINCIPAL_CONTAINED && canWithdraw(call)) {
-                parts.outbox.onChildEnded(new CallMessage.ChildEnded(childId, output.outcome(), false, ""));
             } else if (output.outcome() == Outcome.PRINCIPAL_CONTAINED) {
                 reportWait(childId, WaitCause.CONTAINED, output.getMessage(), getEarliestStartMillis(call));
             } else {
                 deferChild(call, output.getMessage());
             }
         });
-    }
-
-    /**
-     * A resubmitted request that waited for a lift would stall its resubmission. One without a marker has no step, and
-     * this shard is also its sender, so it can leave the outbox with the certainty that it never runs.
-     */
-    private boolean canWithdraw(Call call) {
-        return !Objects.requireNonNull(call.attempt).repeated
-                && parts.policy.resubmitter.precedesContainment(call.request);
-    }
-
-    /** A withdrawn request has no marker to reject a delivery that was already queued. */
-    private boolean isWithdrawn(RequestInfo request) {
-        return request.isResubmitted()
-                && Ids.getShardId(request.id()) == context.info.id()
-                && parts.outbox.findReceiver(request.id()) == MessagePolicy.NO_RESPONDER;
     }
 
     private void removeRunningChild(Call call) {

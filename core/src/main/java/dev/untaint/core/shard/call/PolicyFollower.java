@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PolicyFollower {
 
-    public final Resubmitter resubmitter;
-    final WriteGuards writeGuards;
-
     private final CallComponents parts;
     private final SessionScope session;
     private final ShardContext context;
@@ -34,8 +31,6 @@ public final class PolicyFollower {
         session = parts.session;
         context = parts.context;
         effectHolds = parts.effects.holds;
-        resubmitter = new Resubmitter(parts);
-        writeGuards = new WriteGuards(parts);
     }
 
     public Policy getPolicy() {
@@ -89,13 +84,10 @@ public final class PolicyFollower {
         switch (message) {
             case StreamMessage.HoldVerdict verdict -> effectHolds.onVerdict(verdict);
             case StreamMessage.SenderResult result -> parts.endReporter.onResult(result);
-            case StreamMessage.CandidatePage page -> resubmitter.onPage(page);
-            case StreamMessage.KeyWritesResult result -> writeGuards.onResult(result);
         }
     }
 
     public void onTick(long nowMillis) {
-        writeGuards.onTick(nowMillis);
         if (worklistPosition < 0 && session.isRecovered()) {
             worklistPosition = session.stream.getDurablePosition();
         }
@@ -110,7 +102,6 @@ public final class PolicyFollower {
                 heldCountKnown = true;
                 effectHolds.onTick(nowMillis);
             }
-            resubmitter.onTick(nowMillis);
         }
         if (reportedStatus != null && !createStatus().equals(reportedStatus)) {
             parts.repair.scheduleStatus();

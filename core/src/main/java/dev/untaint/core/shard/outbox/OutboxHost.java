@@ -1,9 +1,6 @@
 package dev.untaint.core.shard.outbox;
 
 import dev.untaint.core.message.StreamMessage;
-import dev.untaint.core.record.Op;
-import dev.untaint.core.record.Outcome;
-import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.repair.Policy;
 import dev.untaint.core.store.StoredEffect;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -50,7 +47,4 @@ public interface OutboxHost {
 
     /** Returns a time before which no child request that is yet to enter the outbox has its id. */
     long getIdFloorMillis();
-
-    /** Follows the record that takes a resubmitted request, or a descendant of one, out of the outbox. */
-    void onRerunEnded(RequestInfo request, Op.Send send, Outcome outcome);
 }
