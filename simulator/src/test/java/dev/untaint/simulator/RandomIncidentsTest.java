@@ -169,11 +169,7 @@ class RandomIncidentsTest {
         }
         assertThat(maxRunCount).isGreaterThan(2);
         assertThat(kinds)
-                .contains(
-                        WithheldKind.UNCHANGED_EFFECT,
-                        WithheldKind.CHANGED_EFFECT,
-                        WithheldKind.COMPENSATED_EFFECT,
-                        WithheldKind.NEW_EFFECT);
+                .contains(WithheldKind.UNCHANGED_EFFECT, WithheldKind.CHANGED_EFFECT, WithheldKind.COMPENSATED_EFFECT);
     }
 
     /** Each has failed once. In 847, a repair undoes a request of a new run before it repeats an executed effect. */

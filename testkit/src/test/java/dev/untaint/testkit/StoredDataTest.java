@@ -75,6 +75,7 @@ class StoredDataTest {
             for (StoredIncident incident : INCIDENTS) {
                 incident.verifyFields(script);
                 incident.verifyRepair(script);
+                incident.verifyResubmission(admin);
                 incident.verifySignOffs(admin);
                 incident.verifyTokens(script.cluster());
             }

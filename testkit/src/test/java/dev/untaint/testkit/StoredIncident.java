@@ -72,6 +72,12 @@ record StoredIncident(String suffix, int firstRepairId, int firstEpoch, String v
         assertThat(countBy(script.getList(repair, "exposed"), "/principal")).isEqualTo(Map.of("bob", 1L));
     }
 
+    void verifyResubmission(AdminClient admin) throws InterruptedException {
+        List<JsonNode> rows = admin.getList("/v1/repairs/" + firstRepairId + "/resubmission/requests");
+        assertThat(countBy(rows, "/status")).isEqualTo(Map.of("completed", 1L));
+        assertThat(countBy(rows, "/principal")).isEqualTo(Map.of("bob", 1L));
+    }
+
     void verifySignOffs(AdminClient admin) throws InterruptedException {
         assertThat(countSignOffNotes(admin, firstRepairId)).isEqualTo(Map.of("refunded", 3L, "", 38L));
         assertThat(countSignOffNotes(admin, firstRepairId + 1)).isEqualTo(Map.of("apologized", 2L));

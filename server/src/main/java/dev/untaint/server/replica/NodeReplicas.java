@@ -120,6 +120,17 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
     }
 
     public void start() throws IOException {
+        if (!clusterFile.settings().abandonOldResubmission()) {
+            String name = getGroupName(config.group());
+            OldResubmissionCheck.requireFinished(new ReplicaOptions(
+                    config.dataDirectory().resolve(name),
+                    clusterFile.clusterId(),
+                    name,
+                    config.replica(),
+                    getPeers(LogNodeConfig::replicationPort),
+                    0,
+                    ReplicaOptions.DEFAULT_CHECKPOINT_THRESHOLD_BYTES));
+        }
         TrackingSetting.pin(config.dataDirectory(), trackingEnabled);
         host.start(this);
         startReplica(

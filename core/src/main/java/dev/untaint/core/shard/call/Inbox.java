@@ -5,6 +5,7 @@ import dev.untaint.core.message.CallMessage.WaitCause;
 import dev.untaint.core.record.CallOwner;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.shard.outbox.ChildMarkers;
 import dev.untaint.core.shard.outbox.Outbox;
 import dev.untaint.core.shard.stream.SessionScope;
@@ -136,15 +137,13 @@ public final class Inbox {
 
     private void startChild(CallMessage.Deliver delivery, boolean repeated) {
         session.clock.observeTimestamp(delivery.timestamp());
+        RequestInfo request = delivery.request();
+        if (request.rerun() != null
+                && request.rerun().isRestoredTimer(delivery.dueMillis() - Ids.getTimeMillis(request.id()))) {
+            request = new RequestInfo(request.id(), request.parentId(), request.principal(), request.traceId());
+        }
         Call call = new Call(
-                origin,
-                delivery.request(),
-                delivery.epoch(),
-                "",
-                delivery.key(),
-                delivery.handler(),
-                delivery.input(),
-                false);
+                origin, request, delivery.epoch(), "", delivery.key(), delivery.handler(), delivery.input(), false);
         call.childDueMillis = delivery.dueMillis();
         call.keyedRun = delivery.keyedRun();
         call.attempt = new Attempt(new CallOwner.Sender());

@@ -6,7 +6,6 @@ import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.CallMessage.WaitCause;
 import dev.untaint.core.message.MessagePolicy;
 import dev.untaint.core.message.StreamMessage;
-import dev.untaint.core.record.ChildSummary;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StreamRecord;
@@ -348,7 +347,7 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
         }
         long position = session.stream.append(new StreamRecord.SendCompleted(entry.id, outcome));
         if (outcome.isInterruption() || (outcome == Outcome.REQUEST_UNDONE && !interruptionReason.isEmpty())) {
-            interruptedChildren.add(ChildSummary.create(entry.child, entry.send), interruptionReason);
+            interruptedChildren.addChild(entry.child, entry.send, interruptionReason);
         }
         session.stream.runWhenDurable(position, () -> getRoute(entry).unsettled.remove(entry));
         deliverDueEntries(getRoute(entry));
