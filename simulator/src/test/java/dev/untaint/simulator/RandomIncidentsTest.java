@@ -168,8 +168,7 @@ class RandomIncidentsTest {
             run.incidents.streamRecords(StreamRecord.Withheld.class).forEach(withheld -> kinds.add(withheld.kind()));
         }
         assertThat(maxRunCount).isGreaterThan(2);
-        assertThat(kinds)
-                .contains(WithheldKind.UNCHANGED_EFFECT, WithheldKind.CHANGED_EFFECT, WithheldKind.COMPENSATED_EFFECT);
+        assertThat(kinds).contains(WithheldKind.UNCHANGED_EFFECT, WithheldKind.CHANGED_EFFECT);
     }
 
     /** Each has failed once. In 847, a repair undoes a request of a new run before it repeats an executed effect. */

@@ -29,6 +29,7 @@ import dev.untaint.server.admin.http.ResponseFraming;
 import dev.untaint.server.admin.repair.ContainmentEndpoints;
 import dev.untaint.server.admin.repair.RepairEndpoints;
 import dev.untaint.server.admin.report.ExplainEndpoint;
+import dev.untaint.server.admin.report.OldResubmissionList;
 import dev.untaint.server.admin.report.ReportEndpoints;
 import dev.untaint.server.admin.report.WorklistEndpoints;
 import dev.untaint.server.admin.routing.AccessControl;
@@ -139,6 +140,7 @@ public final class AdminServer implements AutoCloseable {
         new ReportEndpoints(services, reports).register(routes);
         new WorklistEndpoints(services, reports).register(routes);
         new ContainmentEndpoints(services).register(routes);
+        new OldResubmissionList(services).register(routes);
         new SearchEndpoints(services).register(routes);
         new InputEndpoints(services).register(routes);
         new LookupEndpoints(services).register(routes);
