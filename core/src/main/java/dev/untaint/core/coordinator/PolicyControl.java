@@ -3,7 +3,9 @@ package dev.untaint.core.coordinator;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.ControlMessage.HoldReport;
 import dev.untaint.core.message.ControlMessage.PolicyReport;
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.ResubmissionProgress;
+import dev.untaint.core.repair.Clearance;
 import dev.untaint.core.repair.Containment;
 import dev.untaint.core.repair.Policy;
 import dev.untaint.core.selection.RetentionWindow;
@@ -21,6 +23,7 @@ import java.util.stream.Stream;
 public final class PolicyControl {
     private static final String LAYOUT_CHANGE_NAME = "a layout change";
     private static final int MAX_WATCHES = 16;
+    private static final long MIN_BLOCKING_AGE_MILLIS = 5_000;
     private static final long WATCH_AFTER_DONE_MILLIS = 86_400_000;
     private static final long RETAIN_AFTER_DONE_MILLIS = 86_400_000;
 
@@ -81,7 +84,9 @@ public final class PolicyControl {
             }
         }
         return new ControlMessage.PolicyDirective(
-                getPolicy(), List.copyOf(watches.subList(Math.max(0, watches.size() - MAX_WATCHES), watches.size())));
+                getPolicy(),
+                List.copyOf(watches.subList(Math.max(0, watches.size() - MAX_WATCHES), watches.size())),
+                containmentRuns.findClearance());
     }
 
     public ContainmentStatus getContainmentStatus() {
@@ -99,19 +104,14 @@ public final class PolicyControl {
         long lossMillis = groups.getLossMillis();
         long oldestMillis = getOldestMemberMillis();
         long retainedFromMillis = term.node.clusterClock().findMillis().orElse(0) - term.node.retentionMillis();
-        List<Long> blockingRequestIds = holds.stream()
-                .flatMap(report -> report.blockingRequestIds().stream())
-                .distinct()
-                .sorted()
-                .toList();
         return new ContainmentStatus(
                 containments.stream().map(containmentRuns::createEntry).toList(),
                 waitingFor,
                 holds.stream().mapToLong(HoldReport::effectCount).sum(),
                 holds.stream().mapToLong(HoldReport::childCount).sum(),
                 containments.isEmpty() ? List.of() : List.copyOf(uncounted),
-                !containments.isEmpty() && !(isTraced() && blockingRequestIds.isEmpty()),
-                blockingRequestIds,
+                !containments.isEmpty() && !isTraced(),
+                containments.isEmpty() ? List.of() : listBlockingRequestIds(holds),
                 oldestMillis < retainedFromMillis ? oldestMillis : null,
                 containments.stream().anyMatch(containment -> containment.mayPrecedeLoss(lossMillis))
                         ? lossMillis
@@ -142,6 +142,20 @@ public final class PolicyControl {
         return containment.inheritedStartMillis() > 0
                 ? Math.min(startMillis, containment.getSearchStartMillis(retentionMillis))
                 : startMillis;
+    }
+
+    private List<Long> listBlockingRequestIds(List<HoldReport> holds) {
+        if (holds.stream().noneMatch(HoldReport::hasDependentRequests)) {
+            return List.of();
+        }
+        long maxIdMillis = term.node.clusterClock().findMillis().orElse(0) - MIN_BLOCKING_AGE_MILLIS;
+        return holds.stream()
+                .flatMap(report -> report.unfinishedRequestIds().stream())
+                .filter(id -> Ids.getTimeMillis(id) <= maxIdMillis)
+                .distinct()
+                .sorted()
+                .limit(Clearance.MAX_REPORTED_IDS)
+                .toList();
     }
 
     private boolean isTraced() {

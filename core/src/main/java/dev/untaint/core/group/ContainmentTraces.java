@@ -1,6 +1,7 @@
 package dev.untaint.core.group;
 
 import dev.untaint.core.cluster.ClusterClock;
+import dev.untaint.core.repair.Clearance;
 import dev.untaint.core.repair.Containment;
 import dev.untaint.core.repair.ContainmentScope;
 import dev.untaint.core.repair.Policy;
@@ -21,7 +22,9 @@ record ContainmentTraces(List<TraceRun> runs, boolean hasAllRuns) {
         List<TraceRun> runs = allRuns.stream()
                 .filter(run -> {
                     ContainmentScope scope = run.findScope();
-                    return scope != null && sets.contains(scope.containments());
+                    return scope != null
+                            && run.getRepairId() != Clearance.RUN_REPAIR_ID
+                            && sets.contains(scope.containments());
                 })
                 .toList();
         return new ContainmentTraces(runs, runs.size() == sets.size());

@@ -171,11 +171,6 @@ final class GroupLeader {
         }
     }
 
-    /** The group need not hold the stream of {@code shardId}. */
-    void onDependentLookup(int shardId, StreamMessage.DependentLookup lookup) {
-        policy.onRequest(shardId, lookup);
-    }
-
     private boolean mayOpenStream(int shardId, @Nullable StreamReceipt receipt) {
         if (receipt != null && checkReceipt(shardId, receipt) == StreamLineages.Verdict.LOG_LOSS) {
             return false;
@@ -349,6 +344,7 @@ final class GroupLeader {
         decisiveState.add(
                 report.policy().laggingShards().isEmpty() ? report.policy().version() : 0);
         decisiveState.add(report.policy().activeRepairIds());
+        decisiveState.add(report.policy().holds().clearance());
         for (ControlMessage.RunReport run : report.runs()) {
             if (run.settledRound() > 0) {
                 decisiveState.add(List.of(run.id(), run.settledRound(), run.batchCounts()));

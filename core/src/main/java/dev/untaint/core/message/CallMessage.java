@@ -166,26 +166,6 @@ public sealed interface CallMessage extends ShardMessage {
     @Tag(79)
     record OwnersEnded(List<CallId> ids, long timestamp) implements CallMessage {}
 
-    /** Asks, during a containment, which of the requests the receiver neither runs nor can start again. */
-    @Tag(81)
-    record CheckRequests(int layoutVersion, long[] requestIds) implements Request {}
-
-    /** All records that the sender has written for {@code requests} are durable. */
-    @Tag(82)
-    record RequestsEnded(int layoutVersion, List<EndedRequest> requests) implements CallMessage {}
-
-    /** Asks, during a containment, for the commands that have a call on the receiver, or can resume there. */
-    @Tag(83)
-    record ListRunning(long searchId, int layoutVersion) implements Request {}
-
-    /**
-     * All records that the sender had written before it listed the requests are durable.
-     *
-     * @param requestIds the oldest, and at most one more than {@link BoundedIds#MAX_COUNT}
-     */
-    @Tag(84)
-    record RunningRequests(long searchId, long[] requestIds) implements CallMessage {}
-
     /**
      * Asks a shard for the attempted effects of a command's aborted runs that {@code run} has not consumed, and whether
      * {@code requestId} or the root of {@code run} is running. The receiver must have finished the repair {@code

@@ -7,7 +7,6 @@ import dev.untaint.core.repair.WorkShare;
 import dev.untaint.core.shard.outbox.OutboxHost;
 import dev.untaint.core.shard.repair.RepairHost;
 import dev.untaint.core.store.StoredEffect;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -37,11 +36,6 @@ final class SessionUpcalls implements OutboxHost, RepairHost {
     @Override
     public Policy getPolicy() {
         return session.calls.policy.getPolicy();
-    }
-
-    @Override
-    public LongSet collectRunningRequestIds() {
-        return session.calls.endReporter.collectRunningRequestIds();
     }
 
     @Override

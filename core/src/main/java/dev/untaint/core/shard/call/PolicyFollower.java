@@ -49,9 +49,6 @@ public final class PolicyFollower {
     public void onPolicy(Policy next) {
         if (next.version() > policy.version()) {
             policy = next;
-            if (next.containments().isEmpty()) {
-                parts.journal.stopTrackingRequests();
-            }
             discardVerdicts();
         }
     }
@@ -83,8 +80,20 @@ public final class PolicyFollower {
     public void onMessage(StreamMessage.PolicyReply message) {
         switch (message) {
             case StreamMessage.HoldVerdict verdict -> effectHolds.onVerdict(verdict);
-            case StreamMessage.SenderResult result -> parts.endReporter.onResult(result);
+            case StreamMessage.ListRunning query -> sendRunningRequests(query);
         }
+    }
+
+    private void sendRunningRequests(StreamMessage.ListRunning query) {
+        long[] requestIds = parts.runner.getCalls().stream()
+                .filter(call -> !call.query)
+                .mapToLong(call -> call.request.id())
+                .distinct()
+                .toArray();
+        var response =
+                new StreamMessage.RunningRequests(query.clearance(), session.stream.getWriterEpoch(), requestIds);
+        // An aborted call does not wait for its records.
+        session.stream.awaitDurable(session.stream.getLastPosition(), () -> context.group.send(response));
     }
 
     public void onTick(long nowMillis) {
@@ -125,8 +134,7 @@ public final class PolicyFollower {
                                         + (policy.containments().isEmpty()
                                                 ? 0
                                                 : parts.deferredEffects.countOverdueEmits()),
-                                parts.outbox.getWaitingCount(CallMessage.WaitCause.CONTAINED),
-                                effectHolds.getBlockingRequestId())
+                                parts.outbox.getWaitingCount(CallMessage.WaitCause.CONTAINED))
                         : null,
                 worklistPosition);
     }

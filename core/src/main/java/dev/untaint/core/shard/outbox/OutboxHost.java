@@ -3,7 +3,6 @@ package dev.untaint.core.shard.outbox;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.repair.Policy;
 import dev.untaint.core.store.StoredEffect;
-import it.unimi.dsi.fastutil.longs.LongSet;
 
 /** What the outboxes need to know of the shard's calls and repairs. */
 public interface OutboxHost {
@@ -35,9 +34,6 @@ public interface OutboxHost {
     boolean isMemberEffect(StoredEffect effect);
 
     Policy getPolicy();
-
-    /** Returns the requests that have a call on this shard. */
-    LongSet collectRunningRequestIds();
 
     /** Returns whether a split holds the effects of {@code key}. */
     boolean isKeyDraining(String key);
