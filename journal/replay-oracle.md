@@ -60,3 +60,32 @@ Of the first 300 seeds 48 failed once the simulator itself was right, and 2 of 6
 - That every recorded step has a timestamp. A last step without operations gets a record only for its outcome, and the oracle must run the handler to know.
 - That reproduction is per call, and skips callees without a record. A crash can lose a callee's only record, and the request must then stop.
 - That a step's adds always apply to an absent field. Two large ones overflow.
+
+## The second definition
+
+The sections above describe commit 507e7431. Its rules allowed a double charge, so the oracle was changed to the new definition, from that text and without reading the new engine.
+`ReplayCasesTest` and `ChildAndEffectCasesTest` have its 20 cases. They test the oracle on scripted handlers. **It has not yet checked a replay of the product.**
+
+Where the definition leaves room, the oracle decides as follows. A disagreement with the engine on these needs a decision, and is no bug by itself.
+
+| subject | decision |
+|---|---|
+| Reproduction | Per call. It compares writes, calls, sends, emits and the output, on all fields that the key had. Only a call with a difference needs a version, the first of `Application.listVersions` that reproduces it. A callee without a record that no version reproduces stops the whole request, as an incomplete record. |
+| A new read in a step that had no record | It does not reproduce: that step has no timestamp, so the fields that it would have seen are undefined. |
+| Due time | The send's timestamp plus the delay, in the bits of the milliseconds. At a tie, originals run first, and new children in the order of their sends. |
+| A waiting child that is sent with another input | It is dropped, and a new child with the same id runs or is held. `Outbox` has that state. |
+| Ids | `releaseChild` may give a released child another id. `Application.deriveReplacementId` names the new child of an aborted one. |
+| Moved requests | They are compared with the previous corrected history, so an unrelated later repair needs no confirmation, and a revert needs one. |
+| Failed steps | `FailedStep` turns discarded updates and their reads into `Action.DerivedRead`. Treating each as a `get`, as before, would demand stops that the tracer rightly omits. |
+
+Gaps: `ScopedReplayOracle` throws if a child is aborted and its sender is outside the scope, has no releases or pins, and keeps only the fields that an original read, so it cannot span a deployment.
+`EffectLedger` still models the earlier takeover of effects by the new run of an aborted command (`groupsWithLatePairs`, `EffectFacts`), which must follow the new pairing.
+
+### Next steps
+
+1. Simulator: apply `git diff 346f68fe 507e7431 -- simulator/src/main | git apply -3`, as far as the next section has not. `CorrectedHistories`, `ReportedRevisions`, `SentChild`, `Coverage`, `ReplayInvariant` and
+   `ReplayWorkload` need the engine's revisions and the records of held children. `PairingInvariant`, `EffectRow`, `EffectInvariant` and `ReconcilerExecution` need the new pairing records. Leave out `CHARGE` and results of effects.
+   Compare `heldChildren`, `newChildren`, `movedIds` and `listRisks` with the reports and confirmations. Give shards secret seeds, and pass them on as `RecordedStep.randomSeed`.
+2. Port `ReplayCaseTest`, `ReplayScheduleTest`, `ReplaySeedTest`, `ReplayReportsTest` and the two planted bugs. Then run 20,000 seeds with all kinds of repair. None has run yet.
+3. `HistoryPageWriter` lacks format 2. `DetailedPageParser`, which has no test, expects that of 507e7431 with two changes: op 9 is a derived read and op 10 an emit, and the input is followed by the byte 0, or by 1 and the signed seed.
+4. Merge the benchmarks, the examples, the profiles and `cli/benchmark`. `RepairClaim` needs the cutover's timestamp from the API. `ordinary.yaml` and the demo with a replay have not run.
