@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,8 @@ final class CheckpointStore {
     private static final String MANIFEST_NAME = "manifest";
     private static final String MANIFEST_COPY_NAME = "manifest.copy";
     private static final String STATE_NAME = "state";
+    private static final Pattern CHECKPOINT_NAME =
+            Pattern.compile("\\d{19}(?:" + Pattern.quote(DurableFiles.RENAME_SUFFIX) + ")?");
     private static final long LOG_HOLD_NANOS = TimeUnit.SECONDS.toNanos(60);
     private static final long MIN_LOG_HOLD_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -127,7 +130,7 @@ final class CheckpointStore {
      */
     void loadNewest() throws IOException {
         newest = CheckpointManifest.EMPTY;
-        Optional<Path> found = DurableFiles.listChildren(directory).stream().max(Comparator.naturalOrder());
+        Optional<Path> found = listCheckpoints().stream().max(Comparator.naturalOrder());
         if (found.isEmpty()) {
             return;
         }
@@ -181,7 +184,7 @@ final class CheckpointStore {
         }
         DurableFiles.createDirectories(directory);
         DurableFiles.publishPath(staged, getDirectory(manifest));
-        List<Path> obsolete = new ArrayList<>(DurableFiles.listChildren(directory));
+        List<Path> obsolete = new ArrayList<>(listCheckpoints());
         obsolete.remove(getDirectory(manifest));
         synchronized (leasedDirectories) {
             newest = manifest;
@@ -194,9 +197,18 @@ final class CheckpointStore {
 
     void setAside(Quarantine quarantine) throws IOException {
         newest = CheckpointManifest.EMPTY;
-        if (!DurableFiles.listChildren(directory).isEmpty()) {
+        if (!listCheckpoints().isEmpty()) {
             quarantine.moveDirectory(directory);
         }
+    }
+
+    /** Omits the entries that another program has created. They are neither loaded nor deleted. */
+    private List<Path> listCheckpoints() throws IOException {
+        return DurableFiles.listChildren(directory).stream()
+                .filter(path -> CHECKPOINT_NAME
+                        .matcher(String.valueOf(path.getFileName()))
+                        .matches())
+                .toList();
     }
 
     /** The padding makes the names sort by index. */

@@ -85,6 +85,21 @@ class ReplicaFilesTest {
     }
 
     @Test
+    void foreignEntryInCheckpointsIsNeitherLoadedNorDeleted() throws IOException {
+        Path foreignEntry = Files.createDirectories(directory.resolve("checkpoints/backup"));
+        TermIndex lastEntry = TermIndex.valueOf(1, CHECKPOINT_INDEX);
+        Path staged = directory.resolve("staged");
+        Files.createDirectories(CheckpointStore.getStateDirectory(staged));
+        new CheckpointStore(directory).publishCheckpoint(staged, new CheckpointManifest(lastEntry, List.of()));
+
+        CheckpointStore restarted = new CheckpointStore(directory);
+        restarted.loadNewest();
+
+        assertThat(restarted.getLastEntry()).isEqualTo(lastEntry);
+        assertThat(foreignEntry).isEmptyDirectory();
+    }
+
+    @Test
     void entryWhoseFsyncFailedIsDurableOnceAStartHasCountedIt() throws IOException {
         try (Replica replica = new Replica(directory, 0)) {
             replica.disk.scheduleFault(Fault.ERROR, 0, (operation, _) -> operation == FileOperation.SYNC);
