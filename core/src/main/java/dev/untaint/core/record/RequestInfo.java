@@ -44,6 +44,6 @@ public record RequestInfo(
      * stands for each of the original's descendants that it may repeat.
      */
     public List<Long> listReplacedIds() {
-        return rerun == null ? List.of() : rerun.listReplacedIds(id);
+        return rerun == null || rerun.isRedelivery() ? List.of() : rerun.listReplacedIds(id);
     }
 }

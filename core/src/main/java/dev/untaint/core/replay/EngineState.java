@@ -1,5 +1,6 @@
 package dev.untaint.core.replay;
 
+import dev.untaint.core.repair.Finding;
 import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.record.Timestamps;
 import dev.untaint.core.repair.FieldBase;
@@ -308,7 +309,6 @@ final class EngineState {
                         weight * members.getStoppedCount(),
                         weight * members.getRestoredCount(),
                         weight * members.getUnsentCount(),
-                        partitions.sum(partition -> partition.queue.deliveryCount)),
-                partitions.sum(partition -> partition.queue.markedPinnedWrites));
+                        partitions.sum(partition -> partition.queue.deliveryCount))).plusFindings(Finding.Kind.MARKED_PINNED_WRITES, partitions.sum(partition -> partition.queue.markedPinnedWrites));
     }
 }

@@ -42,7 +42,7 @@ public record StepAccesses(
         void addOp(Op.FieldOp op) {
             parts.add(
                     switch (op) {
-                        case Op.Get _ -> current == null ? READ_RECORDED : new Access.Get(current);
+                        case Op.Get _, Op.DerivedRead _ -> current == null ? READ_RECORDED : new Access.Get(current);
                         case Op.AtLeast check -> new Access.AtLeast(check.threshold(), check.result());
                         case Op.Add add -> new Access.Add(add.delta());
                         case Op.Put put -> new Access.Put(put.after());

@@ -51,7 +51,7 @@ final class CallEvaluator {
             children.updateRoot(data);
         }
         if (scope.requests.isRemoved(id)
-                || (data.original.isEffectResult() && context.isResultSuperseded(data.original.records.getFirst()))) {
+                ) {
             removeCall(data);
         } else if (data.hasCaller() || !data.original.records.isEmpty()) {
             checkRestored(data);
@@ -113,7 +113,7 @@ final class CallEvaluator {
             return;
         }
         StopReason obstacle = scope.requests.findObstacle(id);
-        data.active |= !data.original.isEffectResult()
+        data.active |= !data.original.lacksHandler()
                 && (difference != null || obstacle != null || data.speculative || hasChangedSend(data));
         if (!data.active || !data.hasCaller() || data.links.binding != null) {
             return;

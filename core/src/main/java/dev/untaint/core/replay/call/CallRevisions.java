@@ -200,7 +200,7 @@ final class CallRevisions {
                 if (op instanceof Op.Emit emit) {
                     emits.add(new FeedItem.CorrectedEmit(
                             emit.type(),
-                            emit.payload(),
+                            emit.payload(), emit.delayMillis(),
                             Timestamps.getTimeMillis(order.timestamp()) + emit.delayMillis(),
                             order.timestamp(),
                             encodeTiePath(order.tiePath())));
@@ -213,8 +213,7 @@ final class CallRevisions {
                 data.call.path,
                 originals,
                 emits,
-                isRequestRemoved,
-                children.findAbortedRunId(data));
+                isRequestRemoved);
     }
 
     /** No element is below -1. */
@@ -241,8 +240,7 @@ final class CallRevisions {
                 data.origin.request(),
                 send,
                 data.original.records.getFirst().getStep().childDueMillis(),
-                data.origin.keyedRun(),
-                children.findAbortedRunId(data));
+                data.origin.keyedRun());
     }
 
     private static List<FeedItem.Delivery> listDeliveries(CallData data) {
@@ -258,10 +256,7 @@ final class CallRevisions {
                         data.origin.request(),
                         placed.send(),
                         sentMillis + placed.send().delayMillis(),
-                        data.origin.keyedRun(),
-                        link == null || link.abortedRunId() == Ids.NONE
-                                ? data.call.key.findAbortedRunId(id)
-                                : link.abortedRunId()));
+                        data.origin.keyedRun()));
             }
         });
         return deliveries;

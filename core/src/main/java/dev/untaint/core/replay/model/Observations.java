@@ -33,7 +33,7 @@ public final class Observations {
             boolean isScannedUpdate = writtenBeforeScan != null
                     && (op instanceof Op.Add || op instanceof Op.Apply)
                     && writtenBeforeScan.contains(((Op.Write) op).field());
-            if (op instanceof Op.Get || isScannedUpdate) {
+            if (op instanceof Op.Get || op instanceof Op.DerivedRead || isScannedUpdate) {
                 observed.computeIfAbsent(((Op.FieldOp) op).field(), key::getValue);
             }
             reducedOps.add(

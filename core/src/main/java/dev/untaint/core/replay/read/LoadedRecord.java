@@ -61,7 +61,12 @@ public final class LoadedRecord {
 
     /** Returns whether the step belongs to no call tree: it has no details, or no handler ran for it. */
     public boolean isStandalone() {
-        return getStep().timestamp() == Timestamps.NONE || getStep().isEffectResult();
+        return getStep().timestamp() == Timestamps.NONE || lacksHandler();
+    }
+
+    /** Returns whether the shard itself made the step. Only such a step has a negative call path in a record. */
+    public boolean lacksHandler() {
+        return getStep().callPath().startsWith("-");
     }
 
     /** Returns the path of the step's call. A standalone step is a call of its own, named by shard and position. */

@@ -71,22 +71,6 @@ public final class ReplayContext {
         return false;
     }
 
-    /** Returns whether a repair has sent the result of {@code resultStep} again, which takes that step's place. */
-    public boolean isResultSuperseded(LoadedRecord resultStep) {
-        long effectId = Ids.parseEffectId(resultStep.getStep().callPath());
-        boolean[] found = {false};
-        // The step's own record of the result precedes it. The stream of a shard that owned the key before a split has
-        // a copy of that record, at a later offset if the stream has moved to this group since.
-        history.find(
-                Index.REPAIR, Terms.ofEffectResult(effectId), resultStep.offset, history.getEndOffset(), stored -> {
-                    found[0] = stored.shardId() == resultStep.shardId
-                            && stored.record() instanceof StreamRecord.EffectResultSaved saved
-                            && saved.result().effectId() == effectId;
-                    return !found[0];
-                });
-        return found[0];
-    }
-
     public long getAllocatedBytes() {
         return earlier.getAllocatedBytes() + cache.getAllocatedBytes();
     }

@@ -137,8 +137,8 @@ public final class Original {
     }
 
     /** Returns whether no handler ran for the call, so that it counts exactly while its request does. */
-    public boolean isEffectResult() {
-        return !records.isEmpty() && records.getFirst().getStep().isEffectResult();
+    public boolean lacksHandler() {
+        return !records.isEmpty() && records.getFirst().lacksHandler();
     }
 
     /** Returns why the records alone show that the request cannot run again, or null. */
