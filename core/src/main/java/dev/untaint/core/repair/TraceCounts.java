@@ -58,7 +58,7 @@ public record TraceCounts(
 
     /** Returns these counts with {@code count} more cases of a {@code kind} that has no subject. */
     public TraceCounts plusFindings(Finding.Kind kind, long count) {
-        return plusFindings(List.of(new Finding(kind, "", count)));
+        return count == 0 ? this : plusFindings(List.of(new Finding(kind, "", count)));
     }
 
     /** Returns the sum over all subjects. */
