@@ -115,7 +115,7 @@ public final class WrittenFields {
             }
             long serviceHash = context.getServiceHash(shard.id());
             long keyTerm = Terms.ofKey(serviceHash, step.getKey());
-            buffers.get(Partitions.getIndex(keyTerm)).addStep(offset, serviceHash, keyTerm, step);
+            buffers.get(Partitions.getIndex(keyTerm)).addStep(offset, serviceHash, keyTerm, step, context.pinnedFields);
             writtenShardIds.set(shard.id());
             opCount += step.getOpCount();
             if (opCount >= MAX_BUFFERED_OPS) {
@@ -137,7 +137,7 @@ public final class WrittenFields {
 
         private static boolean writesField(RecordView step) {
             for (OpCursor op = step.rewindOps(); op.next(); ) {
-                if (op.getKind().hasField() && !op.getKind().isRead()) {
+                if (context.pinnedFields.isRemovableWrite(serviceHash, op)) {
                     return true;
                 }
             }
