@@ -1,4 +1,5 @@
 package dev.untaint.simulator.invariant;
+import dev.untaint.oracle.OperationEvaluator;
 
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
@@ -16,9 +17,11 @@ import dev.untaint.oracle.Verdict;
 import dev.untaint.oracle.Verification;
 import dev.untaint.simulator.cluster.DurableRecord;
 import dev.untaint.simulator.cluster.DurableState;
+import dev.untaint.simulator.replay.RecordConverter;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.ServiceKey;
 import dev.untaint.simulator.workload.ServiceOperation;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,15 +32,16 @@ import java.util.stream.IntStream;
 
 /** Translates a run into the oracle's own types, whose names are qualified where they collide with those of core. */
 final class OracleAdapter {
-    private OracleAdapter() {}
+    static final OperationEvaluator EVALUATOR = (_, operation, current, argument) -> RecordConverter.convertValue(ServiceOperation.valueOf(operation).apply(RecordConverter.restoreValue(current), RecordConverter.restoreValue(argument)));
+
+private OracleAdapter() {}
 
     static Verdict verify(RunRecord run) {
         Oracle oracle = new Oracle(
                 run.model().getClosures().stream()
                         .map(closure -> convertClosure(closure, run))
                         .toList(),
-                (_, operation, current, argument) -> dev.untaint.oracle.Value.of(
-                        ServiceOperation.valueOf(operation).apply(toNumber(current), toNumber(argument))));
+                EVALUATOR);
         var page = new HistoryPageWriter(true);
         run.getDurableState().getRecords().forEach(durable -> addRecord(page, run.getDurableState(), durable));
         oracle.readHistoryPage(page.toByteArray(), _ -> {});
@@ -51,14 +55,11 @@ final class OracleAdapter {
                                 durable.shard().service(),
                                 compensated.key(),
                                 change.field(),
-                                convertValue(change.before()),
-                                convertValue(change.after()))));
+                                RecordConverter.convertValue(change.before()),
+                                RecordConverter.convertValue(change.after()))));
         for (ClientRequest read : run.finalReads()) {
-            Map<String, dev.untaint.oracle.Value> fields = new TreeMap<>();
-            ((Map<?, ?>) read.getSteps().getFirst().getAccesses().getFirst().result())
-                    .forEach((field, value) -> fields.put((String) field, convertValue((Value) value)));
             ServiceKey target = read.getProgram().target();
-            verification.checkFinalValues(target.service(), target.key(), fields);
+            verification.checkFinalValues(target.service(), target.key(), convertFields(read));
         }
         return verification.finish();
     }
@@ -124,15 +125,11 @@ final class OracleAdapter {
         return dev.untaint.oracle.Selector.ofRequestIds(markedIds);
     }
 
-    private static dev.untaint.oracle.Value convertValue(Value value) {
-        return switch (value) {
-            case Value.Absent _ -> dev.untaint.oracle.Value.ABSENT;
-            case Value.Int(long number) -> dev.untaint.oracle.Value.of(number);
-            case Value.Bytes(byte[] bytes) -> dev.untaint.oracle.Value.of(bytes);
-        };
-    }
-
-    private static long toNumber(dev.untaint.oracle.Value value) {
-        return value instanceof dev.untaint.oracle.Value.Int(long number) ? number : 0;
+    /** Returns what {@code read}, which is one of the final reads, has seen. */
+    static Map<String, dev.untaint.oracle.Value> convertFields(ClientRequest read) {
+        Map<String, dev.untaint.oracle.Value> values = new TreeMap<>();
+        ((Map<?, ?>) read.getSteps().getFirst().getAccesses().getFirst().result())
+                .forEach((field, value) -> values.put((String) field, RecordConverter.convertValue((Value) value)));
+        return values;
     }
 }
