@@ -1,5 +1,6 @@
 package dev.untaint.launcher;
 
+import dev.untaint.server.replica.LogFormatter;
 import static dev.untaint.config.InvalidConfigException.require;
 
 import dev.untaint.config.ClusterFile;
@@ -43,8 +44,8 @@ public record ClusterDirectory(Path path) {
     }
 
     /**
-     * Creates the files, or opens an existing cluster if it differs from {@code spec} in JVM options at most. A copied
-     * or moved directory gets paths of its own.
+     * Creates the files and the empty logs, or opens an existing cluster if it differs from {@code spec} in JVM options
+     * at most. A copied or moved directory gets paths of its own.
      */
     public static ClusterDirectory create(Path directory, ClusterSpec spec) {
         try {
@@ -61,7 +62,8 @@ public record ClusterDirectory(Path path) {
                 if (spec.settings().tlsEnabled()) {
                     CertificateIssuer.issueCertificates(clusterFile, Instant.now());
                 }
-                clusterFile.write(created.getClusterFilePath());
+                clusterFile.nodes().forEach(LogFormatter::formatNode);
+clusterFile.write(created.getClusterFilePath());
             }
             return created;
         } catch (IOException e) {

@@ -1,5 +1,6 @@
 package dev.untaint.launcher;
 
+import dev.untaint.server.replica.LogFormatter;
 import static dev.untaint.config.InvalidConfigException.require;
 
 import dev.untaint.client.AdminClient;
@@ -249,7 +250,8 @@ public final class ClusterGrowth implements AutoCloseable {
             nodes.forEach(Ports::requireFree);
             if (extended.settings().tlsEnabled()) {
                 CertificateIssuer.issueCertificates(extended, Instant.now());
-            }
+}
+nodes.forEach(LogFormatter::formatNode);
         }
         extended.write(directory.getClusterFilePath());
         return nodes;

@@ -1,5 +1,6 @@
 package dev.untaint.benchmarks.generation;
 
+import dev.untaint.server.replica.LogFormatter;
 import dev.untaint.benchmarks.BenchmarkException;
 import dev.untaint.benchmarks.profile.Profile;
 import dev.untaint.config.ClusterFile;
@@ -104,7 +105,7 @@ public final class NodeDataGenerator {
 
     private void run(Predicate<NodeConfig> isLocal) throws IOException, InterruptedException {
         for (NodeConfig node : cluster.nodes()) {
-            if (isLocal.test(node) && Files.exists(node.dataDirectory())) {
+            if (isLocal.test(node) && (node instanceof LogNodeConfig logNode ? LogFormatter.hasData(logNode) : Files.exists(node.dataDirectory()))) {
                 throw new BenchmarkException(node.dataDirectory() + " exists; a generated history needs a new cluster");
             }
         }
