@@ -24,14 +24,20 @@ The cost: a node's `host` must have the same spelling in every host's file. Test
 `CheckpointStore` loaded the last name in sort order, so a directory `backup` counted as a corrupt checkpoint on all three replicas. It now loads and deletes
 only names of 19 digits. Test: `ReplicaFilesTest`. `LogFiles.checkGroup` still refuses a foreign directory in `log/`, and `Quarantine.hasLostData` counts any entry.
 
+## `cluster format`
+
+Three empty replicas looked like a first start. Now `ReplicaFormatter` writes an empty `lineage` file, and `GroupAssessment` reports a loss for three replicas
+without a lineage and entries. So existing disks count as formatted, no format changes, and `accept-loss` stays the way to resume without data.
+One formatted replica is enough, as after a crash during a first start. `ClusterDirectory.create` formats when it writes `cluster.json`, and `ClusterGrowth` when it writes
+a local group. Tests: `GroupAssessmentTest`, `LineageTest`.
+
 ## Not built
 
 These designs come from reading the code. None was run.
 
-1. **`cluster format`.** Today `LineageGuard.admitReplica` writes the first `lineage` file when all three replicas are empty. Let the command write `LogLineage.EMPTY`, and let
-   `GroupAssessment.findLossEvidence` report three replicas without lineage and entries. Existing disks then count as formatted. Call it in `ClusterDirectory.create`, which the
-   launcher, test kit and benchmarks share, and in `ClusterGrowth.writeNodes`. The simulator's `ReplicaSet` needs the same rule for
-   `LossWitnessTest.emptyLogAndHomesServeNothingBeforeAJoinedProcessHasReportedTheLoss`.
+1. **The rest of `cluster format`.** The simulator's `ReplicaSet` lacks the rule, so `LossWitnessTest.emptyLogAndHomesServeNothingBeforeAJoinedProcessHasReportedTheLoss` is still
+   expected to fail. The command has no test, and no row in `docs/command-line.md`. `AcceptLossTest` and the other end-to-end tests that empty all log disks have not run to their end since.
+   `add-group` does not format local nodes that were written into the file by hand. `NodeDataGenerator` uses the disks that `ClusterDirectory.create` has formatted.
 2. **Incarnation ids.** `ClusterGrowth.writeGroup` draws one into the cluster file, with 0 for existing groups. `LineageFile` stores it in format version 2, and `PeerStatus` carries it.
    `GroupAssessment` counts a replica with another id as no member, and `selectSurvivor` never selects it. Do not put it in `ReplicaOptions.getGroupUuid`: the node would then
    exit instead of rebuilding. `ClusterGrowth.requireNoData` can go. Test: `LossWitnessTest.staleDisksOfAnAddedGroupDisplaceNoLaterWrite`.
@@ -46,3 +52,6 @@ These designs come from reading the code. None was run.
    What happens to a replay that a group has lost is not decided.
 6. **Adopting a store that is ahead of the log** needs the gap record, since the store's position becomes the gap's end.
 7. The simulator's check of the invariant, and the shorter `docs/data-loss.md`, whose caveats hold until the above exist.
+8. **Two failover tests of `RaftReplicaTest`.** `assertBoundedFailover` waits for a higher term, so its limit covers the detection, and also the pre-vote's thread starts.
+   [Earlier runs](bugs/slow-failover-after-restart.md) found the excess there. Also, votes must arrive within a fixed 420-520 ms, which [slow disks prevent](bugs/no-leader-on-slow-disks.md).
+   Try threads and connections that exist before the election, and a vote timeout that grows with each failed round.

@@ -1,12 +1,12 @@
 package dev.untaint.launcher;
 
-import dev.untaint.server.replica.LogFormatter;
 import static dev.untaint.config.InvalidConfigException.require;
 
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.ConfigJson;
 import dev.untaint.config.InvalidConfigException;
 import dev.untaint.config.Settings;
+import dev.untaint.server.replica.LogFormatter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,7 +63,7 @@ public record ClusterDirectory(Path path) {
                     CertificateIssuer.issueCertificates(clusterFile, Instant.now());
                 }
                 clusterFile.nodes().forEach(LogFormatter::formatNode);
-clusterFile.write(created.getClusterFilePath());
+                clusterFile.write(created.getClusterFilePath());
             }
             return created;
         } catch (IOException e) {

@@ -1,6 +1,5 @@
 package dev.untaint.launcher;
 
-import dev.untaint.server.replica.LogFormatter;
 import static dev.untaint.config.InvalidConfigException.require;
 
 import dev.untaint.client.AdminClient;
@@ -12,6 +11,7 @@ import dev.untaint.config.NodeConfig;
 import dev.untaint.config.ServiceNodeConfig;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.server.replica.LogFormatter;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -250,8 +250,8 @@ public final class ClusterGrowth implements AutoCloseable {
             nodes.forEach(Ports::requireFree);
             if (extended.settings().tlsEnabled()) {
                 CertificateIssuer.issueCertificates(extended, Instant.now());
-}
-nodes.forEach(LogFormatter::formatNode);
+            }
+            nodes.forEach(LogFormatter::formatNode);
         }
         extended.write(directory.getClusterFilePath());
         return nodes;

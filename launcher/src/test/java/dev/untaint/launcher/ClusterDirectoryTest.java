@@ -89,7 +89,7 @@ class ClusterDirectoryTest {
                         .build());
         Path dataDirectory = Files.createDirectories(directory.path().resolve("data/log-0-0"));
         Files.move(dataDirectory.resolve("log-0"), root.resolve("formatted"));
-Files.createFile(dataDirectory.resolve("log-0"));
+        Files.createFile(dataDirectory.resolve("log-0"));
         assertThatThrownBy(() -> LogNode.start(directory.getClusterFilePath(), "log-0-0"))
                 .hasMessageContainingAll("cannot use data_directory " + dataDirectory, "Exception");
     }

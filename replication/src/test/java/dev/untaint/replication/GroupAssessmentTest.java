@@ -17,7 +17,8 @@ class GroupAssessmentTest {
 
     @Test
     void emptyReplicasStartALogOnlyIfOneIsFormatted() {
-        assertThat(new GroupAssessment(List.of(EMPTY, EMPTY, EMPTY)).findLossEvidence()).contains("unformatted");
+        assertThat(new GroupAssessment(List.of(EMPTY, EMPTY, EMPTY)).findLossEvidence())
+                .contains("unformatted");
         assertHealthy(INITIALIZED, EMPTY, EMPTY);
     }
 

@@ -39,16 +39,16 @@ final class TestGroup implements AutoCloseable {
         }
         for (TestReplica replica : replicas) {
             createProxiesTo(replica);
-}
-formatAndStartAll();
-}
+        }
+        formatAndStartAll();
+    }
 
-void formatAndStartAll() throws IOException {
-for (TestReplica replica : replicas) {
-ReplicaFormatter.formatReplica(replica.getDirectory());
-}
-startAll();
-}
+    void formatAndStartAll() throws IOException {
+        for (TestReplica replica : replicas) {
+            ReplicaFormatter.formatReplica(replica.getDirectory());
+        }
+        startAll();
+    }
 
     static void waitUntil(String description, BooleanSupplier condition) {
         await(description)

@@ -1,8 +1,5 @@
 package dev.untaint.cli.cluster;
 
-import java.nio.file.Path;
-import java.util.List;
-import dev.untaint.server.replica.LogFormatter;
 import dev.untaint.cli.incident.AcceptLossCommand;
 import dev.untaint.cli.terminal.Table;
 import dev.untaint.cli.terminal.TerminalText;
@@ -14,7 +11,10 @@ import dev.untaint.config.NodeConfig;
 import dev.untaint.launcher.ClusterDirectory;
 import dev.untaint.launcher.ClusterSpec;
 import dev.untaint.launcher.LocalCluster;
+import dev.untaint.server.replica.LogFormatter;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import picocli.CommandLine.Command;
@@ -45,13 +45,19 @@ public final class ClusterCommand extends GrowthCommands {
                         cluster.getClusterFile().getAdminUrls().getFirst());
     }
 
-    @Command(name = "format", description = "Creates the empty logs of new log nodes on this machine. Existing logs stay.")
+    @Command(
+            name = "format",
+            description = "Creates the empty logs of new log nodes on this machine. Existing logs stay.")
     void formatNodes(
-            @Option(names = "--config", paramLabel = "FILE", required = true, description = "The cluster file.") Path clusterFile,
+            @Option(names = "--config", paramLabel = "FILE", required = true, description = "The cluster file.")
+                    Path clusterFile,
             @Parameters(paramLabel = "NAME", arity = "1..*") List<String> names) {
         ClusterFile file = ClusterFile.read(clusterFile);
         for (NodeConfig node : names.stream().map(file::getLogNode).toList()) {
-            getOut().println(LogFormatter.formatNode(node) ? "Formatted " + node.name() + "." : node.name() + " is already formatted.");
+            getOut().println(
+                            LogFormatter.formatNode(node)
+                                    ? "Formatted " + node.name() + "."
+                                    : node.name() + " is already formatted.");
         }
     }
 
