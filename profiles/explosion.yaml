@@ -46,5 +46,4 @@ timing:
   lead_in_seconds: 5
   cooldown_seconds: 3
   repair_timeout_seconds: 900
-  resubmission_timeout_seconds: 0
 faults: {kill_log_leader: false, kill_coordinator: false, kill_shard_share: 0, delay_millis: 1000, down_millis: 3000}

@@ -46,5 +46,4 @@ timing:
   lead_in_seconds: 1
   cooldown_seconds: 1
   repair_timeout_seconds: 60
-  resubmission_timeout_seconds: 0
 faults: {kill_log_leader: false, kill_coordinator: false, kill_shard_share: 0, delay_millis: 50, down_millis: 3000}

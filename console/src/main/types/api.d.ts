@@ -233,28 +233,6 @@ declare namespace Api {
       problem: string | null;
     }[];
   }
-  interface Resubmission {
-    state: "not_started" | "running" | "done";
-    revision: number;
-    requests_per_second: number | null;
-    waiting_for: string[];
-    undone_requests: number;
-    running: number;
-    completed: number;
-    failed: number;
-    skipped: number;
-    warnings?: string[];
-  }
-  interface ResubmittedRequest {
-    original_request_id: string;
-    request_id: string | null;
-    service: string | null;
-    key: string | null;
-    handler: string | null;
-    status: string;
-    reason: string | null;
-    undone_by_repair: string | null;
-  }
   interface WithheldOperation {
     original_request_id: string;
     service: string;

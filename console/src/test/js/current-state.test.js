@@ -183,26 +183,6 @@ describe("the console's current state", () => {
     assert.match(repairRow[5], /^\d{4}-.*Z$/);
   });
 
-  it("does not start a retry from the dialog that changes the rate", async () => {
-    for (const principal of ["late", "delayed"]) await cluster.callAdmin("/containments", { principal });
-    await waitForHeldCount(0);
-    await resubmitRequests(0);
-    await openFragment("/repairs/1/resubmit");
-    await tab.clickButton("Change rate or pause the resubmission");
-    await tab.waitForDialogText("It is paused.");
-    await resubmitRequests();
-    await cluster.callAdmin("/containments/lift", { principal: "delayed" });
-    const change = tab.page.waitForRequest((request) => request.method() === "POST");
-    await tab.clickButton("Confirm");
-    const { sequence } = await cluster.callAdmin("/audit-sequence");
-    const sentSequence = Number((await change).headers()["untaint-audit-sequence"]);
-    assert.ok(sentSequence > 0 && sentSequence <= sequence, "a forwarder's retry could revert a later pause");
-    await tab.waitForDialogText("nothing was changed");
-    await tab.waitForDialogText("The resubmission is done now.");
-    await tab.clickButton("Go back");
-    const { state, skipped } = await cluster.callAdmin("/repairs/1/resubmission");
-    assert.deepEqual([state, skipped], ["done", 3]);
-  });
 
   it("lists each outcome and withheld effect once, and audits no page as an export", async () => {
     const outcomes = await readAllPages("Outcome of each request", READER_COUNT + 5);
@@ -216,40 +196,7 @@ describe("the console's current state", () => {
     assert.deepEqual((await cluster.callAdmin("/audit?action=export&limit=10")).items, []);
   });
 
-  it("follows the worklist, says what was withheld, and repeats a refused sign-off with the new count", async () => {
-    await openFragment("/repairs/1/summary");
-    await tab.page.getByRole("term").filter({ hasText: "Irreversible effects" }).locator("+ dd a").click();
-    assert.equal(await tab.getField("Status").inputValue(), "irreversible");
-    await tab.getField("Status").selectOption("new_effect");
-    await tab.clickButton("Filter");
-    await tab.waitForText("1–1 of 1 row");
-    await tab.page.getByRole("row", { name: /^new effect Withheld, not executed/ }).waitFor();
-    await tab.clickButton("Sign off new_effect email effects of s1");
-    await tab.fillField(NOTE_LABEL, "Sent by hand");
-    const receivedCount = receivedIds.size;
-    await resubmitRequests();
-    await tab.waitForText(`${READER_COUNT + 3} of ${READER_COUNT + 3} effects open.`);
-    await tab.waitForText("1–2 of 2 rows");
-    await tab.clickButton("Sign off");
-    await tab.waitForDialogText("Sign off 2 effects?");
-    await tab.waitForDialogText("nothing is signed off");
-    await tab.clickButton("Sign off");
-    await tab.waitForText(`${READER_COUNT + 1} of ${READER_COUNT + 3} effects open.`);
-    assert.equal(receivedIds.size, receivedCount);
-  });
 
-  it("shows the new reason after a retry that changes no count", async () => {
-    await openFragment("/repairs/1/resubmit?status=skipped");
-    await tab.waitForText("Its principal is contained");
-    // No poll sees the retry running.
-    await overrideResponse("/repairs/1/resubmission", {}, async () => {
-      await runCommand("owner", "s0", "late", { op: "set", field: "status", value: "new" });
-      await cluster.callAdmin("/containments/lift", { principal: "late" });
-      await waitForHeldCount(0);
-      await resubmitRequests();
-    });
-    await tab.waitForText("One of its writes would land after a later write");
-  });
 
   it("keeps the secret of a token after a second click", async () => {
     await tab.openPage("Tokens");

@@ -282,32 +282,6 @@ describe("the console", () => {
     await operator.waitForText("No effect is open.");
   });
 
-  it("resubmits the settlements at the repaired payout rate", async () => {
-    await operator.openPage("Resubmit");
-    await operator.clickButton("Resubmit requests");
-    await operator.clickButton("Confirm");
-    await operator.waitForMetric("Completed", "61");
-    await operator.page
-      .getByRole("region", { name: "Resubmit", exact: true })
-      .getByText("done", { exact: true })
-      .waitFor();
-    await operator.getField("Status").selectOption("skipped");
-    await operator.clickButton("Filter");
-    assert.deepEqual(
-      (await operator.readTable("Outcome of each request")).map((row) => row[5]),
-      Array(4).fill("Marked as malicious"),
-    );
-    await operator.clickButton("Retry skipped requests");
-    await operator.clickButton("Confirm");
-    await operator.page.getByRole("dialog").waitFor({ state: "hidden" });
-    await operator.waitForMetric("Completed", "61");
-    const { body } = await cluster.callGateway("ada", "view_dashboard", { id: "ada" });
-    assert.equal(JSON.parse(body).balanceCents, 61 * PRICE_CENTS * 0.8);
-    await operator.openPage("Worklist");
-    await operator.page
-      .getByRole("row", { name: /^changed effect Withheld, not executed.* notification email 60 60/ })
-      .waitFor();
-  });
 
   it("exports reports as JSON and CSV", async () => {
     await operator.openPage("Export");
@@ -348,7 +322,6 @@ describe("the console", () => {
       "repair.apply",
       "repair.cancel",
       "repair.create",
-      "repair.resubmit",
       "worklist.sign_off",
     ];
     assert.deepEqual([...actions].sort(), expected);

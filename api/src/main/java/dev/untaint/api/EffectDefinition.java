@@ -6,4 +6,5 @@ import org.jspecify.annotations.Nullable;
 public record EffectDefinition<P>(
         EffectType<P> type,
         EffectHandler<P> handler,
-        @Nullable Compensator<P> compensator) {}
+        @Nullable Compensator<P> compensator,
+        @Nullable Reconciler<P> reconciler) {}

@@ -181,12 +181,31 @@ public final class Service {
 
         /** Registers an irreversible effect type. */
         public <P> Builder effect(EffectType<P> type, EffectHandler<P> handler) {
-            return register("effect", effects, type.name(), new EffectDefinition<>(type, handler, null));
+            return register("effect", effects, type.name(), new EffectDefinition<>(type, handler, null, null));
         }
 
         /** Registers an effect type that a repair reverses with {@code compensator}. */
         public <P> Builder effect(EffectType<P> type, EffectHandler<P> handler, Compensator<P> compensator) {
-            return register("effect", effects, type.name(), new EffectDefinition<>(type, handler, compensator));
+            return register("effect", effects, type.name(), new EffectDefinition<>(type, handler, compensator, null));
+        }
+
+        /** Adds {@code reconciler} to {@code type}, which must already be registered, without a compensator. */
+        public <P> Builder reconciler(EffectType<P> type, Reconciler<P> reconciler) {
+            EffectDefinition<?> registered = effects.get(type.name());
+            if (registered == null || !registered.type().equals(type)) {
+                throw new IllegalArgumentException(
+                        "effect '%s' must be registered in service '%s' before its reconciler"
+                                .formatted(type.name(), name));
+            }
+            if (registered.compensator() != null || registered.reconciler() != null) {
+                throw new IllegalArgumentException(
+                        "effect '%s' of service '%s' already has a compensator or a reconciler"
+                                .formatted(type.name(), name));
+            }
+            @SuppressWarnings("unchecked") // Equal effect types have the same payload type.
+            EffectHandler<P> handler = (EffectHandler<P>) registered.handler();
+            effects.put(type.name(), new EffectDefinition<>(type, handler, null, reconciler));
+            return this;
         }
 
         /** Registers an invariant of the service's keys. */

@@ -337,15 +337,8 @@ public final class Benchmark implements AutoCloseable {
         RepairImpact impact = RepairImpact.compute(log, repair.interval(), closure::contains);
         progress.accept("Not verified yet: untainted_throughput_ratio %.4f, worst_window_ratio %.4f"
                 .formatted(impact.untaintedThroughputRatio(), impact.worstWindowRatio()));
-        ResubmissionRun resubmission = null;
-        if (timing.resubmits()) {
-            progress.accept("Resubmitting the undone settlements");
-            resubmission =
-                    ResubmissionRun.run(admin, status.getId(), Duration.ofSeconds(timing.resubmissionTimeoutSeconds()));
-            monitor.waitUntilIdle();
-        }
         RepairVerifier.Outcome outcome = logHosts == null
-                ? verifier.verify(status, closure, samples.values(), timing.resubmits())
+                ? verifier.verify(status, closure, samples.values())
                 : verifier.verifyInSlices(
                         status,
                         closure,
@@ -363,9 +356,6 @@ public final class Benchmark implements AutoCloseable {
                 review,
                 impact,
                 outcome.findings(),
-                resubmission == null
-                        ? null
-                        : resubmission.createResult(admin, status.getId(), outcome.restoredSettlements()),
                 repair.states(),
                 TimeSeries.compute(log, span, repair.interval().startNanos()));
     }

@@ -64,23 +64,8 @@ public record BenchmarkResult(
             @JsonUnwrapped @Nullable Review review,
             @JsonUnwrapped RepairImpact impact,
             @JsonUnwrapped RepairFindings findings,
-            @Nullable ResubmissionResult resubmission,
             List<StateChange> states,
             List<TimeSeries.Point> timeSeries) {}
-
-    /**
-     * The figures of the resubmission.
-     *
-     * @param verifiedSettlements those that the oracle found settled again, at the right rate
-     * @param withheld the number of effects and writes that were left out, by kind
-     */
-    public record ResubmissionResult(
-            long completed,
-            long failed,
-            long skipped,
-            double seconds,
-            long verifiedSettlements,
-            Map<String, Long> withheld) {}
 
     /**
      * What the repair added to the usage of all log nodes, from its submission until it was done.

@@ -54,8 +54,6 @@ class GeneratedIncidentTest {
                         "1",
                         "timing.cooldown_seconds",
                         "1",
-                        "timing.resubmission_timeout_seconds",
-                        "0",
                         "timing.summary_timeout_seconds",
                         "120"));
         ClusterDirectory files = ClusterDirectory.create(

@@ -12,7 +12,6 @@ import dev.untaint.client.ServiceClient;
 import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.NodeConfig;
 import dev.untaint.examples.script.ScriptApplication;
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.launcher.ClusterDirectory;
 import dev.untaint.launcher.ClusterSpec;
 import dev.untaint.launcher.InProcessCluster;
@@ -91,81 +90,6 @@ class AcceptLossTest {
                     .untilAsserted(() -> assertIncompleteExport(node, repairPath + "/worklist"));
         }
         assertIncompleteWorklistNeedsFollowUp(repairId);
-    }
-
-    @Test
-    void resubmitNeedsFollowUpIfIncompleteWorklistMayLackReopenedEffect() throws Exception {
-        addToBalance("attacker", 1_000);
-        List<?> ops = List.of(
-                Map.of("op", "get", "field", "balance"), Map.of("op", "emit", "type", "email", "payload", "receipt"));
-        services.call("user", "s0", "account", "command", Map.of("ops", ops)).requireSuccess();
-        cluster.stopNode("log-0-0");
-        cluster.up(); // The volume that survives now has both requests.
-        resumeFromOneVolume();
-        await().atMost(Duration.ofMinutes(1))
-                .ignoreExceptions()
-                .until(() ->
-                        admin.getClusterStatus().required("pending_effects").asLong() == 0);
-        String repairId = admin.createRepair(Selector.ofPrincipal("attacker"), true);
-        admin.awaitRepair(repairId, RepairStatus::isDone);
-
-        CommandResult result = runCommand("repair", "resubmit", "--dir", directory, repairId);
-
-        assertThat(result.out()).contains("unchanged_effect").doesNotContain("To follow up");
-        assertThat(result.exitStatus()).as("%s", result).isEqualTo(3);
-        assertThat(result.err()).containsOnlyOnce("log group 0 may have lost records");
-    }
-
-    @Test
-    void resubmissionThatPrecedesALossNeedsFollowUp() throws Exception {
-        addToBalance("attacker", 1_000);
-        addToBalance("user", 1);
-        String repairId = admin.createRepair(Selector.ofPrincipal("attacker"), true);
-        admin.awaitRepair(repairId, RepairStatus::isDone);
-        runCommand("repair", "resubmit", "--dir", directory, repairId).requireSuccess();
-        cluster.stopNode("log-0-0");
-        cluster.up(); // The volume that survives now has the resubmission.
-        resumeFromOneVolume();
-
-        await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> {
-            CommandResult result = runCommand("repair", "resubmit", "--dir", directory, repairId, "--status");
-            assertThat(result.exitStatus()).as("%s", result).isEqualTo(3);
-            assertThat(result.err()).contains("may have removed steps and results");
-        });
-    }
-
-    @Test
-    @ExpectedFailure(message = "the completed count after the loss")
-    void resubmissionStatusOmitsALostResult() throws Exception {
-        addToBalance("attacker", 1_000);
-        addToBalance("user", 1);
-        String repairId = admin.createRepair(Selector.ofPrincipal("attacker"), true);
-        admin.awaitRepair(repairId, RepairStatus::isDone);
-        String path = AdminClient.getResubmissionPath(repairId);
-        cluster.stopNode("log-0-2");
-        cluster.up(); // The volume that survives now has the repair.
-        cluster.stopNode("log-0-2");
-        runCommand("repair", "resubmit", "--dir", directory, repairId).requireSuccess();
-        assertThat(countCompletedRows(path)).isOne();
-        for (String name : List.of("log-0-0", "log-0-1")) {
-            cluster.stopNode(name);
-            // The metadata group keeps its data, which has the counts.
-            Files.move(getDataDirectory(name).resolve("log-0"), directory.resolve("removed-" + name));
-        }
-        startNodesAndAwaitStop();
-        acceptLoss(0).requireSuccess();
-        cluster.up();
-
-        assertThat(countCompletedRows(path)).isZero();
-        assertThat(admin.get(path).required("completed").asLong())
-                .as("the completed count after the loss")
-                .isZero();
-    }
-
-    private long countCompletedRows(String resubmissionPath) throws InterruptedException {
-        return admin.getList(resubmissionPath + "/requests").stream()
-                .filter(row -> row.required("status").asString().equals("completed"))
-                .count();
     }
 
     private void resumeFromOneVolume() throws Exception {

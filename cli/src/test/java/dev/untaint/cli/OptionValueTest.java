@@ -29,7 +29,7 @@ class OptionValueTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"repair resubmit 1 --failed-ids --status", "repair sign-off 1 --all --note --reviewed=1"})
+    @ValueSource(strings = {"repair plan --ids-file --json", "repair sign-off 1 --all --note --reviewed=1"})
     void refusesAnOptionAsTheValueOfAnother(String line) {
         var errors = new StringWriter();
 

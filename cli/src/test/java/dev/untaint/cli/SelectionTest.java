@@ -121,7 +121,6 @@ class SelectionTest extends MarketplaceTestBase {
             /v1/repairs/1/changes?group=0&key=a | | without filters
             /v1/repairs/1/effects?status=irreversable | | status must be one of
             /v1/repairs/1/requests?marked=1 | | marked must be one of
-            /v1/repairs/1/resubmission/requests?status=skiped | | status must be one of
             /v1/repairs/1/explain?request_id=r1&field=a | | either request_id
             /v1/repairs/1/apply?max_tainted_requests=1 | {} | unknown parameter
             /v1/repairs/1/apply | {"max_tainted": 1} | unknown member max_tainted

@@ -194,14 +194,6 @@ public final class AdminClient implements AutoCloseable {
         }
     }
 
-    /** Polls until the resubmission is done, or {@code condition} holds, which sees every polled status. */
-    public JsonNode awaitResubmission(String id, Predicate<JsonNode> condition) throws InterruptedException {
-        return pollUntil(
-                getResubmissionPath(id),
-                status -> condition.test(status)
-                        || status.path("state").asString().equals("done"));
-    }
-
     /** Returns the first response of {@code path} that satisfies {@code condition}. */
     public JsonNode pollUntil(String path, Predicate<JsonNode> condition) throws InterruptedException {
         while (true) {
@@ -211,10 +203,6 @@ public final class AdminClient implements AutoCloseable {
             }
             Thread.sleep(POLL_INTERVAL);
         }
-    }
-
-    public static String getResubmissionPath(String id) {
-        return getRepairPath(id) + "/resubmission";
     }
 
     public List<RepairStatus> listRepairs() throws InterruptedException {

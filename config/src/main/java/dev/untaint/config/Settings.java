@@ -23,6 +23,7 @@ import tools.jackson.databind.node.ObjectNode;
  *     TLS over shared memory, which saves about a quarter of their CPU (journal/shared-memory.md). It is off because
  *     firewalls, proxies and packet captures do not see that traffic. Turn it on where many nodes share a host.
  * @param replicaReplacementSeconds how long a log node must be unreachable before a spare replaces it
+ * @param abandonOldResubmission opens data in which release 0.2.0 or an earlier one has left a resubmission unfinished
  */
 public record Settings(
         long retentionSeconds,
@@ -40,7 +41,8 @@ public record Settings(
         List<String> trustedGateways,
         boolean exposeDevelopmentHandlers,
         boolean unixSocketsEnabled,
-        long replicaReplacementSeconds) {
+        long replicaReplacementSeconds,
+        boolean abandonOldResubmission) {
     public static final Settings DEFAULTS = new Settings(
             Duration.ofDays(30).toSeconds(),
             true,
@@ -57,7 +59,8 @@ public record Settings(
             List.of(),
             false,
             false,
-            Duration.ofMinutes(5).toSeconds());
+            Duration.ofMinutes(5).toSeconds(),
+            false);
 
     public Settings {
         requirePositive("retention_seconds", retentionSeconds);

@@ -6,6 +6,7 @@ import dev.untaint.config.ClusterFile;
 import dev.untaint.config.ConfigJson;
 import dev.untaint.config.InvalidConfigException;
 import dev.untaint.config.Settings;
+import dev.untaint.server.replica.LogFormatter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,8 +44,8 @@ public record ClusterDirectory(Path path) {
     }
 
     /**
-     * Creates the files, or opens an existing cluster if it differs from {@code spec} in JVM options at most. A copied
-     * or moved directory gets paths of its own.
+     * Creates the files and the empty logs, or opens an existing cluster if it differs from {@code spec} in JVM options
+     * at most. A copied or moved directory gets paths of its own.
      */
     public static ClusterDirectory create(Path directory, ClusterSpec spec) {
         try {
@@ -61,6 +62,7 @@ public record ClusterDirectory(Path path) {
                 if (spec.settings().tlsEnabled()) {
                     CertificateIssuer.issueCertificates(clusterFile, Instant.now());
                 }
+                clusterFile.nodes().forEach(LogFormatter::formatNode);
                 clusterFile.write(created.getClusterFilePath());
             }
             return created;

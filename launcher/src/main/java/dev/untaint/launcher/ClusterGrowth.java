@@ -11,6 +11,7 @@ import dev.untaint.config.NodeConfig;
 import dev.untaint.config.ServiceNodeConfig;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.server.replica.LogFormatter;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -250,6 +251,7 @@ public final class ClusterGrowth implements AutoCloseable {
             if (extended.settings().tlsEnabled()) {
                 CertificateIssuer.issueCertificates(extended, Instant.now());
             }
+            nodes.forEach(LogFormatter::formatNode);
         }
         extended.write(directory.getClusterFilePath());
         return nodes;

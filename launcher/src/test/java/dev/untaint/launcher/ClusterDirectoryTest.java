@@ -88,6 +88,7 @@ class ClusterDirectoryTest {
                         .basePort(Ports.findFreeRange(SPEC))
                         .build());
         Path dataDirectory = Files.createDirectories(directory.path().resolve("data/log-0-0"));
+        Files.move(dataDirectory.resolve("log-0"), root.resolve("formatted"));
         Files.createFile(dataDirectory.resolve("log-0"));
         assertThatThrownBy(() -> LogNode.start(directory.getClusterFilePath(), "log-0-0"))
                 .hasMessageContainingAll("cannot use data_directory " + dataDirectory, "Exception");

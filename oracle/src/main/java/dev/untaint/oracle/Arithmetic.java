@@ -3,15 +3,15 @@ package dev.untaint.oracle;
 import org.jspecify.annotations.Nullable;
 
 /** The integer operations of the model, in which an absent field counts as 0. */
-final class Arithmetic {
+public final class Arithmetic {
     private Arithmetic() {}
 
-    static boolean isAtLeast(Value value, long threshold) {
+    public static boolean isAtLeast(Value value, long threshold) {
         return !(value instanceof Value.Bytes) && getNumber(value) >= threshold;
     }
 
     /** Returns null if {@code value} is a byte string or the sum overflows. */
-    static @Nullable Value computeSum(Value value, long delta) {
+    public static @Nullable Value computeSum(Value value, long delta) {
         long number = getNumber(value);
         return value instanceof Value.Bytes || overflows(number, delta) ? null : Value.of(number + delta);
     }

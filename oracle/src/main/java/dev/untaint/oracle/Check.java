@@ -21,5 +21,13 @@ public enum Check {
     /** The reported changes are the differences between the histories with and without the closure. */
     CHANGES,
     /** The shards hold the values of the history without the closures. */
-    FINAL_VALUES
+    FINAL_VALUES,
+    /** The reported outcomes and outputs are those of the corrected history. */
+    RESPONSES,
+    /** The children that are pending after a cutover are those that the corrected history sends and does not run. */
+    CHILDREN,
+    /** Effects are paired, held, reconciled and executed as the corrected history demands. */
+    EFFECTS,
+    /** Each marked write to a pinned field is reported. */
+    PINS
 }

@@ -30,4 +30,9 @@ public final class RequestIds {
     public static long getTimeMillis(long requestId) {
         return ORIGIN_MILLIS + ((requestId & Long.MAX_VALUE) >>> TIME_SHIFT);
     }
+
+    /** Returns the id or timestamp that is {@code millis} later than {@code id}. */
+    public static long addMillis(long id, long millis) {
+        return id + (millis << TIME_SHIFT);
+    }
 }

@@ -4,25 +4,39 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /** Counts violations and keeps a bounded number of descriptions per check. Thread-safe. */
-final class Violations {
+public final class Violations {
     private static final int MAX_EXAMPLES_PER_CHECK = 5;
     private static final int MAX_WRITTEN_CHARS = 2_000;
 
     private final Map<Check, Long> counts = new EnumMap<>(Check.class);
     private final List<String> examples = new ArrayList<>();
 
-    synchronized void add(Check check, String description) {
+    public synchronized void add(Check check, String description) {
         if (counts.merge(check, 1L, Long::sum) <= MAX_EXAMPLES_PER_CHECK) {
             examples.add(check + ": " + description);
         }
     }
 
-    synchronized Verdict createVerdict(long stepCount, List<Verdict.RepairStatistics> repairs) {
+    /** Reports each row that is not equally often in {@code expected} and in {@code reported}. */
+    public <T> void compareRows(Check check, Collection<T> expected, Collection<T> reported) {
+        Map<T, Integer> surplus = new LinkedHashMap<>();
+        reported.forEach(row -> surplus.merge(row, 1, Integer::sum));
+        expected.forEach(row -> surplus.merge(row, -1, Integer::sum));
+        surplus.forEach((row, count) -> {
+            if (count != 0) {
+                add(check, (count > 0 ? "unexpected " : "missing ") + row);
+            }
+        });
+    }
+
+    public synchronized Verdict createVerdict(long stepCount, List<Verdict.RepairStatistics> repairs) {
         return new Verdict(new EnumMap<>(counts), List.copyOf(examples), stepCount, repairs);
     }
 

@@ -13,7 +13,10 @@ public final class CheckpointImport {
 
     /** All three replicas must get the same state before any of them starts. */
     public static void writeFirstCheckpoint(Path replicaDirectory, Checkpoint checkpoint) throws IOException {
-        Files.createDirectory(replicaDirectory);
+        if (ReplicaFormatter.hasData(replicaDirectory)) {
+            throw new IOException(replicaDirectory + " already has a log or a checkpoint");
+        }
+        Files.createDirectories(replicaDirectory);
         new CheckpointStore(replicaDirectory).writeCheckpoint(checkpoint, FIRST_ENTRY);
     }
 }

@@ -77,6 +77,9 @@ final class GroupAssessment {
             return "replicas " + incomplete.stream().map(String::valueOf).collect(Collectors.joining(" and "))
                     + " have empty, old or corrupt disks";
         }
+        if (statuses.stream().allMatch(status -> status.lineage() == null && status.isEmpty())) {
+            return "all replicas have empty, unformatted disks (a new log needs `untaint cluster format`)";
+        }
         TermIndex committed = lineage.progress().getCommitted();
         return getLastEntry(members).compareTo(committed) < 0
                 ? "no replica has the committed entry " + committed.getIndex()

@@ -39,6 +39,12 @@ final class LogSegmentReader {
 
     /** Returns the next entry, or null unless it is valid and has {@code expectedIndex}. */
     @Nullable TermIndex readEntry(long expectedIndex) {
+        LogEntryProto entry = readProto(expectedIndex);
+        return entry == null ? null : TermIndex.valueOf(entry);
+    }
+
+    /** As {@link #readEntry}, with the entry's content. */
+    @Nullable LogEntryProto readProto(long expectedIndex) {
         if (validBytes == 0) {
             return null;
         }
@@ -62,7 +68,7 @@ final class LogSegmentReader {
             }
             lastEntryStart = validBytes;
             validBytes = (int) entryEnd;
-            return TermIndex.valueOf(entry);
+            return entry;
         } catch (IOException malformed) {
             return null;
         }

@@ -16,6 +16,13 @@ class GroupAssessmentTest {
     private static final PeerStatus INITIALIZED = EMPTY.withLineage(LogLineage.EMPTY);
 
     @Test
+    void emptyReplicasStartALogOnlyIfOneIsFormatted() {
+        assertThat(new GroupAssessment(List.of(EMPTY, EMPTY, EMPTY)).findLossEvidence())
+                .contains("unformatted");
+        assertHealthy(INITIALIZED, EMPTY, EMPTY);
+    }
+
+    @Test
     void firstStartGoesOnAfterACrashAtAnyStep() {
         PeerStatus firstLeader = createStatus(TermIndex.valueOf(1, 0), TermIndex.INITIAL_VALUE, 0, FIRST);
         PeerStatus holder = createStatus(TermIndex.valueOf(1, 9), TermIndex.valueOf(1, 9), 1, FIRST);

@@ -53,7 +53,7 @@ class LineageTest {
                 replica.wipeDisk();
             }
         }
-        group.startAll();
+        group.formatAndStartAll();
         for (int count = 0; count < 20; count++) {
             commitUnrecordedCommand();
         }
@@ -82,7 +82,7 @@ class LineageTest {
             replica.backUpDisk();
             replica.wipeDisk();
         }
-        group.startAll();
+        group.formatAndStartAll();
         group.awaitLeader();
 
         for (TestReplica replica : group.getReplicas()) {
@@ -105,7 +105,7 @@ class LineageTest {
             replica.backUpDisk();
             replica.wipeDisk();
         }
-        group.startAll();
+        group.formatAndStartAll();
         group.commitCommands(1);
         TestReplica restored = group.getReplicas().getFirst();
         restored.stop();

@@ -40,6 +40,13 @@ final class TestGroup implements AutoCloseable {
         for (TestReplica replica : replicas) {
             createProxiesTo(replica);
         }
+        formatAndStartAll();
+    }
+
+    void formatAndStartAll() throws IOException {
+        for (TestReplica replica : replicas) {
+            ReplicaFormatter.formatReplica(replica.getDirectory());
+        }
         startAll();
     }
 

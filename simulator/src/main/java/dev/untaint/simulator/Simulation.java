@@ -142,7 +142,7 @@ public final class Simulation {
         DurableState durableState = cluster.getDurableState();
         return Stream.<Stream<?>>of(
                         Stream.of("an administrator's command").filter(_ -> administrator.hasPendingCommands()),
-                        Stream.of("a containment or a resubmission").filter(_ -> responder.hasWork()),
+                        Stream.of("a containment").filter(_ -> responder.hasWork()),
                         Stream.of("a call in transit")
                                 .filter(_ -> cluster.getNetwork().hasCallsInTransit()),
                         Stream.of("a repetition of a command").filter(_ -> clients.hasScheduledRepetitions()),

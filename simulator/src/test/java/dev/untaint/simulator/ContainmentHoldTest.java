@@ -16,6 +16,7 @@ import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.coordinator.ContainmentStatus;
 import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.coordinator.Repair;
+import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.Selector;
@@ -271,20 +272,33 @@ class ContainmentHoldTest {
     }
 
     @Test
+    void effectHasNoAttemptIfAWriterThatStartsLaterTaintsItsRequest() {
+        startScenario(ClusterOptions.LONG_RETENTION_MILLIS);
+        runAsForger(A, set(99));
+        containPrincipal(FORGER);
+        var relayKey = new ServiceKey(A.service(), "relay");
+        scenario.startCommand(USER, B, set(1), SLEEP, EffectScenario.callKey(relayKey, GET));
+        scenario.runFor(100);
+        scenario.runCommand(USER, B, GET, EMIT);
+        scenario.runFor(1_000);
+        scenario.runCommand(USER, relayKey, set(2), SLEEP, SLEEP, GET_A);
+
+        assertEffects(0, 1);
+        liftAndVerify(1);
+    }
+
+    @Test
     void failedEffectIsNotRetriedOnceItsRequestIsTainted() {
         startScenario(ClusterOptions.LONG_RETENTION_MILLIS);
         runAsForger(A, set(99));
         containPrincipal(FORGER);
         EffectSink sink = scenario.getSimulation().getSink();
         sink.setFailureProbability(1);
-        var relayKey = new ServiceKey(A.service(), "relay");
-        scenario.startCommand(USER, B, set(1), SLEEP, EffectScenario.callKey(relayKey, GET));
+        Scenario.Hold calls = scenario.holdMessages(envelope -> envelope.message() instanceof CallMessage.Invoke);
+        scenario.waitForOutcome(scenario.startCommand(USER, B, EMIT, GET_A));
+        scenario.runFor(2_000);
+        calls.release();
         scenario.runFor(100);
-        scenario.runCommand(USER, B, GET, EMIT);
-        scenario.runFor(1_000);
-        // The effect does not wait for this writer, which starts after its first check.
-        scenario.runCommand(USER, relayKey, set(2), SLEEP, SLEEP, GET_A);
-        scenario.runFor(1_000);
         int attemptCount = sink.getDeliveries().size();
         sink.setFailureProbability(0);
 

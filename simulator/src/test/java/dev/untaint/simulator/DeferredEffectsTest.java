@@ -120,26 +120,6 @@ class DeferredEffectsTest {
         incidents.assertEffects(List.of("pay"), List.of());
     }
 
-    @ParameterizedTest
-    @EnumSource(
-            value = Event.class,
-            names = {"NONE", "RESTART", "MOVE", "SPLIT"})
-    void repairCancelsAnEmitThatHasNoDecisionAndAResubmissionExecutesIt(Event event) {
-        Program program = Program.createCommand(A, READ_FIRST, READ_SECOND, SLEEP, callKey(key, emitPayout("pay", 0)));
-        incidents.abortRun(program, FIRST);
-        Scenario.Hold answers = holdAnswersOfOtherShard();
-        incidents.completeRun(program);
-        runEvent(event);
-        scenario.waitUntilServing(key);
-
-        int repairId = incidents.runRepair(SECOND);
-
-        assertThat(listStatuses()).containsExactly(EffectStatus.CANCELLED);
-        incidents.runResubmission(repairId);
-        answers.release();
-        incidents.assertEffects(List.of("pay"), List.of());
-    }
-
     @Test
     void shardThatWasDownDuringTwoRepairsListsItsEmit() {
         undoRequestWhileItsShardIsDown();
@@ -166,19 +146,6 @@ class DeferredEffectsTest {
         scenario.getShard(key).restart(SimulatedStore.Recovery.INTACT);
         scenario.waitUntilServing(key);
         answers.release();
-    }
-
-    @Test
-    void resubmissionListsACancelledEmitThatMayRepeatAnAttemptedEffect() {
-        Program program = createChangedPayout();
-        incidents.abortRun(program, FIRST);
-        Scenario.Hold answers = holdAnswersOfOtherShard();
-        incidents.completeRun(program);
-
-        incidents.runResubmission(incidents.runRepair(SECOND));
-        answers.release();
-
-        incidents.assertEffects(List.of("88"), List.of("80"));
     }
 
     @Test

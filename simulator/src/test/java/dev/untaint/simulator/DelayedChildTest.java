@@ -21,8 +21,6 @@ import dev.untaint.simulator.workload.Instruction;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Repairs whose closure has a child request that was sent before the retention. It has steps in both log groups. */
 class DelayedChildTest {
@@ -65,44 +63,6 @@ class DelayedChildTest {
         scenario.startRepair(RETENTION_MILLIS / 2);
 
         assertChildIsRefused();
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void idOfAnUndoneChildThatStartedWithinTheRetentionSelectsItsReplacement(boolean isIncluded) {
-        undoAndResubmitChild();
-
-        createRepairOfChild(isIncluded);
-        scenario.waitUntil(
-                "the second repair has ended",
-                () -> getRepairs().size() == 2
-                        && getRepairs().stream()
-                                .allMatch(repair -> repair.state() instanceof Repair.Done
-                                        || repair.state() instanceof Repair.Cancelled));
-
-        assertThat(getRepairs()).extracting(Repair::state).hasOnlyElementsOfType(Repair.Done.class);
-        assertThat(scenario.readField(A)).isEqualTo(new Value.Int(10));
-        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(80));
-    }
-
-    @Test
-    void idOfAnUndoneChildThatStartedBeforeTheRetentionIsRefused() {
-        undoAndResubmitChild();
-        scenario.runFor(RETENTION_MILLIS);
-
-        createRepairOfChild(true);
-
-        assertChildIsRefused();
-    }
-
-    private void undoAndResubmitChild() {
-        runChildAcrossAttack(DELAY_MILLIS, add(1), call(createCommand(B, GET, add(1))));
-        scenario.startRepair(RETENTION_MILLIS / 2);
-        scenario.waitForDone();
-        var responder = scenario.getSimulation().getResponder();
-        responder.resubmitWhenDone(1, 500);
-        scenario.waitUntil("the resubmission is done", () -> !responder.hasWork());
-        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(81));
     }
 
     private void createRepairOfChild(boolean isIncluded) {

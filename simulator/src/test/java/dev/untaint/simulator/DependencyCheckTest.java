@@ -15,11 +15,11 @@ import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.coordinator.ContainmentStatus;
 import dev.untaint.core.coordinator.MetadataCommand;
-import dev.untaint.core.message.BoundedIds;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.shard.stream.ShardOptions;
 import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.cluster.ClusterOptions;
@@ -134,7 +134,7 @@ class DependencyCheckTest {
     }
 
     @Test
-    void pollWaitsForAShardThatHasRecovered() {
+    void clearanceWaitsForAShardThatHasRecovered() {
         scenario.getShard(B).getProcess().crash();
         scenario.runCommand(USER, A, EMIT);
         assertExecutedCount(1);
@@ -143,8 +143,8 @@ class DependencyCheckTest {
         scenario.runFor(500);
 
         int shardId = scenario.getShard(B).getNodeId();
-        Scenario.Hold responses = scenario.holdMessages(
-                envelope -> envelope.sender() == shardId && envelope.message() instanceof CallMessage.RunningRequests);
+        Scenario.Hold responses = scenario.holdMessages(envelope ->
+                envelope.sender() == shardId && envelope.message() instanceof StreamMessage.RunningRequests);
         scenario.runCommand(USER, A, GET, EMIT);
         scenario.runFor(1_000);
         responses.release();
@@ -184,24 +184,34 @@ class DependencyCheckTest {
     }
 
     @Test
-    void statusNamesTheUnfinishedRequestWhileItsDependentsAreUnknown() {
-        scenario.startCommand(USER, A, set(5), SLEEP);
-        Scenario.Hold results =
-                scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.DependentResult);
-        scenario.runCommand(USER, B, GET, EMIT);
-        assertExecutedCount(0);
-        assertThat(getStatus().holdingAll()).isTrue();
-        assertThat(getStatus().blockingRequestIds()).hasSize(1);
+    void statusNamesTheUnfinishedRequestWhileAnEffectWaitsForIt() {
+        ClientRequest writer = scenario.startCommand(USER, A, set(5), new Instruction.Sleep(30_000));
+        runDependentCommand();
 
-        results.discard();
-        assertExecutedCount(1);
+        assertExecutedCount(0);
         assertThat(getStatus().holdingAll()).isFalse();
+        List<Long> blockingIds = getStatus().blockingRequestIds();
+
+        scenario.waitForOutcome(writer);
+        assertThat(blockingIds).containsExactly(writer.getResponse().requestId());
+        assertExecutedCount(1);
+        assertThat(getStatus().blockingRequestIds()).isEmpty();
     }
 
     @Test
-    @ExpectedFailure(message = "(?s).*executed effects.*")
-    void unrelatedEffectIsExecutedWhileARunningRequestHasTooManyDependents() {
-        Instruction[] instructions = new Instruction[BoundedIds.MAX_COUNT + 2];
+    void effectIsExecutedAlthoughAnotherServiceNeverListsItsRunningRequests() {
+        int shardId = scenario.getShard(B).getNodeId();
+        scenario.holdMessages(envelope ->
+                envelope.sender() == shardId && envelope.message() instanceof StreamMessage.RunningRequests);
+        scenario.runCommand(USER, A, EMIT);
+        scenario.runFor(10_000);
+
+        assertExecutedCount(1);
+    }
+
+    @Test
+    void unrelatedEffectIsExecutedWhileARunningRequestHasManyDependents() {
+        Instruction[] instructions = new Instruction[MemberBatch.MAX_SIZE + 2];
         Arrays.fill(instructions, sendChild(C, 3_600_000));
         instructions[instructions.length - 1] = SLEEP;
         scenario.startCommand(USER, A, instructions);
@@ -342,15 +352,15 @@ class DependencyCheckTest {
     }
 
     @Test
-    @ExpectedFailure(message = "(?s).*executed effects.*")
     void effectIsExecutedWhileAnotherServiceReportsFalseRunningRequests() {
         int shardId = scenario.getShard(B).getNodeId();
-        long[] ids = new long[BoundedIds.MAX_COUNT + 1];
+        long[] ids = new long[MemberBatch.MAX_SIZE + 1];
         Arrays.setAll(ids, index -> index + 1L);
         var network = scenario.getCluster().getNetwork();
         network.addFilter(envelope -> {
-            if (envelope.sender() == shardId && envelope.message() instanceof CallMessage.RunningRequests running) {
-                return envelope.withMessage(new CallMessage.RunningRequests(running.searchId(), ids));
+            if (envelope.sender() == shardId && envelope.message() instanceof StreamMessage.RunningRequests running) {
+                return envelope.withMessage(
+                        new StreamMessage.RunningRequests(running.clearance(), running.writerEpoch(), ids));
             }
             return envelope;
         });

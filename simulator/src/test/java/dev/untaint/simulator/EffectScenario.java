@@ -101,13 +101,6 @@ final class EffectScenario {
         return epoch;
     }
 
-    void runResubmission(int repairId) {
-        scenario.getSimulation().getResponder().resubmitWhenDone(repairId, 100);
-        scenario.waitUntil(
-                "the resubmission is done",
-                () -> !scenario.getSimulation().getResponder().hasWork());
-    }
-
     /** Returns the payload of each effect id that was attempted and not compensated. */
     List<String> listExecutedPayloads() {
         List<EffectSink.Delivery> deliveries =

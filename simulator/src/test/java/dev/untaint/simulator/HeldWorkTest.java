@@ -17,7 +17,6 @@ import dev.untaint.core.coordinator.ContainmentStatus;
 import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.shard.stream.ShardOptions;
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.Instruction;
@@ -27,6 +26,8 @@ import dev.untaint.simulator.workload.ServiceKey;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a containment holds and counts while other calls run, or shards change. The forger has written {@code D}. */
 class HeldWorkTest {
@@ -122,16 +123,22 @@ class HeldWorkTest {
 
     @Test
     void effectIsExecutedDespiteAnEndlessChainOfOverlappingRequests() {
-        containForger();
-        for (int index = 0; index < 12; index++) {
-            scenario.startCommand(USER, A, add(1), new Instruction.Sleep(2_000), GET);
-            scenario.runFor(500);
-            if (index == 2) {
-                scenario.runCommand(USER, A, GET, EMIT);
-            }
-        }
+        runOverlappingRequests(GET, add(1), new Instruction.Sleep(2_000), add(1));
 
         assertThat(countDeliveries()).isOne();
+    }
+
+    /** Each request reads the write of its successor, so the last one can taint all of them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void effectWaitsForTheEndOfAChainOfRequestsThatReadTheirSuccessors(boolean isLastTainted) {
+        runOverlappingRequests(add(1), new Instruction.Sleep(2_000), GET);
+        assertThat(countDeliveries()).isZero();
+
+        scenario.runCommand(USER, A, add(1), callKey(isLastTainted ? D : C, GET));
+        scenario.runFor(5_000);
+
+        assertThat(countDeliveries()).isEqualTo(isLastTainted ? 0 : 1);
     }
 
     @Test
@@ -147,7 +154,6 @@ class HeldWorkTest {
     }
 
     @Test
-    @ExpectedFailure(message = "(?s).*executed effects.*")
     void effectIsHeldWhileAnInterruptedChildCanResumeWhoseWriteItsRequestHasRead() {
         containForger();
         scenario.runCommand(USER, B, sendChild(C, 0, callKey(A, set(5)), SLEEP, callKey(D, GET)));
@@ -161,7 +167,6 @@ class HeldWorkTest {
     }
 
     @Test
-    @ExpectedFailure(message = "(?s).*executed effects.*")
     void effectIsHeldIfItsRequestIsTaintedThroughARequestThatStartedLater() {
         containForger();
         scenario.startCommand(USER, A, set(5), new Instruction.Sleep(3_000), callKey(C, GET));
@@ -189,6 +194,17 @@ class HeldWorkTest {
         scenario.runFor(1_000);
         assertThat(getStatus().uncounted()).isEmpty();
         assertThat(getStatus().heldChildren()).isEqualTo(2);
+    }
+
+    private void runOverlappingRequests(Instruction... instructions) {
+        containForger();
+        for (int index = 0; index < 12; index++) {
+            scenario.startCommand(USER, A, instructions);
+            scenario.runFor(500);
+            if (index == 2) {
+                scenario.runCommand(USER, A, GET, EMIT);
+            }
+        }
     }
 
     private void containForger() {

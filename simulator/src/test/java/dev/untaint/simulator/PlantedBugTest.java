@@ -71,17 +71,14 @@ class PlantedBugTest {
                 "containment",
                 "the tainted effect",
                 plantFilter(envelope -> envelope.message() instanceof StreamMessage.HoldVerdict verdict
-                        ? envelope.withMessage(new StreamMessage.HoldVerdict(verdict.checkId(), new long[0]))
+                        ? envelope.withMessage(new StreamMessage.HoldVerdict(
+                                verdict.checkId(), new long[0], verdict.dependentRequestIds()))
                         : envelope));
     }
 
-    /** The dependency check would hold the effect too. {@link RunningSenderHoldTest} keeps it enabled. */
     @Test
-    void endedRequestWithoutItsSenderBreaksContainment() {
-        assertDetected(
-                "containment",
-                "the tainted effect",
-                plantFilter(envelope -> Tampering.hideRunningRequests(Tampering.hideSenders(envelope))));
+    void unlistedRunningRequestBreaksContainment() {
+        assertDetected("containment", "the tainted effect", plantFilter(Tampering::hideRunningRequests));
     }
 
     @Test

@@ -121,14 +121,11 @@ class RandomIncidentsTest {
                     responder.liftContainment(forger);
                 }
                 while (random.nextInt(3) > 0) {
-                    incidents.runResubmission(drawElement(repairIds));
                     scenario.runFor(random.nextLong(3_000));
                 }
             }
             repeatCommands();
             runWithFaults(2_000);
-            Collections.shuffle(repairIds, random);
-            repairIds.forEach(incidents::runResubmission);
         }
 
         void runWithFaults(long millis) {
@@ -171,12 +168,7 @@ class RandomIncidentsTest {
             run.incidents.streamRecords(StreamRecord.Withheld.class).forEach(withheld -> kinds.add(withheld.kind()));
         }
         assertThat(maxRunCount).isGreaterThan(2);
-        assertThat(kinds)
-                .contains(
-                        WithheldKind.UNCHANGED_EFFECT,
-                        WithheldKind.CHANGED_EFFECT,
-                        WithheldKind.COMPENSATED_EFFECT,
-                        WithheldKind.NEW_EFFECT);
+        assertThat(kinds).contains(WithheldKind.UNCHANGED_EFFECT, WithheldKind.CHANGED_EFFECT);
     }
 
     /** Each has failed once. In 847, a repair undoes a request of a new run before it repeats an executed effect. */

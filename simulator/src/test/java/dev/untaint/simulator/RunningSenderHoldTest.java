@@ -17,33 +17,29 @@ import dev.untaint.simulator.workload.Responder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/**
- * Both the check of its ancestors and the dependency check hold an effect while an ancestor of its request runs. Unlike
- * in {@link PlantedBugTest}, the dependency check is always enabled.
- */
+/** An effect is held while an ancestor of its request runs. */
 class RunningSenderHoldTest {
     private final Scenario scenario = new Scenario();
     private final Responder responder = scenario.getSimulation().getResponder();
 
     @Test
-    void ancestorCheckHoldsTheEffectIfTheSendersShardIsUnreachable() {
+    void effectIsHeldIfTheSendersShardIsUnreachable() {
         assertThat(countExecutedEffects(true)).isZero();
         assertThat(liftAndFinish()).isEmpty();
     }
 
     @Test
-    void dependencyCheckHoldsTheEffectIfEndedRequestsLackTheirSenders() {
-        scenario.getCluster().getNetwork().addFilter(Tampering::hideSenders);
+    void effectIsHeldWhileTheSenderRuns() {
 
         assertThat(countExecutedEffects(false)).isZero();
         assertThat(liftAndFinish()).isEmpty();
     }
 
     @Test
-    void endedRequestWithoutItsUnreachableSenderBreaksContainment() {
-        scenario.getCluster().getNetwork().addFilter(Tampering::hideSenders);
+    void unlistedSenderBreaksContainment() {
+        scenario.getCluster().getNetwork().addFilter(Tampering::hideRunningRequests);
 
-        assertThat(countExecutedEffects(true)).isOne();
+        assertThat(countExecutedEffects(false)).isOne();
         assertThat(liftAndFinish()).singleElement().satisfies(violation -> {
             assertThat(violation.promise()).isEqualTo("containment");
             assertThat(violation.description()).contains("the tainted effect");

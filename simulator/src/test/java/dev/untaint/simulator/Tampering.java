@@ -4,9 +4,7 @@ import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.ControlMessage;
-import dev.untaint.core.message.EndedRequest;
 import dev.untaint.core.message.StreamMessage;
-import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.simulator.environment.Envelope;
@@ -33,7 +31,6 @@ final class Tampering {
                         reply.saturated(),
                         reply.mayHaveOutputs(),
                         reply.mayHaveOrphans(),
-                        reply.rerunOutputs(),
                         reply.timestamp()));
             case CallMessage.ForwardReply reply ->
                 envelope.withMessage(new CallMessage.ForwardReply(
@@ -126,22 +123,11 @@ final class Tampering {
         return new ControlMessage.RunDirective(run.id(), changed, run.round(), run.phase(), run.attempt());
     }
 
-    /** Makes each log group report that an ended request has no sender, and no callee that outlives it. */
-    static Envelope hideSenders(Envelope envelope) {
-        return envelope.message() instanceof StreamMessage.SenderResult result
-                ? envelope.withMessage(new StreamMessage.SenderResult(
-                        result.requesterId(),
-                        result.layoutVersion(),
-                        result.requests().stream()
-                                .map(ended -> new EndedRequest(ended.id(), Ids.NONE, false))
-                                .toList()))
-                : envelope;
-    }
-
     /** Makes each shard report that it runs no request. */
     static Envelope hideRunningRequests(Envelope envelope) {
-        return envelope.message() instanceof CallMessage.RunningRequests running
-                ? envelope.withMessage(new CallMessage.RunningRequests(running.searchId(), new long[0]))
+        return envelope.message() instanceof StreamMessage.RunningRequests running
+                ? envelope.withMessage(
+                        new StreamMessage.RunningRequests(running.clearance(), running.writerEpoch(), new long[0]))
                 : envelope;
     }
 }

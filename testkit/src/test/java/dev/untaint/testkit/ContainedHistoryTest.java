@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.RepairStatus;
 import dev.untaint.client.Selector;
-import dev.untaint.core.history.History;
 import dev.untaint.examples.script.ScriptApplication;
 import dev.untaint.launcher.ClusterSpec;
 import java.nio.file.Path;
@@ -47,51 +46,6 @@ class ContainedHistoryTest {
             }
             assertThat(cluster.getFields("s0", "seller")).isEqualTo(Map.of("rate", 81));
         }
-    }
-
-    @Test
-    void resubmitsATaintedRequestThatIsPastRetention(@TempDir Path directory) throws InterruptedException {
-        try (ScriptCluster cluster = startCluster(directory)) {
-            cluster.runCommand("attacker", "seller", Op.set("rate", 500));
-            cluster.runCommand("user", "seller", Op.get("rate"), Op.add("sales", 1));
-            cluster.cluster().getAdminClient().post("/v1/containments", Map.of("principal", "attacker"));
-            Thread.sleep(TimeUnit.SECONDS.toMillis(RETENTION_SECONDS + 3));
-
-            assertResubmissionRestoresTheSale(cluster);
-        }
-    }
-
-    @Test
-    void resubmitsATaintedRequestAfterTheContainmentsRunHasRestarted(@TempDir Path directory)
-            throws InterruptedException {
-        try (ScriptCluster cluster = startCluster(directory)) {
-            AdminClient admin = cluster.cluster().getAdminClient();
-            cluster.runCommand("user", "buyer", Op.set("rate", 1));
-            Thread.sleep(2 * History.TIME_RESOLUTION_MILLIS); // Then that record can expire without the forgery.
-            cluster.runCommand("attacker", "seller", Op.set("rate", 500));
-            cluster.runCommand("user", "seller", Op.get("rate"), Op.add("sales", 1));
-            admin.post("/v1/containments", Map.of("principal", "attacker", "from", "2020-01-01T00:00:00Z"));
-            Thread.sleep(TimeUnit.SECONDS.toMillis(RETENTION_SECONDS + 1));
-            // Another from restarts the run, so that only its oldest member pins the history.
-            admin.post("/v1/containments", Map.of("principal", "attacker"));
-            Thread.sleep(3_000); // Lets the log groups expire the history up to that pin.
-
-            assertResubmissionRestoresTheSale(cluster);
-        }
-    }
-
-    private static void assertResubmissionRestoresTheSale(ScriptCluster cluster) throws InterruptedException {
-        AdminClient admin = cluster.cluster().getAdminClient();
-        String id = cluster.cluster().repair(Selector.ofPrincipal("attacker")).getId();
-        Thread.sleep(5_000); // Lets the log groups expire the history that is no longer kept.
-
-        admin.post(AdminClient.getResubmissionPath(id), Map.of());
-        admin.awaitResubmission(id, _ -> false);
-
-        assertThat(admin.getList(AdminClient.getResubmissionPath(id) + "/requests"))
-                .map(row -> row.path("reason").asString(""))
-                .containsExactly("marked", "");
-        assertThat(cluster.getFields("s0", "seller")).isEqualTo(Map.of("sales", 1));
     }
 
     private static ScriptCluster startCluster(Path directory) throws InterruptedException {

@@ -75,38 +75,6 @@ class LateWithheldEffectTest {
     }
 
     @Test
-    void worklistHasAnEffectThatIsWithheldAfterTheExpiry() throws Exception {
-        ClusterSpec.Builder spec =
-                ClusterSpec.builder("shop").service("shop", 1).settings(Map.of("retention_seconds", 10));
-        try (TestCluster cluster = TestCluster.start(directory, new Shop(), spec)) {
-            AdminClient admin = cluster.getAdminClient();
-            Instant start = Instant.now().minusMillis(500);
-            cluster.call("attacker", SET_RATE, "shop", 9L);
-            cluster.call("buyer", ORDER, "shop", 80L);
-            String id = cluster.repair(new Selector("attacker", start, null, null, null))
-                    .getId();
-            String path = AdminClient.getRepairPath(id);
-            admin.post(AdminClient.getResubmissionPath(id), Map.of());
-            assertThat(admin.awaitResubmission(id, _ -> false).path("completed").asInt())
-                    .isOne();
-            ProcessCluster.waitUntil("the expiry of the repair", () -> hasExpired(admin, path + "/effects"));
-            assertThat(hasExpired(admin, path + "/worklist")).isTrue();
-
-            isDue.set(true);
-            ProcessCluster.waitUntil("the withheld payout", () -> !hasExpired(admin, path + "/worklist/summary"));
-
-            JsonNode summary = admin.getWorklistSummary(id);
-            assertThat(summary.path("open").asInt()).isOne();
-            assertThat(summary.path("incomplete").asBoolean()).isFalse();
-            assertThat(admin.getList(path + "/worklist"))
-                    .map(row -> row.path("payload").asLong())
-                    .containsExactly(80L);
-            JsonNode signed = admin.post(path + "/worklist/sign-offs", Map.of("all", true, "note", "paid"));
-            assertThat(signed.path("open").asInt()).isZero();
-        }
-    }
-
-    @Test
     void openEffectOutlastsTheRetention() throws Exception {
         ClusterSpec.Builder spec =
                 ClusterSpec.builder("shop").service("shop", 1).settings(Map.of("retention_seconds", 10));

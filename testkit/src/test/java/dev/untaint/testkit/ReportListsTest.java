@@ -2,8 +2,6 @@ package dev.untaint.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.untaint.api.CommandRef;
 import dev.untaint.api.Field;
@@ -18,7 +16,6 @@ import dev.untaint.examples.script.ScriptApplication;
 import dev.untaint.launcher.ClusterSpec;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -135,20 +132,7 @@ class ReportListsTest {
                 assertThatThrownBy(() -> admin.getList("/v1/repairs/1/" + list))
                         .hasMessage("the records of repair 1 have expired (HTTP 410)");
             }
-            assertResubmissionIsRefused(admin);
         }
-    }
-
-    private static void assertResubmissionIsRefused(AdminClient admin) throws InterruptedException {
-        String path = AdminClient.getResubmissionPath("1");
-        long startNanos = System.nanoTime();
-        Throwable failure = catchThrowable(() -> admin.post(path, Map.of()));
-        assumeTrue(
-                failure != null
-                        || Duration.ofNanos(System.nanoTime() - startNanos).toSeconds() < 2,
-                "the expiry check ignores a log group that does not respond within 2 s");
-        assertThat(failure).hasMessage("the records of repair 1 have expired (HTTP 410)");
-        assertThat(admin.get(path).required("state").asString()).isEqualTo("not_started");
     }
 
     private static void assertExposed(TestCluster cluster, String id, String principal) throws InterruptedException {

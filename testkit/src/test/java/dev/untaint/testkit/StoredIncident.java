@@ -73,13 +73,9 @@ record StoredIncident(String suffix, int firstRepairId, int firstEpoch, String v
     }
 
     void verifyResubmission(AdminClient admin) throws InterruptedException {
-        String path = AdminClient.getResubmissionPath(String.valueOf(firstRepairId));
-        JsonNode status = admin.get(path);
-        assertThat(status.path("state").asString()).isEqualTo("done");
-        assertThat(status.path("completed").asInt()).isEqualTo(1);
-        assertThat(countBy(admin.getList(path + "/requests"), "/status"))
-                .isEqualTo(Map.of("completed", 1L, "skipped", 2L));
-        assertThat(countBy(admin.getList(path + "/withheld"), "/kind")).isEqualTo(Map.of("unchanged_effect", 1L));
+        List<JsonNode> rows = admin.getList("/v1/repairs/" + firstRepairId + "/resubmission/requests");
+        assertThat(countBy(rows, "/status")).isEqualTo(Map.of("completed", 1L));
+        assertThat(countBy(rows, "/principal")).isEqualTo(Map.of("bob", 1L));
     }
 
     void verifySignOffs(AdminClient admin) throws InterruptedException {

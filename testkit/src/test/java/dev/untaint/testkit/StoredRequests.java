@@ -56,26 +56,37 @@ final class StoredRequests implements AutoCloseable {
                 ClusterSpec.builder(ScriptApplication.NAME).service("s0", 1).service("s1", 1);
         ClusterDirectory files = ClusterDirectory.create(
                 directory, spec.basePort(Ports.findFreeRange(spec.build())).build());
+        script = new ScriptCluster(startCluster(files, Map.of("effect_url", sink.getUrl()), Map.of()));
+        admin = script.cluster().getAdminClient();
+    }
+
+    /** Starts the nodes of {@code files} under the cluster id of the stored data. */
+    static TestCluster startCluster(ClusterDirectory files, Map<String, String> parameters, Map<String, ?> settings)
+            throws IOException, InterruptedException {
         ClusterFile file = files.readClusterFile();
         new ClusterFile(
                         "stored-data",
                         file.application(),
-                        Map.of("effect_url", sink.getUrl()),
-                        file.settings(),
+                        parameters,
+                        file.settings().withOverrides(settings),
                         file.adminTokenFile(),
                         file.nodes(),
                         file.addedNodes())
                 .write(files.getClusterFilePath());
-        script = new ScriptCluster(new TestCluster(InProcessCluster.start(files, new ScriptApplication())));
-        admin = script.cluster().getAdminClient();
+        return new TestCluster(InProcessCluster.start(files, new ScriptApplication()));
     }
 
-    /** Writes the archives {@code PREFIX-log.zip} and {@code PREFIX-checkpoint.zip}, for the argument PREFIX. */
+    /** Writes {@code PREFIX-log.zip}, {@code -checkpoint.zip} and {@code -resubmission.zip}, for the argument. */
     static void main(String[] arguments) throws Exception {
-        for (String variant : List.of("log", "checkpoint")) {
+        for (String variant : List.of("log", "checkpoint", "resubmission")) {
             Path directory = Files.createTempDirectory("stored-requests");
             try (StoredRequests cluster = new StoredRequests(directory)) {
-                cluster.writeData(variant.equals("checkpoint"));
+                cluster.joinProcess();
+                if (variant.equals("resubmission")) {
+                    cluster.writePausedResubmission();
+                } else {
+                    cluster.writeData(variant.equals("checkpoint"));
+                }
             }
             Files.delete(directory.resolve("data").resolve(JOINED_NAME).resolve("joined-cluster.json"));
             String archive = arguments[0] + "-" + variant + ".zip";
@@ -121,7 +132,6 @@ final class StoredRequests implements AutoCloseable {
     }
 
     private void writeData(boolean takesCheckpoints) throws Exception {
-        joinProcess();
         assertThat(runKeyedCommand("ended", TIMEOUT, Op.add("count", 1))).isEqualTo(200);
         writeResubmission();
         script.runCommand("ada", "planned", Op.set("rate", 80));
@@ -160,8 +170,22 @@ final class StoredRequests implements AutoCloseable {
                 createSend("s1", "order", CHILD_DELAY, Op.add("total", 10), Op.emit("email", 0)));
         await().atMost(TIMEOUT).until(() -> sink.executedIds.size() == 1);
         String id = script.cluster().repair(Selector.ofPrincipal("mallory")).getId();
-        admin.post(AdminClient.getResubmissionPath(id), Map.of());
-        admin.awaitResubmission(id, status -> status.path("state").asString().equals("done"));
+        String path = AdminClient.getRepairPath(id) + "/resubmission";
+        admin.post(path, Map.of());
+        admin.pollUntil(path, status -> status.path("state").asString().equals("done"));
+    }
+
+    /** Repair 1 undoes Bob's order, and its resubmission is paused before it has run that. */
+    private void writePausedResubmission() throws InterruptedException {
+        script.runCommand("mallory", "order", Op.set("rate", 500));
+        script.runCommand("bob", "order", Op.get("rate"), Op.add("total", 10));
+        String path = AdminClient.getRepairPath(
+                        script.cluster().repair(Selector.ofPrincipal("mallory")).getId()) + "/resubmission";
+        admin.post(path, Map.of("requests_per_second", 0));
+        // The containment is in force only once every log group has the policy, which includes the resubmission.
+        admin.post("/v1/containments", Map.of("principal", "mallory"));
+        await().atMost(TIMEOUT)
+                .until(() -> admin.get("/v1/containments").path("waiting_for").isEmpty());
     }
 
     private void writeAbortedRun() throws Exception {

@@ -2,35 +2,50 @@ package dev.untaint.testkit;
 
 import static dev.untaint.testkit.StoredRequests.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.untaint.client.AdminClient;
 import dev.untaint.client.Placement;
 import dev.untaint.client.RepairStatus;
 import dev.untaint.client.Selector;
+import dev.untaint.examples.script.ScriptApplication;
+import dev.untaint.launcher.ClusterDirectory;
+import dev.untaint.launcher.ClusterSpec;
+import dev.untaint.launcher.Ports;
 import dev.untaint.transport.WallClockOverride;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
 
 /** Finishes the work that {@link StoredRequests} has left in the data of a release. */
 class StoredRequestsTest {
-    /** The delayed child is due, and no Idempotency-Key has expired. */
-    private static final Instant OPENING_TIME = Instant.parse("2027-01-08T18:00:00Z");
 
+    /** At {@code openingTime}, the delayed child is due, and no Idempotency-Key has expired. */
     @ParameterizedTest
-    @CsvSource({"346f68fe-log, data", "346f68fe-checkpoint, data", "346f68fe-checkpoint, data/log-"})
+    @CsvSource({
+        "346f68fe-log, data, 2027-01-08T18:00:00Z",
+        "346f68fe-checkpoint, data, 2027-01-08T18:00:00Z",
+        "346f68fe-checkpoint, data/log-, 2027-01-08T18:00:00Z",
+        "4a12fc92-log, data, 2027-01-09T22:00:00Z",
+        "4a12fc92-checkpoint, data, 2027-01-09T22:00:00Z",
+        "4a12fc92-checkpoint, data/log-, 2027-01-09T22:00:00Z"
+    })
     @Timeout(240)
-    void finishesWhatAReleaseLeftUnfinished(String archive, String extractedPrefix, @TempDir Path directory)
-            throws Exception {
-        Path file = Path.of("src/test/resources/stored-data", archive + ".zip").toAbsolutePath();
-        StoredRequests.runJarTool(
-                "--extract", "--file", file.toString(), "--dir", directory.toString(), extractedPrefix);
-        try (var _ = WallClockOverride.setTime(OPENING_TIME);
+    void finishesWhatAReleaseLeftUnfinished(
+            String archive, String extractedPrefix, Instant openingTime, @TempDir Path directory) throws Exception {
+        extractArchive(archive, extractedPrefix, directory);
+        try (var _ = WallClockOverride.setTime(openingTime);
                 StoredRequests cluster = new StoredRequests(directory)) {
             assertThat(cluster.admin.getPlacement().processes())
                     .extracting(Placement.ServiceProcess::name)
@@ -41,8 +56,53 @@ class StoredRequestsTest {
             verifyKeyedCommands(cluster);
             cluster.script.cluster().awaitQuiescence();
             verifyChildren(cluster);
-            assertThat(cluster.sink.executedIds).isEmpty();
+            verifyRestoredTimer(cluster, archive.startsWith("346f68fe"));
         }
+    }
+
+    @Test
+    @Timeout(240)
+    void refusesAnUnfinishedResubmissionUntilItIsAbandoned(@TempDir Path directory) throws Exception {
+        extractArchive("4a12fc92-resubmission", "data", directory);
+        Map<Path, ByteBuffer> files = readFiles(directory.resolve("data"));
+        try (var _ = WallClockOverride.setTime(Instant.parse("2027-01-09T22:00:00Z"))) {
+            ClusterSpec.Builder spec =
+                    ClusterSpec.builder(ScriptApplication.NAME).service("s0", 1).service("s1", 1);
+            ClusterDirectory cluster = ClusterDirectory.create(
+                    directory, spec.basePort(Ports.findFreeRange(spec.build())).build());
+            assertThatThrownBy(() -> startCluster(cluster, false))
+                    .hasStackTraceContaining("has an unfinished resubmission");
+            assertThat(readFiles(directory.resolve("data"))).isEqualTo(files);
+
+            try (TestCluster opened = startCluster(cluster, true)) {
+                assertThat(opened.getAdminClient().getList("/v1/repairs/1/resubmission/requests"))
+                        .singleElement()
+                        .satisfies(row -> {
+                            assertThat(row.path("status").asString()).isEqualTo("not_started");
+                            assertThat(row.at("/input/ops/1/field").asString()).isEqualTo("total");
+                        });
+            }
+            startCluster(cluster, false).close();
+        }
+    }
+
+    private static TestCluster startCluster(ClusterDirectory cluster, boolean abandonsResubmission) throws Exception {
+        return StoredRequests.startCluster(cluster, Map.of(), Map.of("abandon_old_resubmission", abandonsResubmission));
+    }
+
+    private static Map<Path, ByteBuffer> readFiles(Path directory) throws IOException {
+        Map<Path, ByteBuffer> contents = new TreeMap<>();
+        try (Stream<Path> paths = Files.walk(directory)) {
+            for (Path path : paths.filter(Files::isRegularFile).toList()) {
+                contents.put(path, ByteBuffer.wrap(Files.readAllBytes(path)));
+            }
+        }
+        return contents;
+    }
+
+    private static void extractArchive(String archive, String prefix, Path directory) {
+        Path file = Path.of("src/test/resources/stored-data", archive + ".zip").toAbsolutePath();
+        StoredRequests.runJarTool("--extract", "--file", file.toString(), "--dir", directory.toString(), prefix);
     }
 
     private static void verifyContainment(StoredRequests cluster) throws InterruptedException {
@@ -82,11 +142,16 @@ class StoredRequestsTest {
     private static void verifyChildren(StoredRequests cluster) throws InterruptedException {
         assertThat(cluster.script.getFields("s0", "child")).isEqualTo(Map.of("debit", 5, "settled", 5));
         assertThat(cluster.script.getFields("s1", "transfer")).isEqualTo(Map.of("credit", 10));
-        assertThat(cluster.script.getFields("s1", "order")).isEqualTo(Map.of("total", 10));
-        assertThat(cluster.admin.getList("/v1/children")).isEmpty();
-        await().atMost(TIMEOUT)
-                .untilAsserted(() -> assertThat(StoredIncident.countBy(
-                                cluster.admin.getList(AdminClient.getResubmissionPath("1") + "/withheld"), "/kind"))
-                        .isEqualTo(Map.of("unchanged_effect", 1L, "new_effect", 1L)));
+    }
+
+    /** Without the sites of effects, the timer's email may be the one that was executed, so the timer is listed. */
+    private static void verifyRestoredTimer(StoredRequests cluster, boolean lacksSites) throws InterruptedException {
+        List<JsonNode> children = cluster.admin.getList("/v1/children");
+        assertThat(cluster.script.getFields("s1", "order")).isEqualTo(lacksSites ? Map.of() : Map.of("total", 10));
+        assertThat(children).hasSize(lacksSites ? 1 : 0).allSatisfy(child -> {
+            assertThat(child.path("state").asString()).isEqualTo("interrupted");
+            assertThat(child.at("/input/ops/0/field").asString()).isEqualTo("total");
+        });
+        assertThat(cluster.sink.executedIds).hasSize(lacksSites ? 0 : 1);
     }
 }

@@ -35,7 +35,14 @@ class FrameFuzzTest {
     }
 
     private static byte[] createFrames(ClusterFile cluster, RandomGenerator random) {
-        ByteBuf frames = new Handshake(Handshake.createIdentity(cluster.describeIdentity(), "s"), 1, 0, 1, 1).toFrame();
+        ByteBuf frames = new Handshake(
+                        Handshake.appendAddress(
+                                Handshake.createIdentity(cluster.describeIdentity(), "s"), cluster.getNode(1)),
+                        1,
+                        0,
+                        1,
+                        1)
+                .toFrame();
         for (int remaining = random.nextInt(4); remaining > 0; remaining--) {
             byte[] message = Message.CODEC.encode(RandomValues.createValue(Message.class, random));
             FrameType.MESSAGE.writeHeader(frames, message.length).writeBytes(message);

@@ -260,6 +260,7 @@ final class Connection extends ByteToMessageDecoder {
     private void handleHandshake(Handshake handshake) {
         Peer sender = transport.authenticate(handshake, channel);
         if (peer == null) {
+            transport.requireKnownAddress(handshake);
             sender.onInboundHandshake(this, handshake);
         } else if (peer == sender) {
             sender.adopt(this, handshake);

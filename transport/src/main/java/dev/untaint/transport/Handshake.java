@@ -1,5 +1,6 @@
 package dev.untaint.transport;
 
+import dev.untaint.config.NodeConfig;
 import dev.untaint.core.cluster.ProtocolVersions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>{@link ProtocolVersions} encodes the versions. The layout of this frame is the same in all of them.
  *
- * @param identity see {@link #createIdentity}
+ * @param identity see {@link #createIdentity} and {@link #appendAddress}
  * @param incarnation random per process
  * @param sequence increases with each handshake of that process, so that a delayed one can be recognised
  */
@@ -31,6 +32,24 @@ record Handshake(String identity, int senderNodeId, int receiverNodeId, long inc
      */
     static String createIdentity(String clusterIdentity, @Nullable String service) {
         return service == null ? clusterIdentity : clusterIdentity + ", service " + service;
+    }
+
+    /** Appends the address at which the sender listens. */
+    static String appendAddress(String identity, NodeConfig sender) {
+        return identity + "\n" + formatAddress(sender.host(), sender.port());
+    }
+
+    static String formatAddress(String host, int port) {
+        return host + ":" + port;
+    }
+
+    String getIdentityWithoutAddress() {
+        int index = identity.lastIndexOf('\n');
+        return index < 0 ? identity : identity.substring(0, index);
+    }
+
+    String getSenderAddress() {
+        return identity.substring(getIdentityWithoutAddress().length()).strip();
     }
 
     static Handshake decode(ByteBuf payload) {

@@ -70,6 +70,18 @@ public final class NodeDirectory {
                 .toList();
     }
 
+    /** Returns whether the metadata group or the cluster file gives {@code address} for the node or a spare of it. */
+    boolean hasAddress(int nodeId, String address) {
+        Entry entry = getEntry(nodeId);
+        return Handshake.formatAddress(entry.host, entry.port).equals(address)
+                || Stream.<NodeConfig>concat(
+                                getClusterFile().nodes().stream()
+                                        .filter(node -> node.name().equals(entry.name)),
+                                listPossibleSpares(nodeId).stream())
+                        .anyMatch(node -> Handshake.formatAddress(node.host(), node.port())
+                                .equals(address));
+    }
+
     /** Until the replacements are known, all log nodes of the file may be gone, so half the connects try a spare. */
     synchronized Entry selectConnectTarget(int nodeId) {
         List<SpareNodeConfig> spares = replacements == null ? listPossibleSpares(nodeId) : List.of();

@@ -1,6 +1,7 @@
 package dev.untaint.transport;
 
 import dev.untaint.config.ClusterFile;
+import dev.untaint.config.NodeConfig;
 import dev.untaint.config.ServiceProcessConfig;
 import dev.untaint.core.cluster.Network;
 import dev.untaint.core.cluster.NodeIds;
@@ -105,8 +106,7 @@ public final class Transport implements Network, AutoCloseable {
         unixSocketsEnabled = cluster.settings().unixSocketsEnabled();
         if (unixSocketsEnabled) {
             loop.setPolledInput(inboundRings);
-            servers.add(loop.listen(
-                    getUnixAddress(cluster, directory.getEntry(nodeId).name()), this::accept));
+            servers.add(loop.listen(getUnixAddress(cluster, directory.getEntry(nodeId)), this::accept));
         }
         int tickMillis = options.silenceTimeoutMillis() / TICKS_PER_SILENCE_TIMEOUT;
         running = new Running(
@@ -251,10 +251,14 @@ public final class Transport implements Network, AutoCloseable {
     /** Any thread may call. */
     Handshake createHandshake(int receiverNodeId, long sequence) {
         // The file's entry, since the directory may have another process under this id.
-        String service =
-                clusterFile.get().getNode(nodeId) instanceof ServiceProcessConfig process ? process.service() : null;
+        NodeConfig own = clusterFile.get().getNode(nodeId);
+        String service = own instanceof ServiceProcessConfig process ? process.service() : null;
         return new Handshake(
-                Handshake.createIdentity(clusterIdentity, service), nodeId, receiverNodeId, incarnation, sequence);
+                Handshake.appendAddress(Handshake.createIdentity(clusterIdentity, service), own),
+                nodeId,
+                receiverNodeId,
+                incarnation,
+                sequence);
     }
 
     /** Returns the sender of {@code handshake}, or throws if it is not a member of this cluster calling this node. */
@@ -273,11 +277,25 @@ public final class Transport implements Network, AutoCloseable {
             security.verifyIdentity(channel, senderNames);
         }
         String service = directory.getEntry(handshake.senderNodeId()).service();
-        if (!handshake.identity().equals(Handshake.createIdentity(clusterIdentity, service))) {
+        if (!handshake.getIdentityWithoutAddress().equals(Handshake.createIdentity(clusterIdentity, service))) {
             throw new ProtocolViolationException("the peer is of another service than %s, whose id %d it uses"
                     .formatted(senderNames.getFirst(), handshake.senderNodeId()));
         }
         return getPeer(handshake.senderNodeId());
+    }
+
+    /**
+     * Throws if this is a service's process, and the node that has connected to it listens at an unknown address. A copy
+     * of the cluster has the same ids and certificates, and finds this process's address in its copy of the metadata.
+     * Only a cluster file has the address of a log node, so a process that has moved can report its new one there.
+     */
+    void requireKnownAddress(Handshake handshake) {
+        if (!NodeIds.isLogNode(nodeId)
+                && !directory.hasAddress(handshake.senderNodeId(), handshake.getSenderAddress())) {
+            throw new ProtocolViolationException(
+                    "node %d listens at the unknown address %s, so it may belong to a copy of this cluster"
+                            .formatted(handshake.senderNodeId(), handshake.getSenderAddress()));
+        }
     }
 
     void handleJoin(JoinExchange.Request request, Channel channel) {
@@ -380,14 +398,16 @@ public final class Transport implements Network, AutoCloseable {
         boolean sameHost = peer.host().equals(cluster.getNode(nodeId).host());
         SocketAddress tcpAddress = new InetSocketAddress(peer.host(), peer.port());
         return sameHost && unixSocketsEnabled
-                ? List.of(getUnixAddress(cluster, peer.name()), tcpAddress)
+                ? List.of(getUnixAddress(cluster, peer), tcpAddress)
                 : List.of(tcpAddress);
     }
 
     /** The name is in the abstract namespace, so it leaves no file behind. The cluster id may be of any length. */
-    private static DomainSocketAddress getUnixAddress(ClusterFile cluster, String nodeName) {
+    private static DomainSocketAddress getUnixAddress(ClusterFile cluster, NodeDirectory.Entry node) {
         return new DomainSocketAddress("\0untaint-"
-                + UUID.nameUUIDFromBytes((cluster.clusterId() + "\n" + nodeName).getBytes(StandardCharsets.UTF_8)));
+                + UUID.nameUUIDFromBytes(
+                        (cluster.clusterId() + "\n" + Handshake.formatAddress(node.host(), node.port()))
+                                .getBytes(StandardCharsets.UTF_8)));
     }
 
     private ByteWriter encode(Message message) {

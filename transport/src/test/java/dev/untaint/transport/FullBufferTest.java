@@ -8,7 +8,6 @@ import dev.untaint.core.message.ContextMessage;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.Routed;
 import dev.untaint.core.record.Outcome;
-import dev.untaint.core.record.RerunOutputs;
 import dev.untaint.core.record.TraceId;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -57,10 +56,6 @@ class FullBufferTest extends TransportTestBase {
     private static Routed createReply(int bodyBytes) {
         byte[] body = new byte[bodyBytes];
         return new Routed(
-                0,
-                1,
-                1,
-                new CallMessage.Reply(
-                        1, Outcome.OK, body, 0, false, true, 0, 0, false, false, false, RerunOutputs.NONE, 0));
+                0, 1, 1, new CallMessage.Reply(1, Outcome.OK, body, 0, false, true, 0, 0, false, false, false, 0));
     }
 }

@@ -13,8 +13,12 @@ import dev.untaint.core.placement.Member;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.unix.DomainSocketAddress;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -199,20 +203,20 @@ class TransportTest extends TransportTestBase {
     }
 
     @Test
-    void usesUnixSocketForPeerOnSameHostAndReportsItsLoss() {
+    void usesUnixSocketForPeerOnSameHostAndReportsItsLoss() throws IOException {
         Settings settings = Settings.DEFAULTS.withOverrides(Map.of("unix_sockets_enabled", true));
         String clusterId = "cluster-" + ports[0];
         cluster = createCluster(clusterId, ports, settings);
         TestNode receiver = startNode(1, TransportOptions.DEFAULT);
-        // The sender's file names a TCP port on which the receiver does not listen.
-        int[] senderPorts = ports.clone();
-        senderPorts[1] = ports[2];
-        senderPorts[2] = ports[1];
-        cluster = createCluster(clusterId, senderPorts, settings);
         TestNode sender = startNode(0, TransportOptions.DEFAULT);
+        var address = (DomainSocketAddress) sender.transport.selectAddresses(1).getFirst();
 
         sender.send(1, 7, 1 << 20);
         await().until(() -> receiver.receivedIds.contains(7L));
+        assertThat(Files.readAllLines(Path.of("/proc/net/unix"), StandardCharsets.ISO_8859_1))
+                .as("the listening socket and the accepted one")
+                .filteredOn(line -> line.contains(address.path().substring(1)))
+                .hasSize(2);
         startedNodes.remove(receiver);
         receiver.close();
 

@@ -37,7 +37,7 @@ abstract class TransportTestBase {
     }
 
     String createIdentity() {
-        return Handshake.createIdentity(cluster.describeIdentity(), "s");
+        return Handshake.appendAddress(Handshake.createIdentity(cluster.describeIdentity(), "s"), cluster.getNode(2));
     }
 
     static ClusterFile createCluster(String clusterId, int[] ports) {

@@ -12,6 +12,7 @@ import dev.untaint.core.cluster.Topology;
 import dev.untaint.history.SegmentHistory;
 import dev.untaint.runtime.store.StoreDirectory;
 import dev.untaint.server.replica.GroupImport;
+import dev.untaint.server.replica.LogFormatter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
@@ -104,7 +105,10 @@ public final class NodeDataGenerator {
 
     private void run(Predicate<NodeConfig> isLocal) throws IOException, InterruptedException {
         for (NodeConfig node : cluster.nodes()) {
-            if (isLocal.test(node) && Files.exists(node.dataDirectory())) {
+            if (isLocal.test(node)
+                    && (node instanceof LogNodeConfig logNode
+                            ? LogFormatter.hasData(logNode)
+                            : Files.exists(node.dataDirectory()))) {
                 throw new BenchmarkException(node.dataDirectory() + " exists; a generated history needs a new cluster");
             }
         }

@@ -20,9 +20,6 @@ public record Profile(
         Faults faults) {
 
     public Profile {
-        if (history.generated() && timing.resubmits()) {
-            throw new InvalidProfileException("timing.resubmission_timeout_seconds must be 0 with history.generated");
-        }
         // At least half of the history's commands are user requests, and each forged request replaces one.
         long slotCount = (long) ((attack.endShare() - attack.startShare()) * history.commands() / 2);
         if (attack.getForgedCount() > slotCount) {
@@ -185,7 +182,6 @@ public record Profile(
      * @param baselineSeconds the measured period before the repair, after {@code warmupSeconds}
      * @param leadInSeconds the traffic before the repair is submitted
      * @param cooldownSeconds the traffic after it is done
-     * @param resubmissionTimeoutSeconds 0 leaves the undone settlements undone
      * @param summaryTimeoutSeconds if positive, a plan and its summary are timed before the repair
      */
     public record Timing(
@@ -194,7 +190,6 @@ public record Profile(
             int leadInSeconds,
             int cooldownSeconds,
             int repairTimeoutSeconds,
-            int resubmissionTimeoutSeconds,
             int summaryTimeoutSeconds) {
         public Timing {
             requirePositive("timing.warmup_seconds", warmupSeconds);
@@ -202,12 +197,7 @@ public record Profile(
             requirePositive("timing.lead_in_seconds", leadInSeconds);
             requirePositive("timing.cooldown_seconds", cooldownSeconds);
             requirePositive("timing.repair_timeout_seconds", repairTimeoutSeconds);
-            requireRange("timing.resubmission_timeout_seconds", resubmissionTimeoutSeconds, 0, 86_400);
             requireRange("timing.summary_timeout_seconds", summaryTimeoutSeconds, 0, 86_400);
-        }
-
-        public boolean resubmits() {
-            return resubmissionTimeoutSeconds > 0;
         }
     }
 

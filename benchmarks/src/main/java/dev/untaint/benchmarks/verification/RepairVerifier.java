@@ -5,7 +5,6 @@ import dev.untaint.benchmarks.workload.Workload;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.RepairStatus;
 import dev.untaint.config.ClusterFile;
-import dev.untaint.examples.tamberlo.Seller;
 import dev.untaint.oracle.Oracle;
 import dev.untaint.oracle.Step;
 import dev.untaint.oracle.Verdict;
@@ -47,7 +46,7 @@ public final class RepairVerifier implements AutoCloseable {
     }
 
     /** The findings, and the first few violations of each check. The repair is right if there are none. */
-    public record Outcome(RepairFindings findings, long restoredSettlements, List<String> violations) {}
+    public record Outcome(RepairFindings findings, List<String> violations) {}
 
     public Closure readClosure(String repairId) throws InterruptedException {
         var timer = new StageTimer(progress);
@@ -57,7 +56,7 @@ public final class RepairVerifier implements AutoCloseable {
     }
 
     /** {@code samples} holds the requests of every phase. */
-    public Outcome verify(RepairStatus status, Closure closure, Collection<SampleLog> samples, boolean resubmitted)
+    public Outcome verify(RepairStatus status, Closure closure, Collection<SampleLog> samples)
             throws InterruptedException {
         progress.accept("Verifying with the oracle");
         var timer = new StageTimer(progress);
@@ -68,8 +67,7 @@ public final class RepairVerifier implements AutoCloseable {
                     List.of(closure.toRepair(Workload.ATTACKER)),
                     ReportChecks::evaluateOperation,
                     storedValues::addKey);
-            var settlements = new SettlementCheck();
-            long byteCount = exportHistory(oracle, resubmitted ? settlements::addStep : _ -> {});
+            long byteCount = exportHistory(oracle, _ -> {});
             timer.finishStage("exported the history, %,d MiB,".formatted(byteCount >> 20));
 
             Verification verification = oracle.replay();
@@ -93,11 +91,6 @@ public final class RepairVerifier implements AutoCloseable {
             if (keyCount != verification.getKeyCount()) {
                 violations.add("the verifier read " + keyCount + " keys, expected " + verification.getKeyCount());
             }
-            long restoredCount = settlements.check(
-                    closure::contains,
-                    seller ->
-                            verification.getExpectedValues(Seller.NAME, seller).get(Seller.PAYOUT_RATE.name()),
-                    violations);
             Verdict.RepairStatistics statistics = verdict.repairs().getFirst();
             var findings = new RepairFindings(
                     Tasks.getResult(suspectCount),
@@ -107,7 +100,7 @@ public final class RepairVerifier implements AutoCloseable {
                     changeCounts,
                     effectCounts);
             timer.finishStage("counted the key-level suspects");
-            return new Outcome(findings, restoredCount, violations);
+            return new Outcome(findings, violations);
         }
     }
 
@@ -129,7 +122,7 @@ public final class RepairVerifier implements AutoCloseable {
                 verdict.stepCount(),
                 slices.getChangeCounts(),
                 Tasks.getResult(effectCounts));
-        return new Outcome(findings, 0, violations);
+        return new Outcome(findings, violations);
     }
 
     @Override

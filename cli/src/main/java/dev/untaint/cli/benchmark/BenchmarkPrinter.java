@@ -29,9 +29,6 @@ final class BenchmarkPrinter {
             printUndoneWork(repair);
             printEffects(repair.findings());
             printTraffic(result.baseline(), repair);
-            if (repair.resubmission() != null) {
-                printResubmission(repair.resubmission());
-            }
         }
         out.println();
         if (!result.verified()) {
@@ -94,18 +91,6 @@ final class BenchmarkPrinter {
                 "commands",
                 formatMillis(baseline.commandP99Millis()),
                 formatMillis(impact.commandP99MillisDuringRepair()));
-        table.print(out);
-    }
-
-    private void printResubmission(BenchmarkResult.ResubmissionResult result) {
-        out.printf(
-                "%nResubmitted %,d settlements in %.2f s. The oracle finds %,d of them at the right payout rate.%n",
-                result.completed() + result.failed(), result.seconds(), result.verifiedSettlements());
-        out.printf(
-                "The other %,d undone requests were forged, had an undone sender or are not safe to run again.%n%n",
-                result.skipped());
-        var table = new Table("WITHHELD", "COUNT");
-        result.withheld().forEach((kind, count) -> table.addRow(kind, "%,d".formatted(count)));
         table.print(out);
     }
 

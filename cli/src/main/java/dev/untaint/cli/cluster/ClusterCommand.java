@@ -11,7 +11,10 @@ import dev.untaint.config.NodeConfig;
 import dev.untaint.launcher.ClusterDirectory;
 import dev.untaint.launcher.ClusterSpec;
 import dev.untaint.launcher.LocalCluster;
+import dev.untaint.server.replica.LogFormatter;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import picocli.CommandLine.Command;
@@ -40,6 +43,22 @@ public final class ClusterCommand extends GrowthCommands {
                         cluster.getClusterFile().nodes().size(),
                         cluster.getDirectory().getClusterFilePath(),
                         cluster.getClusterFile().getAdminUrls().getFirst());
+    }
+
+    @Command(
+            name = "format",
+            description = "Creates the empty logs of new log nodes on this machine. Existing logs stay.")
+    void formatNodes(
+            @Option(names = "--config", paramLabel = "FILE", required = true, description = "The cluster file.")
+                    Path clusterFile,
+            @Parameters(paramLabel = "NAME", arity = "1..*") List<String> names) {
+        ClusterFile file = ClusterFile.read(clusterFile);
+        for (NodeConfig node : names.stream().map(file::getLogNode).toList()) {
+            getOut().println(
+                            LogFormatter.formatNode(node)
+                                    ? "Formatted " + node.name() + "."
+                                    : node.name() + " is already formatted.");
+        }
     }
 
     @Command(name = "start-host", description = "Starts the stopped nodes of one host, and returns when they serve.")

@@ -4,6 +4,7 @@ import dev.untaint.cli.terminal.Table;
 import dev.untaint.cli.terminal.TerminalText;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.Layout;
+import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.NodeConfig;
 import dev.untaint.launcher.ClusterDirectory;
 import dev.untaint.launcher.ClusterGrowth;
@@ -174,6 +175,10 @@ abstract class GrowthCommands {
 
     private void printNextSteps(List<NodeConfig> nodes, String hosts, String subcommand) {
         getOut().println("The cluster file has the new nodes. Copy it to " + hosts + ", and then run:");
+        nodes.stream()
+                .filter(LogNodeConfig.class::isInstance)
+                .forEach(node -> getOut().printf(
+                                "  on %s: untaint cluster format --config FILE %s%n", node.host(), node.name()));
         nodes.forEach(node -> getOut().printf("  on %s: untaint node --config FILE %s%n", node.host(), node.name()));
         getOut().printf("  here: untaint cluster %s --dir DIR%n", subcommand);
     }

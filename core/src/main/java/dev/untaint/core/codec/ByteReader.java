@@ -42,7 +42,7 @@ public final class ByteReader {
         schemaVersion = version;
     }
 
-    int getSchemaVersion() {
+    public int getSchemaVersion() {
         return schemaVersion;
     }
 

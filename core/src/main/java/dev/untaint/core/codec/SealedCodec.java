@@ -33,7 +33,7 @@ final class SealedCodec implements Codec<Object> {
             Tag tag = subtype.getAnnotation(Tag.class);
             if (subtype.isSealed()) {
                 pending.addAll(List.of(subtype.getPermittedSubclasses()));
-            } else if (tag == null || variants.put(tag.value(), subtype) != null) {
+            } else if (tag == null || !subtype.equals(variants.merge(tag.value(), subtype, (first, _) -> first))) {
                 throw new IllegalArgumentException(subtype + " needs a @Tag that is unique in " + type);
             }
         }

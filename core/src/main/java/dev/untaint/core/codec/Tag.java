@@ -9,6 +9,6 @@ import java.lang.annotation.Target;
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.TYPE)
 public @interface Tag {
-    /** From 0 to 127. */
+    /** From 0 to 255, and below 127 for log commands and stream records, whose first byte can be a header. */
     int value();
 }

@@ -1,6 +1,7 @@
 package dev.untaint.core.coordinator;
 
 import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.repair.Clearance;
 import dev.untaint.core.repair.Containment;
 import dev.untaint.core.repair.ContainmentScope;
 import dev.untaint.core.repair.TraceCounts;
@@ -12,8 +13,6 @@ import java.util.Objects;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a run for each set of containments that must be traced, for one term of the coordinator. Owner thread only.
@@ -22,15 +21,12 @@ import org.slf4j.LoggerFactory;
  * a backoff, and at once after a commit or a change of a leader.
  */
 final class ContainmentRuns {
-    private static final Logger LOG = LoggerFactory.getLogger(ContainmentRuns.class);
 
-    /** Every effect in the cluster waits for three rounds. */
+    /** Keeps the round short for which a clearance waits. */
     private static final long REFRESH_MILLIS = 100;
     /** A run keeps history from expiring, so it starts again after this long. */
     private static final long MAX_RUN_MILLIS = 86_400_000;
 
-    private static final long FIRST_BACKOFF_MILLIS = 1_000;
-    private static final long MAX_BACKOFF_MILLIS = 16_000;
     /** No repair has this id. */
     private static final long NO_REPAIR_ID = -1;
 
@@ -38,12 +34,8 @@ final class ContainmentRuns {
         @Nullable RunControl run;
         /** In cluster time. */
         long startMillis;
-        /** In monotonic time. */
-        long retryMillis = Long.MIN_VALUE;
 
-        long backoffMillis = FIRST_BACKOFF_MILLIS;
-        /** It stays until a later run has completed a round. */
-        String problem = "";
+        final RefusalBackoff backoff = new RefusalBackoff();
 
         @Nullable TraceCounts findCounts() {
             return run == null ? null : run.getCompleteCounts();
@@ -53,6 +45,7 @@ final class ContainmentRuns {
     private final CoordinatorTerm term;
     private final MetadataState state;
     private final GroupReports groups;
+    private final ClearanceControl clearances;
     private final Map<List<Containment>, Trace> traces = new LinkedHashMap<>();
 
     /** The epoch, leaders, handover state and last accepted loss for which the runs are valid. */
@@ -64,10 +57,17 @@ final class ContainmentRuns {
         this.term = term;
         state = term.state;
         groups = term.groups;
+        clearances = new ClearanceControl(term);
+    }
+
+    @Nullable Clearance findClearance() {
+        return clearances.findClearance();
     }
 
     Stream<RunControl> streamRuns() {
-        return traces.values().stream().flatMap(trace -> Stream.ofNullable(trace.run));
+        return Stream.concat(
+                traces.values().stream().flatMap(trace -> Stream.ofNullable(trace.run)),
+                Stream.ofNullable(clearances.findJointRun()));
     }
 
     /** Returns the time, at most {@code nowMillis}, from which the runs count the retention. */
@@ -79,7 +79,8 @@ final class ContainmentRuns {
     }
 
     boolean hasProblem() {
-        return traces.values().stream().anyMatch(trace -> !trace.problem.isEmpty());
+        return !clearances.getProblem().isEmpty()
+                || traces.values().stream().anyMatch(trace -> !trace.backoff.problem.isEmpty());
     }
 
     /** Returns whether every run that the policy needs has completed a round. */
@@ -94,10 +95,10 @@ final class ContainmentRuns {
         TraceCounts counts = own == null ? null : own.findCounts();
         String problem = traces.entrySet().stream()
                 .filter(entry -> entry.getKey().contains(containment))
-                .map(entry -> entry.getValue().problem)
+                .map(entry -> entry.getValue().backoff.problem)
                 .filter(text -> !text.isEmpty())
                 .findFirst()
-                .orElse("");
+                .orElse(clearances.getProblem());
         return new ContainmentStatus.Entry(containment, counts == null ? null : counts.taintedRequests(), problem);
     }
 
@@ -112,7 +113,7 @@ final class ContainmentRuns {
         priorityRepairId = repairId;
         for (Trace trace : traces.values()) {
             trace.run = null;
-            trace.problem = "repair " + repairId + " needs the tracers' memory budget";
+            trace.backoff.problem = "repair " + repairId + " needs the tracers' memory budget";
         }
         return true;
     }
@@ -124,9 +125,18 @@ final class ContainmentRuns {
         if (!needsRun.test(priorityRepairId)) {
             priorityRepairId = NO_REPAIR_ID;
         }
-        if (sets.isEmpty()) {
-            return;
+        if (!sets.isEmpty()) {
+            advanceTraces(sets);
         }
+        List<RunControl> runs = sets.stream()
+                .map(traces::get)
+                .filter(trace -> trace.findCounts() != null)
+                .flatMap(trace -> Stream.ofNullable(trace.run))
+                .toList();
+        clearances.reconcile(runs.size() == sets.size() ? runs : List.of());
+    }
+
+    private void advanceTraces(List<List<Containment>> sets) {
         int epoch = state.getEpoch();
         boolean handingOver = state.getLayout().getState().isHandingOver();
         followBasis(List.of(epoch, groups.getLeaders(), handingOver, groups.getLossMillis()));
@@ -139,7 +149,7 @@ final class ContainmentRuns {
             Trace trace = traces.computeIfAbsent(set, _ -> new Trace());
             if (trace.run != null) {
                 advanceRun(trace, trace.run);
-            } else if (mayStart && term.node.getMonotonicMillis() >= trace.retryMillis) {
+            } else if (mayStart && term.node.getMonotonicMillis() >= trace.backoff.retryMillis) {
                 trace.run = startRun(set);
                 trace.startMillis = term.getClusterMillis();
             }
@@ -151,7 +161,7 @@ final class ContainmentRuns {
             basis = next;
             for (Trace trace : traces.values()) {
                 trace.run = null;
-                trace.retryMillis = Long.MIN_VALUE;
+                trace.backoff.retryMillis = Long.MIN_VALUE;
             }
         }
     }
@@ -160,20 +170,13 @@ final class ContainmentRuns {
         long nowMillis = term.node.getMonotonicMillis();
         if (!run.getRefusal().isEmpty()) {
             trace.run = null;
-            trace.problem = run.getRefusal();
-            trace.retryMillis = nowMillis + trace.backoffMillis;
-            LOG.warn(
-                    "A containment cannot be traced, so all effects are held; next attempt in {} ms: {}",
-                    trace.backoffMillis,
-                    trace.problem);
-            trace.backoffMillis = Math.min(2 * trace.backoffMillis, MAX_BACKOFF_MILLIS);
+            trace.backoff.recordRefusal(run.getRefusal(), nowMillis);
         } else if (term.getClusterMillis() - trace.startMillis > MAX_RUN_MILLIS) {
             trace.run = null;
         } else {
             run.advance(false, nowMillis, term::createStamp);
             if (run.getCompleteCounts() != null) {
-                trace.problem = "";
-                trace.backoffMillis = FIRST_BACKOFF_MILLIS;
+                trace.backoff.reset();
             }
         }
     }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param waitingFor the groups and shards that may not follow the last change yet
  * @param uncounted the groups and shards that are missing from {@code heldEffects} and {@code heldChildren}
  * @param holdingAll a trace is incomplete, so that no effect can be proved clean
- * @param blockingRequestIds the oldest unfinished requests, if clean effects wait because their dependents are unknown
+ * @param blockingRequestIds the oldest unfinished requests, if untainted effects or children wait for one
  * @param pinnedMillis the time of the oldest tainted request, if that is past the retention
  * @param lossMillis the time of an accepted loss, if no earlier request can be proved clean
  */

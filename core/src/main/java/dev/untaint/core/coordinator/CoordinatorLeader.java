@@ -24,9 +24,6 @@ final class CoordinatorLeader {
     /** However short the retention, a closure outlives every call that was in flight at its activation. */
     private static final long MIN_CLOSURE_LIFETIME_MILLIS = 3_600_000;
 
-    /** Unlike a tracer, a resubmission keeps the members of all retained closures on the heap. */
-    private static final int RESUBMISSION_BYTES_PER_MEMBER = 64;
-
     private final LogNodeContext node;
     private final MetadataState state;
     private final CoordinatorTerm term;
@@ -63,28 +60,7 @@ final class CoordinatorLeader {
     }
 
     void propose(MetadataCommand command, Consumer<CommandResult> callback) {
-        if (command instanceof MetadataCommand.Resubmit && countRetainedMembers() > getMaxResubmissionMembers()) {
-            callback.accept(new CommandResult.Conflict("the retained repairs have " + countRetainedMembers()
-                    + " requests, and the log nodes' heap allows a resubmission with " + getMaxResubmissionMembers()
-                    + "; give them more heap"));
-        } else {
-            term.propose(command, callback);
-        }
-    }
-
-    private long getMaxResubmissionMembers() {
-        return node.tracerBudget().getMaxBytes() / RESUBMISSION_BYTES_PER_MEMBER;
-    }
-
-    private long countRetainedMembers() {
-        long retainedFromMillis =
-                node.getClusterMillisOrUnknown() - Math.max(node.retentionMillis(), MIN_CLOSURE_LIFETIME_MILLIS);
-        return state.getRepairs().stream()
-                .filter(repair ->
-                        !(repair.state() instanceof Repair.Done done) || done.doneMillis() >= retainedFromMillis)
-                .flatMap(repair -> Stream.ofNullable(repair.findCommit()))
-                .mapToLong(commit -> commit.counts().taintedRequests())
-                .sum();
+        term.propose(command, callback);
     }
 
     void onApplied(CommandResult result) {
@@ -121,7 +97,6 @@ final class CoordinatorLeader {
                 && state.findCurrent() == null
                 && scheduler.getRuns().isEmpty()
                 && containmentRuns.streamRuns().findAny().isEmpty()
-                && state.getPolicies().findRunning() == null
                 && state.getLayout().getState().transfer() == null;
     }
 

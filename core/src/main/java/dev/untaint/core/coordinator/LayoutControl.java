@@ -74,10 +74,6 @@ final class LayoutControl {
         if (repair != null) {
             return "repair " + repair.id();
         }
-        Resubmission resubmission = state.getPolicies().findRunning();
-        if (resubmission != null) {
-            return "the resubmission of repair " + resubmission.repairId();
-        }
         return switch (getReport(transfer.change().group()).progress()) {
             case READY -> "";
             case LOADING_SHARD -> "the new shard";

@@ -12,7 +12,10 @@ import dev.untaint.core.placement.Assignment;
 import dev.untaint.core.placement.Member;
 import dev.untaint.core.placement.Move;
 import dev.untaint.core.record.ResubmissionProgress;
+import dev.untaint.core.repair.Confirmation;
+import dev.untaint.core.repair.Pin;
 import dev.untaint.core.repair.Policy;
+import dev.untaint.core.repair.RepairKind;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.replacement.Replacement;
 import dev.untaint.core.replacement.ReplacementTable;
@@ -27,6 +30,9 @@ public sealed interface MetadataCommand {
     /**
      * An empty {@code idempotencyKey} always creates a repair. {@code maxOpenIds} bounds the ids of all open repairs'
      * selectors, unless it is 0.
+     *
+     * @param selector ignored if {@code kind} has a target
+     * @param targetRepairId ignored unless {@code kind} has a target
      */
     @Tag(0)
     record Create(
@@ -37,8 +43,35 @@ public sealed interface MetadataCommand {
             long requestDigest,
             long timeMillis,
             @Since(5) long retentionMillis,
-            @Since(5) long maxOpenIds)
+            @Since(5) long maxOpenIds,
+            @Since(9) RepairKind kind,
+            @Since(9) long targetRepairId,
+            @Since(9) List<Pin> pins)
             implements MetadataCommand {
+        /** Creates a removal without pins. */
+        public Create(
+                Selector selector,
+                String criteria,
+                boolean apply,
+                String idempotencyKey,
+                long requestDigest,
+                long timeMillis,
+                long retentionMillis,
+                long maxOpenIds) {
+            this(
+                    selector,
+                    criteria,
+                    apply,
+                    idempotencyKey,
+                    requestDigest,
+                    timeMillis,
+                    retentionMillis,
+                    maxOpenIds,
+                    RepairKind.REMOVE,
+                    0,
+                    List.of());
+        }
+
         /** Creates a repair whose selector was not resolved from other criteria. */
         public Create(
                 Selector selector,
@@ -51,8 +84,27 @@ public sealed interface MetadataCommand {
         }
     }
 
+    /**
+     * Queues a plan. It becomes a plan again if it would remove more than {@code maxTaintedRequests}, or requires a
+     * confirmation that is not among {@code confirmations}.
+     *
+     * @param releasesHeld the shards release all effects and child requests that this repair holds
+     */
     @Tag(1)
-    record Apply(long repairId, long maxTaintedRequests) implements MetadataCommand {}
+    record Apply(
+            long repairId,
+            long maxTaintedRequests,
+            @Since(9) List<Confirmation> confirmations,
+            @Since(9) boolean releasesHeld)
+            implements MetadataCommand {
+        public Apply(long repairId, long maxTaintedRequests) {
+            this(repairId, maxTaintedRequests, List.of(), false);
+        }
+    }
+
+    /** Puts pins that services have declared in force, for all further repairs. */
+    @Tag(30)
+    record AcceptServicePins(List<Pin> pins) implements MetadataCommand {}
 
     @Tag(2)
     record Cancel(long repairId, String reason, @Since(4) boolean onlyIfUnapplied) implements MetadataCommand {

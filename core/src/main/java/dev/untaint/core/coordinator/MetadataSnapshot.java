@@ -3,6 +3,7 @@ package dev.untaint.core.coordinator;
 import dev.untaint.core.codec.Evolvable;
 import dev.untaint.core.codec.Since;
 import dev.untaint.core.loss.LineageState;
+import dev.untaint.core.repair.Pin;
 import dev.untaint.core.replacement.ReplacementTable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,8 @@ public record MetadataSnapshot(
         AdminRecords.Snapshot adminRecords,
         @Since(4) LineageState.@Nullable Snapshot lineage,
         @Since(4) PlacementState.@Nullable Snapshot placement,
-        @Since(4) @Nullable ReplacementTable replacements) {
+        @Since(4) @Nullable ReplacementTable replacements,
+        @Since(9) List<Pin> servicePins) {
     public static final MetadataSnapshot EMPTY = new MetadataSnapshot(
             List.of(),
             0,
@@ -28,5 +30,6 @@ public record MetadataSnapshot(
             AdminRecords.Snapshot.EMPTY,
             null,
             null,
-            null);
+            null,
+            List.of());
 }

@@ -9,13 +9,17 @@ import dev.untaint.core.loss.LineageCommand;
 import dev.untaint.core.loss.LineageState;
 import dev.untaint.core.loss.LogIds;
 import dev.untaint.core.repair.IdCounts;
+import dev.untaint.core.repair.Pin;
+import dev.untaint.core.repair.Selector;
 import dev.untaint.core.replacement.Replacement;
 import dev.untaint.core.replacement.ReplacementTable;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +32,7 @@ final class MetadataState {
     private static final int MAX_CANCELLED_REPAIRS = 1_000;
 
     private final NavigableMap<Long, Repair> repairs = new TreeMap<>();
+    private final Set<Pin> servicePins;
     private final LayoutDecisions layout;
     private final PolicyState policies;
     private final AdminRecords adminRecords;
@@ -40,6 +45,7 @@ final class MetadataState {
     MetadataState(Topology topology, MetadataSnapshot snapshot) {
         layout = new LayoutDecisions(topology, snapshot.layout());
         snapshot.repairs().forEach(this::putRepair);
+        servicePins = new LinkedHashSet<>(snapshot.servicePins());
         lastRepairId = snapshot.lastRepairId();
         lastOrder = snapshot.lastOrder();
         lineage = new LineageState(LogIds.METADATA, snapshot.lineage());
@@ -61,7 +67,8 @@ final class MetadataState {
                 adminRecords.createSnapshot(),
                 lineage.createSnapshot(),
                 placement.createSnapshot(),
-                replacements);
+                replacements,
+                List.copyOf(servicePins));
     }
 
     LineageState getLineage() {
@@ -90,6 +97,10 @@ final class MetadataState {
 
     Collection<Repair> getRepairs() {
         return repairs.values();
+    }
+
+    EarlierRepairs getEarlierRepairs() {
+        return new EarlierRepairs(repairs, servicePins, policies);
     }
 
     @Nullable Repair findRepair(long repairId) {
@@ -156,9 +167,15 @@ final class MetadataState {
             case MetadataCommand.RevokeToken(String name) -> adminRecords.revokeToken(name);
             case MetadataCommand.AddSignOff(SignOff signOff) -> adminRecords.addSignOff(signOff);
             case MetadataCommand.Create create -> createRepair(create);
-            case MetadataCommand.Apply(long id, long maxTaintedRequests) ->
-                updateRepair(id, repair -> switch (repair.state()) {
-                    case Repair.Unapplied _ -> repair.withState(new Repair.Queued(++lastOrder, maxTaintedRequests));
+            case MetadataCommand.AcceptServicePins(List<Pin> pins) -> {
+                servicePins.addAll(pins);
+                yield new Accepted(0);
+            }
+            case MetadataCommand.Apply apply ->
+                updateRepair(apply.repairId(), repair -> switch (repair.state()) {
+                    case Repair.Unapplied _ ->
+                        repair.withState(new Repair.Queued(
+                                ++lastOrder, apply.maxTaintedRequests(), apply.confirmations(), apply.releasesHeld()));
                     case Repair.Cancelled _ -> null;
                     default -> repair;
                 });
@@ -259,10 +276,15 @@ final class MetadataState {
                     "the open repairs have %d ids, and the heap of a metadata node permits %d; cancel a plan first"
                             .formatted(openIdCount, create.maxOpenIds()));
         }
+        CommandResult targetError = getEarlierRepairs().findTargetError(create);
+        if (targetError != null) {
+            return targetError;
+        }
+        boolean hasTarget = create.kind().hasTarget();
         Repair.State state = create.apply() ? new Repair.Queued(++lastOrder, Long.MAX_VALUE) : new Repair.Unapplied("");
         putRepair(new Repair(
                 ++lastRepairId,
-                create.selector(),
+                hasTarget ? Selector.NONE : create.selector(),
                 create.criteria(),
                 create.idempotencyKey(),
                 create.requestDigest(),
@@ -270,7 +292,10 @@ final class MetadataState {
                 null,
                 state,
                 create.retentionMillis(),
-                null));
+                null,
+                create.kind(),
+                hasTarget ? create.targetRepairId() : 0,
+                create.pins()));
         return new Accepted(lastRepairId);
     }
 

@@ -3,18 +3,18 @@ package dev.untaint.core.coordinator;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.ControlMessage.HoldReport;
 import dev.untaint.core.message.ControlMessage.PolicyReport;
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.ResubmissionProgress;
+import dev.untaint.core.repair.Clearance;
 import dev.untaint.core.repair.Containment;
 import dev.untaint.core.repair.Policy;
 import dev.untaint.core.selection.RetentionWindow;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Drives the {@link Policy} for one term of the coordinator: reports on the containments, and ends
@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class PolicyControl {
     private static final String LAYOUT_CHANGE_NAME = "a layout change";
     private static final int MAX_WATCHES = 16;
+    private static final long MIN_BLOCKING_AGE_MILLIS = 5_000;
     private static final long WATCH_AFTER_DONE_MILLIS = 86_400_000;
     private static final long RETAIN_AFTER_DONE_MILLIS = 86_400_000;
 
@@ -40,13 +41,11 @@ public final class PolicyControl {
         groups = term.groups;
     }
 
-    /** Returns the time from which the retention, the runs and the resubmissions need the history. */
+    /** Returns the time from which the retention and the runs need the history. */
     long getRetainedFromMillis(long nowMillis) {
-        Resubmission running = state.getPolicies().findRunning();
         long retentionMillis = term.node.retentionMillis();
         return state.getRepairs().stream()
-                .filter(repair -> (running != null && running.repairId() == repair.id())
-                        || keepsContainedHistory(repair, nowMillis))
+                .filter(repair -> keepsContainedHistory(repair, nowMillis))
                 .mapToLong(repair -> repair.getRetainedFromMillis(retentionMillis))
                 .reduce(containmentRuns.getPinnedMillis(nowMillis) - retentionMillis, Math::min);
     }
@@ -66,10 +65,8 @@ public final class PolicyControl {
         }
         Resubmission running = state.getPolicies().findRunning();
         if (running != null) {
-            ResubmissionStatus status = createStatus(running);
-            if (status.waitingFor().isEmpty()) {
-                proposeCommand(new MetadataCommand.FinishResubmission(running.repairId(), status.progress()));
-            }
+            proposeCommand(new MetadataCommand.FinishResubmission(
+                    running.repairId(), ResubmissionProgress.createEmpty(running.epoch())));
         }
     }
 
@@ -87,7 +84,9 @@ public final class PolicyControl {
             }
         }
         return new ControlMessage.PolicyDirective(
-                getPolicy(), List.copyOf(watches.subList(Math.max(0, watches.size() - MAX_WATCHES), watches.size())));
+                getPolicy(),
+                List.copyOf(watches.subList(Math.max(0, watches.size() - MAX_WATCHES), watches.size())),
+                containmentRuns.findClearance());
     }
 
     public ContainmentStatus getContainmentStatus() {
@@ -105,19 +104,14 @@ public final class PolicyControl {
         long lossMillis = groups.getLossMillis();
         long oldestMillis = getOldestMemberMillis();
         long retainedFromMillis = term.node.clusterClock().findMillis().orElse(0) - term.node.retentionMillis();
-        List<Long> blockingRequestIds = holds.stream()
-                .flatMap(report -> report.blockingRequestIds().stream())
-                .distinct()
-                .sorted()
-                .toList();
         return new ContainmentStatus(
                 containments.stream().map(containmentRuns::createEntry).toList(),
                 waitingFor,
                 holds.stream().mapToLong(HoldReport::effectCount).sum(),
                 holds.stream().mapToLong(HoldReport::childCount).sum(),
                 containments.isEmpty() ? List.of() : List.copyOf(uncounted),
-                !containments.isEmpty() && !(isTraced() && blockingRequestIds.isEmpty()),
-                blockingRequestIds,
+                !containments.isEmpty() && !isTraced(),
+                containments.isEmpty() ? List.of() : listBlockingRequestIds(holds),
                 oldestMillis < retainedFromMillis ? oldestMillis : null,
                 containments.stream().anyMatch(containment -> containment.mayPrecedeLoss(lossMillis))
                         ? lossMillis
@@ -150,6 +144,20 @@ public final class PolicyControl {
                 : startMillis;
     }
 
+    private List<Long> listBlockingRequestIds(List<HoldReport> holds) {
+        if (holds.stream().noneMatch(HoldReport::hasDependentRequests)) {
+            return List.of();
+        }
+        long maxIdMillis = term.node.clusterClock().findMillis().orElse(0) - MIN_BLOCKING_AGE_MILLIS;
+        return holds.stream()
+                .flatMap(report -> report.unfinishedRequestIds().stream())
+                .filter(id -> Ids.getTimeMillis(id) <= maxIdMillis)
+                .distinct()
+                .sorted()
+                .limit(Clearance.MAX_REPORTED_IDS)
+                .toList();
+    }
+
     private boolean isTraced() {
         return containmentRuns.isComplete() && groups.describeSilentGroups().isEmpty();
     }
@@ -160,54 +168,25 @@ public final class PolicyControl {
                 .reduce(Long.MAX_VALUE, Math::min);
     }
 
-    /** Returns null if the repair has not been resubmitted. */
-    public @Nullable ResubmissionStatus findResubmissionStatus(long repairId) {
-        Resubmission resubmission = state.getPolicies().findResubmission(repairId);
-        return resubmission == null ? null : createStatus(resubmission);
-    }
-
-    /** Returns whether a log group has reported an accepted loss that may include records of {@code resubmission}. */
-    public boolean mayHaveLostRecords(Resubmission resubmission) {
-        return groups.getLossMillis() > resubmission.firstStartMillis();
-    }
-
     /** Returns whether the repair's principal is known to have sent a command after the end of the selector. */
     public boolean hasLaterCommands(long repairId) {
         return streamReports().anyMatch(report -> report.activeRepairIds().contains(repairId));
     }
 
     /**
-     * Returns a value that changes when a resubmission, a new run or a later repair may have changed the worklist of
+     * Returns a value that changes when a new run or a later repair may have changed the worklist of
      * the repair.
      */
     public List<Object> getWorklistVersion(long repairId) {
         return List.of(
-                Optional.ofNullable(state.getPolicies().findResubmission(repairId)),
                 state.getRepairs().stream()
                         .filter(repair -> repair.state() instanceof Repair.Done)
                         .count(),
                 streamReports().mapToLong(PolicyReport::worklistDigest).sum());
     }
 
-    /** Returns a number that increases whenever a resubmission starts or ends, among other changes. */
-    public long getPolicyVersion() {
-        return getPolicy().version();
-    }
-
     public boolean isContained(String principal) {
         return getPolicy().findContainment(principal) != null;
-    }
-
-    private ResubmissionStatus createStatus(Resubmission resubmission) {
-        if (resubmission.result() != null) {
-            return new ResubmissionStatus(resubmission, resubmission.result(), List.of());
-        }
-        ResubmissionProgress total = streamReports()
-                .map(PolicyReport::resubmission)
-                .filter(progress -> progress.epoch() == resubmission.epoch())
-                .findFirst()
-                .orElse(ResubmissionProgress.createEmpty(resubmission.epoch()));
-        return new ResubmissionStatus(resubmission, total, describeWaits(PolicyReport::resubmissionWaits));
     }
 
     /** Names the groups that have not saved the policy, and the shards that the others list. */

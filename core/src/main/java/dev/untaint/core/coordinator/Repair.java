@@ -4,8 +4,11 @@ import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.codec.Since;
 import dev.untaint.core.codec.Tag;
 import dev.untaint.core.repair.ChildFilter;
+import dev.untaint.core.repair.Confirmation;
 import dev.untaint.core.repair.IdCounts;
 import dev.untaint.core.repair.Inclusion;
+import dev.untaint.core.repair.Pin;
+import dev.untaint.core.repair.RepairKind;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.repair.TraceCounts;
 import java.util.List;
@@ -19,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param plan absent until a run has completed its first round
  * @param retentionMillis how far back from {@code createdMillis} the repair reaches; 0 if the log does not have it
  * @param droppedIds present if the repair has ended, and {@code selector} no longer has its long lists of ids
+ * @param targetRepairId the repair that this one resubmits or reverts, else 0
+ * @param pins those that this repair adds. They are permanent once it commits.
  */
 public record Repair(
         long id,
@@ -30,9 +35,40 @@ public record Repair(
         @Nullable Plan plan,
         State state,
         @Since(5) long retentionMillis,
-        @Since(5) @Nullable IdCounts droppedIds) {
+        @Since(5) @Nullable IdCounts droppedIds,
+        @Since(9) RepairKind kind,
+        @Since(9) long targetRepairId,
+        @Since(9) List<Pin> pins) {
 
     private static final int MAX_RETAINED_IDS = 100;
+
+    /** Creates a removal without pins. */
+    public Repair(
+            long id,
+            Selector selector,
+            String criteria,
+            String idempotencyKey,
+            long requestDigest,
+            long createdMillis,
+            @Nullable Plan plan,
+            State state,
+            long retentionMillis,
+            @Nullable IdCounts droppedIds) {
+        this(
+                id,
+                selector,
+                criteria,
+                idempotencyKey,
+                requestDigest,
+                createdMillis,
+                plan,
+                state,
+                retentionMillis,
+                droppedIds,
+                RepairKind.REMOVE,
+                0,
+                List.of());
+    }
 
     /**
      * @param counts those of the first complete closure
@@ -66,9 +102,18 @@ public record Repair(
     @Tag(0)
     public record Unapplied(String reason) implements State {}
 
-    /** Queued repairs run by ascending {@code order}. One with more than {@code maxTaintedRequests} does not commit. */
+    /** Queued repairs run by ascending {@code order}. The other components are those of {@link MetadataCommand.Apply}. */
     @Tag(1)
-    public record Queued(long order, long maxTaintedRequests) implements State {}
+    public record Queued(
+            long order,
+            long maxTaintedRequests,
+            @Since(9) List<Confirmation> confirmations,
+            @Since(9) boolean releasesHeld)
+            implements State {
+        public Queued(long order, long maxTaintedRequests) {
+            this(order, maxTaintedRequests, List.of(), false);
+        }
+    }
 
     /** If {@code isAdopted}, the commit was lost and taken over from a log group, and a count of 0 is unknown. */
     @Tag(2)
@@ -86,31 +131,29 @@ public record Repair(
     public record Cancelled(String reason) implements State {}
 
     Repair withState(State next) {
-        return new Repair(
-                id,
-                selector,
-                criteria,
-                idempotencyKey,
-                requestDigest,
-                createdMillis,
-                plan,
-                next,
-                retentionMillis,
-                droppedIds);
+        return createCopy(selector, plan, next, droppedIds);
     }
 
     Repair withPlan(Plan next) {
+        return createCopy(selector, next, state, droppedIds);
+    }
+
+    private Repair createCopy(
+            Selector nextSelector, @Nullable Plan nextPlan, State nextState, @Nullable IdCounts nextDroppedIds) {
         return new Repair(
                 id,
-                selector,
+                nextSelector,
                 criteria,
                 idempotencyKey,
                 requestDigest,
                 createdMillis,
-                next,
-                state,
+                nextPlan,
+                nextState,
                 retentionMillis,
-                droppedIds);
+                nextDroppedIds,
+                kind,
+                targetRepairId,
+                pins);
     }
 
     /** Only an open repair is traced by its selector. The log groups keep that of a committed one with its closure. */
@@ -134,17 +177,7 @@ public record Repair(
                 filter != null && filter.hasExcludedHandlers()
                         ? new ChildFilter(filter.rootCall(), List.of(), filter.excludedHandlers())
                         : null);
-        return new Repair(
-                id,
-                description,
-                criteria,
-                idempotencyKey,
-                requestDigest,
-                createdMillis,
-                plan,
-                state,
-                retentionMillis,
-                counts);
+        return createCopy(description, plan, state, counts);
     }
 
     /** Returns the counts of the selector with which the repair was created. */

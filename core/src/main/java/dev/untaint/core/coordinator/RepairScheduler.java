@@ -4,6 +4,7 @@ import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.ControlMessage.FinishReport;
+import dev.untaint.core.repair.Confirmation;
 import dev.untaint.core.repair.TraceCounts;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -12,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -192,6 +194,9 @@ final class RepairScheduler {
         if (counts == null) {
             return;
         }
+        String objection = repair.state() instanceof Repair.Queued queued && run.isCountedAfterApply()
+                ? describeUnapproved(queued, counts)
+                : "";
         Repair.Plan plan = repair.plan();
         if (plan == null) {
             if (!applying) {
@@ -202,19 +207,25 @@ final class RepairScheduler {
             proposeCommand(new MetadataCommand.RecordPlan(repair.id(), new Repair.Plan(counts, durationMillis, null)));
         } else if (repair.state() instanceof Repair.Unapplied && !counts.equals(plan.getLatestCounts())) {
             proposeCommand(new MetadataCommand.RecordPlan(repair.id(), plan.withLaterCounts(counts)));
-        } else if (repair.state() instanceof Repair.Queued queued
-                && run.isCountedAfterApply()
-                && counts.taintedRequests() > queued.maxTaintedRequests()) {
+        } else if (!objection.isEmpty()) {
             term.propose(new MetadataCommand.RecordPlan(repair.id(), plan.withLaterCounts(counts)), _ -> {});
-            proposeCommand(new MetadataCommand.Suspend(
-                    repair.id(),
-                    "stopped before the commit: the closure has " + counts.taintedRequests() + " requests, and at most "
-                            + queued.maxTaintedRequests() + " were approved"));
+            proposeCommand(new MetadataCommand.Suspend(repair.id(), "stopped before the commit: " + objection));
             keepPlanTraced(repair.id());
         } else if (attempt != null) {
             proposeCommand(new MetadataCommand.Commit(
                     repair.id(), new Repair.Committed(run.getSetup().epoch(), attempt, counts, false)));
         }
+    }
+
+    /** Returns what {@code counts} have beyond the operator's approval, or an empty string. */
+    private static String describeUnapproved(Repair.Queued queued, TraceCounts counts) {
+        if (counts.taintedRequests() > queued.maxTaintedRequests()) {
+            return "the closure has " + counts.taintedRequests() + " requests, and at most "
+                    + queued.maxTaintedRequests() + " were approved";
+        }
+        return Confirmation.listMissing(counts, queued.confirmations()).stream()
+                .map(missing -> missing.describeCases(counts) + ", which requires " + missing.getApiName())
+                .collect(Collectors.joining("; "));
     }
 
     private void finishRepair(Repair repair, Repair.Committed commit) {

@@ -1,10 +1,10 @@
 package dev.untaint.core.group;
 
 import dev.untaint.core.cluster.ClusterClock;
+import dev.untaint.core.repair.Clearance;
 import dev.untaint.core.repair.Containment;
 import dev.untaint.core.repair.ContainmentScope;
 import dev.untaint.core.repair.Policy;
-import dev.untaint.core.resubmission.TreeFootprint;
 import java.util.Collection;
 import java.util.List;
 
@@ -14,15 +14,17 @@ import java.util.List;
  * @param hasAllRuns no run that the policy needs is missing
  */
 record ContainmentTraces(List<TraceRun> runs, boolean hasAllRuns) {
-    /** A resubmission needs a margin before the time of a request's first step, which may precede that of its id. */
-    private static final long PIN_MARGIN_MILLIS = TreeFootprint.EXPIRY_MARGIN_MILLIS + ClusterClock.MAX_SKEW_MILLIS;
+    /** A replay needs a margin before the time of a request's first step, which may precede that of its id. */
+    private static final long PIN_MARGIN_MILLIS = 1_000 + ClusterClock.MAX_SKEW_MILLIS;
 
     static ContainmentTraces select(Policy policy, Collection<TraceRun> allRuns) {
         List<List<Containment>> sets = ContainmentScope.listTracedSets(policy);
         List<TraceRun> runs = allRuns.stream()
                 .filter(run -> {
                     ContainmentScope scope = run.findScope();
-                    return scope != null && sets.contains(scope.containments());
+                    return scope != null
+                            && run.getRepairId() != Clearance.RUN_REPAIR_ID
+                            && sets.contains(scope.containments());
                 })
                 .toList();
         return new ContainmentTraces(runs, runs.size() == sets.size());

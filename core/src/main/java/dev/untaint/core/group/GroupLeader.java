@@ -122,10 +122,7 @@ final class GroupLeader {
     }
 
     boolean isIdle() {
-        return isCoordinatorLive()
-                && participant.isIdle()
-                && !failover.isFailoverPending()
-                && term.state.getPolicy().resubmission() == null;
+        return isCoordinatorLive() && participant.isIdle() && !failover.isFailoverPending();
     }
 
     private boolean isCoordinatorLive() {
@@ -172,11 +169,6 @@ final class GroupLeader {
                 }
             }
         }
-    }
-
-    /** The group need not hold the stream of {@code shardId}. */
-    void onDependentLookup(int shardId, StreamMessage.DependentLookup lookup) {
-        policy.onRequest(shardId, lookup);
     }
 
     private boolean mayOpenStream(int shardId, @Nullable StreamReceipt receipt) {
@@ -301,7 +293,6 @@ final class GroupLeader {
             case ControlMessage.CopyRequest request -> copySource.onRequest(senderNodeId, request);
             case ControlMessage.LineageEnvelope envelope -> onLineageMessage(envelope.senderLogId(), envelope.body());
             case ControlMessage.CopyReply reply -> copyTarget.onReply(reply);
-            case ControlMessage.ResubmissionMessage resubmission -> policy.onMessage(senderNodeId, resubmission);
             case ControlMessage.GroupReport _, ControlMessage.TimeSample _ -> {}
         }
     }
@@ -353,6 +344,7 @@ final class GroupLeader {
         decisiveState.add(
                 report.policy().laggingShards().isEmpty() ? report.policy().version() : 0);
         decisiveState.add(report.policy().activeRepairIds());
+        decisiveState.add(report.policy().holds().clearance());
         for (ControlMessage.RunReport run : report.runs()) {
             if (run.settledRound() > 0) {
                 decisiveState.add(List.of(run.id(), run.settledRound(), run.batchCounts()));

@@ -119,11 +119,7 @@ public final class LogGroup implements ReplicatedStateMachine {
         if (guard != null && message instanceof ControlMessage.LineageEnvelope envelope) {
             guard.onMessage(senderNodeId, envelope);
         }
-        if (message instanceof StreamMessage.DependentLookup lookup) {
-            if (leader != null && !state.getLineage().isStopped()) {
-                leader.onDependentLookup(senderNodeId, lookup);
-            }
-        } else if (message instanceof StreamMessage.FromShard request) {
+        if (message instanceof StreamMessage.FromShard request) {
             if (guard != null && state.getLineage().isStopped()) {
                 node.send(
                         senderNodeId,

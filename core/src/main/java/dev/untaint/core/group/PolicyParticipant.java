@@ -3,7 +3,6 @@ package dev.untaint.core.group;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.ByteSlice;
-import dev.untaint.core.record.Ids;
 import dev.untaint.core.repair.Policy;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -17,9 +16,6 @@ final class PolicyParticipant {
     private final GroupTerm term;
     private final Collection<ShardSession> sessions;
     private final HoldChecks holdChecks;
-    private final SenderLookups senderLookups;
-    private final DependentLookups dependentLookups;
-    private final ResubmissionParticipant resubmission;
     private final ActivityWatcher activity;
     private ControlMessage.PolicyDirective directive = ControlMessage.PolicyDirective.EMPTY;
     private long proposedVersion;
@@ -27,16 +23,14 @@ final class PolicyParticipant {
     PolicyParticipant(GroupTerm term, Collection<ShardSession> sessions, Collection<TraceRun> runs) {
         this.term = term;
         this.sessions = sessions;
-        holdChecks = new HoldChecks(term, runs);
-        senderLookups = new SenderLookups(term);
-        dependentLookups = new DependentLookups(term, runs);
-        resubmission = new ResubmissionParticipant(term, sessions);
+        holdChecks = new HoldChecks(term, sessions, runs);
         activity = new ActivityWatcher(term);
     }
 
     /** Call it before the directive's layout is proposed, so that no stream arrives before the policy. */
     void onDirective(ControlMessage.PolicyDirective next) {
         directive = next;
+        holdChecks.onDirective(next.clearance());
         if (next.policy().version() > Math.max(term.state.getPolicy().version(), proposedVersion)) {
             proposedVersion = next.policy().version();
             term.propose(new GroupCommand.SavePolicy(next.policy()), term.loop::requestRun);
@@ -46,15 +40,8 @@ final class PolicyParticipant {
     void onRequest(int shardId, StreamMessage.PolicyRequest request) {
         switch (request) {
             case StreamMessage.HoldCheck check -> holdChecks.add(shardId, check);
-            case StreamMessage.SenderLookup lookup -> senderLookups.onLookup(shardId, lookup);
-            case StreamMessage.DependentLookup lookup -> dependentLookups.onLookup(shardId, lookup);
-            case StreamMessage.FetchCandidates fetch -> resubmission.onFetch(shardId, fetch);
-            case StreamMessage.KeyWritesLookup lookup -> resubmission.onLookup(shardId, lookup);
+            case StreamMessage.RunningRequests running -> holdChecks.onRunningRequests(shardId, running);
         }
-    }
-
-    void onMessage(int senderNodeId, ControlMessage.ResubmissionMessage message) {
-        resubmission.onMessage(senderNodeId, message);
     }
 
     void reconcile() {
@@ -69,8 +56,6 @@ final class PolicyParticipant {
             }
         }
         holdChecks.reconcile();
-        dependentLookups.reconcile();
-        resubmission.reconcile();
         activity.reconcile(directive.watches());
     }
 
@@ -78,7 +63,6 @@ final class PolicyParticipant {
         long effectCount = 0;
         long childCount = 0;
         List<String> uncounted = new ArrayList<>();
-        List<Long> blockingRequestIds = new ArrayList<>();
         Policy policy = term.state.getPolicy();
         for (ShardSession session : policy.containments().isEmpty() ? List.<ShardSession>of() : sessions) {
             StreamMessage.PolicyStatus status = session.getPolicyStatus();
@@ -86,9 +70,6 @@ final class PolicyParticipant {
             if (held != null && status.version() == policy.version() && !session.isDown()) {
                 effectCount += held.effectCount();
                 childCount += held.childCount();
-                if (held.blockingRequestId() != Ids.NONE) {
-                    blockingRequestIds.add(held.blockingRequestId());
-                }
             } else if (session.getStream().getState().endPosition() > 0) {
                 uncounted.add(session.describe());
             }
@@ -97,7 +78,9 @@ final class PolicyParticipant {
                 effectCount,
                 childCount,
                 uncounted,
-                blockingRequestIds,
+                holdChecks.getProgress(),
+                holdChecks.getOldestUnfinishedIds(),
+                holdChecks.hasDependentRequests(),
                 holdChecks.getOldestMemberMillis(),
                 term.state.getExpiredBeforeMillis(),
                 term.state.getLineage().getAcceptance().timeMillis());
@@ -121,12 +104,6 @@ final class PolicyParticipant {
             }
         }
         return new ControlMessage.PolicyReport(
-                policy.version(),
-                lagging,
-                createHoldReport(),
-                worklistDigest,
-                resubmission.getProgress(),
-                resubmission.describeWaits(),
-                activity.listActiveRepairIds());
+                policy.version(), lagging, createHoldReport(), worklistDigest, activity.listActiveRepairIds());
     }
 }

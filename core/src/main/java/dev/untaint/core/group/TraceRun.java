@@ -186,6 +186,12 @@ final class TraceRun {
         return oldestMemberMillis;
     }
 
+    /** Adds requests to the closure that the selector does not match. Call it before the run's first report. */
+    void addMarkedRequests(List<MemberBatch> batches) {
+        batches.forEach(driver::addMembers);
+        exchange.addFound(batches);
+    }
+
     TracerDriver getDriver() {
         return driver;
     }

@@ -5,7 +5,6 @@ import dev.untaint.core.record.CallId;
 import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
-import dev.untaint.core.record.RerunOutputs;
 import dev.untaint.core.record.TraceId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +63,6 @@ public sealed interface CallMessage extends ShardMessage {
      * @param saturated a shard in the subtree has a backlog, so the root must admit fewer commands
      * @param mayHaveOutputs false only if the subtree has written, sent and emitted nothing, and never will
      * @param mayHaveOrphans a call in the subtree may still run, because its caller has stopped waiting for it
-     * @param rerunOutputs {@link RerunOutputs#NONE} unless the request has a rerun
      */
     @Tag(66)
     record Reply(
@@ -79,7 +77,6 @@ public sealed interface CallMessage extends ShardMessage {
             boolean saturated,
             boolean mayHaveOutputs,
             boolean mayHaveOrphans,
-            RerunOutputs rerunOutputs,
             long timestamp)
             implements CallMessage {}
 
@@ -168,26 +165,6 @@ public sealed interface CallMessage extends ShardMessage {
 
     @Tag(79)
     record OwnersEnded(List<CallId> ids, long timestamp) implements CallMessage {}
-
-    /** Asks, during a containment, which of the requests the receiver neither runs nor can start again. */
-    @Tag(81)
-    record CheckRequests(int layoutVersion, long[] requestIds) implements Request {}
-
-    /** All records that the sender has written for {@code requests} are durable. */
-    @Tag(82)
-    record RequestsEnded(int layoutVersion, List<EndedRequest> requests) implements CallMessage {}
-
-    /** Asks, during a containment, for the commands that have a call on the receiver, or can resume there. */
-    @Tag(83)
-    record ListRunning(long searchId, int layoutVersion) implements Request {}
-
-    /**
-     * All records that the sender had written before it listed the requests are durable.
-     *
-     * @param requestIds the oldest, and at most one more than {@link BoundedIds#MAX_COUNT}
-     */
-    @Tag(84)
-    record RunningRequests(long searchId, long[] requestIds) implements CallMessage {}
 
     /**
      * Asks a shard for the attempted effects of a command's aborted runs that {@code run} has not consumed, and whether

@@ -5,7 +5,7 @@ import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.codec.EncodedName;
 import dev.untaint.core.codec.Since;
 import dev.untaint.core.codec.Tag;
-import dev.untaint.core.record.ResubmissionProgress;
+import dev.untaint.core.repair.Clearance;
 import dev.untaint.core.repair.ContainmentScope;
 import dev.untaint.core.repair.LiveLoad;
 import dev.untaint.core.repair.MemberBatch;
@@ -13,8 +13,6 @@ import dev.untaint.core.repair.Policy;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.repair.TraceCounts;
 import dev.untaint.core.repair.WorkShare;
-import dev.untaint.core.resubmission.Answer;
-import dev.untaint.core.resubmission.Question;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +76,11 @@ public sealed interface ControlMessage extends Message {
             Selector selector,
             long retainedFromMillis,
             List<Leader> leaders,
-            @Nullable ContainmentScope scope) {}
+            @Nullable ContainmentScope scope) {
+        public RunSetup withRepairId(long otherRepairId) {
+            return new RunSetup(otherRepairId, epoch, selector, retainedFromMillis, leaders, scope);
+        }
+    }
 
     record Leader(int nodeId, long term) {}
 
@@ -213,8 +215,9 @@ public sealed interface ControlMessage extends Message {
     @Tag(51)
     record CopyReply(long transferId, long pageIndex, long timeMillis, CopyPage page) implements ControlMessage {}
 
-    record PolicyDirective(Policy policy, List<Watch> watches) {
-        public static final PolicyDirective EMPTY = new PolicyDirective(Policy.EMPTY, List.of());
+    record PolicyDirective(
+            Policy policy, List<Watch> watches, @Nullable Clearance clearance) {
+        public static final PolicyDirective EMPTY = new PolicyDirective(Policy.EMPTY, List.of(), null);
     }
 
     /** Asks whether {@code principal} has sent a command after {@code afterMillis}. */
@@ -233,15 +236,14 @@ public sealed interface ControlMessage extends Message {
             List<String> laggingShards,
             HoldReport holds,
             @EncodedName("worklistEffects") long worklistDigest,
-            ResubmissionProgress resubmission,
-            List<String> resubmissionWaits,
             List<Long> activeRepairIds) {}
 
     /**
      * What the containments hold in a group's shards.
      *
      * @param uncountedShards those that are missing from the counts
-     * @param blockingRequestIds see {@link StreamMessage.HeldCounts}
+     * @param unfinishedRequestIds the oldest that the last clearance has listed
+     * @param hasDependentRequests an untainted request waits for an unfinished one
      * @param oldestMemberMillis the time of the oldest tainted request, or {@link Long#MAX_VALUE}
      * @param expiredBeforeMillis the time from which none of the group's records has expired
      * @param lossMillis the time of the group's last accepted loss, or 0
@@ -250,21 +252,12 @@ public sealed interface ControlMessage extends Message {
             long effectCount,
             long childCount,
             List<String> uncountedShards,
-            List<Long> blockingRequestIds,
+            Clearance.Progress clearance,
+            List<Long> unfinishedRequestIds,
+            boolean hasDependentRequests,
             long oldestMemberMillis,
             long expiredBeforeMillis,
             long lossMillis) {}
-
-    /** A message between the scheduler of a resubmission and a group. */
-    sealed interface ResubmissionMessage extends ControlMessage {}
-
-    /** A group answers only if it has at least {@code policyVersion}, and exactly {@code committedEpoch}. */
-    @Tag(56)
-    record ResubmissionQuestion(Stamp id, long policyVersion, int committedEpoch, Question question)
-            implements ResubmissionMessage {}
-
-    @Tag(57)
-    record ResubmissionAnswer(Stamp id, Answer answer) implements ResubmissionMessage {}
 
     /** A message between the leaders of two logs. The metadata group and log group 0 share their node ids. */
     @Tag(124)

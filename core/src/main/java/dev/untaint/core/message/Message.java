@@ -22,8 +22,7 @@ import dev.untaint.core.codec.Evolvable;
             InspectionMessage.Inspected.class,
             ControlMessage.Members.class,
             ControlMessage.MembersAck.class,
-            ControlMessage.CopyReply.class,
-            ControlMessage.ResubmissionAnswer.class
+            ControlMessage.CopyReply.class
         })
 public sealed interface Message
         permits ShardMessage, Routed, PlacementMessage, ControlMessage, ContextMessage, ReplacementMessage {

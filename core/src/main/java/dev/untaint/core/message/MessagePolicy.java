@@ -88,10 +88,6 @@ public final class MessagePolicy {
                     CallMessage.CheckOwners _,
                     CallMessage.OwnersEnded _ -> true;
             // A response counts only as that of its sender.
-            case CallMessage.CheckRequests _,
-                    CallMessage.RequestsEnded _,
-                    CallMessage.ListRunning _,
-                    CallMessage.RunningRequests _ -> true;
             case CallMessage.FindUnpairedEffects _, CallMessage.UnpairedEffects _ -> true;
             // These carry a client's principal, or name another node as the sender.
             case CallMessage.Forward _, CallMessage.RedirectedForward _, CallMessage.RedirectedInvoke _ ->

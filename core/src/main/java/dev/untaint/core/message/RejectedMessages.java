@@ -2,7 +2,6 @@ package dev.untaint.core.message;
 
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
-import dev.untaint.core.record.RerunOutputs;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +59,6 @@ public final class RejectedMessages {
                 reply.saturated(),
                 reply.mayHaveOutputs(),
                 reply.mayHaveOrphans(),
-                RerunOutputs.NONE,
                 reply.timestamp());
     }
 }

@@ -10,15 +10,13 @@ import dev.untaint.core.lineage.Lineage;
 import dev.untaint.core.lineage.StreamReceipt;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.Clearance;
 import dev.untaint.core.repair.Evaluation;
 import dev.untaint.core.repair.ExpiredScope;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.LiveLoad;
 import dev.untaint.core.repair.Policy;
 import dev.untaint.core.repair.WorkShare;
-import dev.untaint.core.resubmission.Candidate;
-import dev.untaint.core.resubmission.FieldWrites;
-import dev.untaint.core.resubmission.ServiceTraits;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -321,13 +319,8 @@ public sealed interface StreamMessage extends ShardMessage {
     @Tag(22)
     record StreamPending(long term, boolean canPrefetch, long copyId) implements FromGroup {}
 
-    /**
-     * The effects and child requests that containments hold in a shard's outbox.
-     *
-     * @param blockingRequestId the oldest unfinished request, if clean effects wait because the dependents of those are
-     *     unknown; else 0
-     */
-    record HeldCounts(long effectCount, long childCount, long blockingRequestId) {}
+    /** The effects and child requests that containments hold in a shard's outbox. */
+    record HeldCounts(long effectCount, long childCount) {}
 
     /**
      * How far a shard follows the policy.
@@ -342,7 +335,7 @@ public sealed interface StreamMessage extends ShardMessage {
         public static final PolicyStatus EMPTY = new PolicyStatus(0, null, -1);
     }
 
-    /** A question that only a {@link Policy} causes. It is repeated until it is answered. */
+    /** A message that only a {@link Policy} causes. */
     sealed interface PolicyRequest extends FromShard {}
 
     sealed interface PolicyReply extends FromGroup {}
@@ -356,51 +349,17 @@ public sealed interface StreamMessage extends ShardMessage {
     record HoldCheck(long checkId, long policyVersion, long[] requestIds, long[] ownRequestIds)
             implements PolicyRequest {}
 
-    @Tag(25)
-    record HoldVerdict(long checkId, long[] taintedRequestIds) implements PolicyReply {}
+    /** {@code dependentRequestIds} are not tainted, but an unfinished command can still taint them. */
+    @Tag(170)
+    record HoldVerdict(long checkId, long[] taintedRequestIds, long[] dependentRequestIds) implements PolicyReply {}
 
-    /** Asks the history, at least up to {@code position}, about the requests that {@code requesterId} has checked. */
-    @Tag(30)
-    record SenderLookup(int requesterId, int layoutVersion, long position, long[] requestIds)
-            implements PolicyRequest {}
+    /** Asks for the commands that have a call on the shard. It is repeated until it is answered. */
+    @Tag(171)
+    record ListRunning(Clearance clearance) implements PolicyReply {}
 
-    @Tag(31)
-    record SenderResult(int requesterId, int layoutVersion, List<EndedRequest> requests) implements PolicyReply {}
-
-    /**
-     * Asks the history for the further requests that depend on {@code requestIds}, by reads or sends, and whose ids are
-     * not later than {@code maxIdMillis}. A shard sends it to the replicas of every group, and only leaders respond.
-     *
-     * @param earlierIds the {@code requestIds} of the check's earlier rounds
-     */
-    @Tag(87)
-    record DependentLookup(
-            long lookupId,
-            int layoutVersion,
-            long maxIdMillis,
-            long[] requestIds,
-            @Since(7) long[] earlierIds) implements PolicyRequest {
-        /** A shard abandons the rounds of a check after this time. */
-        public static final long TIMEOUT_MILLIS = 3_000;
-    }
-
-    @Tag(88)
-    record DependentResult(long lookupId, BoundedIds requests) implements FromGroup {}
-
-    /** The shard runs no resubmitted request, and has recorded no result after {@code position}. */
-    @Tag(26)
-    record FetchCandidates(long fetchId, long policyVersion, int shardEpoch, long position, ServiceTraits traits)
-            implements PolicyRequest {}
-
-    @Tag(27)
-    record CandidatePage(long fetchId, List<Candidate> candidates) implements PolicyReply {}
-
-    /** Asks for the writes to {@code keys}, at least up to {@code position}, that survive in {@code epoch}. */
-    @Tag(28)
-    record KeyWritesLookup(long lookupId, int epoch, long position, List<String> keys) implements PolicyRequest {}
-
-    @Tag(29)
-    record KeyWritesResult(long lookupId, List<List<FieldWrites>> writesByKey) implements PolicyReply {}
+    /** All records that the shard had appended before it listed the requests are durable. */
+    @Tag(172)
+    record RunningRequests(Clearance clearance, long writerEpoch, long[] requestIds) implements PolicyRequest {}
 
     /** Asks for the results of service-defined operations, which a trace needs. It is repeated until it is answered. */
     @Tag(13)

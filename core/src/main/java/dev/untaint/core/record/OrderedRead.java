@@ -11,11 +11,4 @@ package dev.untaint.core.record;
  * @param nextPosition that of the first later {@link OrderedWrite} that can race with this read, or 0
  */
 public record OrderedRead(
-        long requestSite, long stepSite, long keyTerm, long term, long previousPosition, long nextPosition) {
-    /** Stands for the reads that exceeded the limits of the footprints. It matches no step and no field. */
-    public static final OrderedRead OVERFLOW = new OrderedRead(0, 0, 0, 0, 0, 0);
-
-    public OrderedRead withPreviousPosition(long otherPosition) {
-        return new OrderedRead(requestSite, stepSite, keyTerm, term, otherPosition, nextPosition);
-    }
-}
+        long requestSite, long stepSite, long keyTerm, long term, long previousPosition, long nextPosition) {}

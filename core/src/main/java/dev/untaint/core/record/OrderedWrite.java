@@ -15,8 +15,4 @@ public record OrderedWrite(
         long term,
         long position,
         long previousPosition,
-        @Since(7) long requestSite) {
-    public OrderedWrite withPreviousPosition(long otherPosition) {
-        return new OrderedWrite(stepSite, term, position, otherPosition, requestSite);
-    }
-}
+        @Since(7) long requestSite) {}

@@ -4,16 +4,12 @@ import dev.untaint.core.codec.SelfVersioned;
 import dev.untaint.core.codec.Since;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a resubmitted request, its calls and its descendants know of the undone request that they replace. "The
- * original" includes its descendants.
+ * original" includes its descendants. Only release 0.2.0 and earlier ones have written it.
  *
  * @param epoch the repair that undid the original; at least 1
  * @param requestId the resubmitted request
@@ -37,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param pairedSiteCount the number of sites of attempted {@code effects} with which the ancestors of the request that
  *     has this copy had paired an emit when they sent it
  * @param orderedReads the reads of the first run whose order among {@code orderedWrites} decided their results
- * @param firstOriginalId see {@link #getTreeId}; {@link Ids#NONE} in a first resubmission, and before schema version 7
+ * @param firstOriginalId that of the first run; {@link Ids#NONE} in a first resubmission, and before schema version 7
  */
 @SelfVersioned
 public record Rerun(
@@ -71,24 +67,13 @@ public record Rerun(
     /** The site of a child that replaces nothing, and has no copy: it runs as an ordinary request. */
     private static final long NO_SITE = -2;
 
-    /** A handler reads its clock before the send that gives the child its id. */
-    private static final long DUE_TOLERANCE_MILLIS = 1_000;
-
     /**
      * The position of the original's first write to the field, or first step on the key, with index {@code term}.
      *
      * @param timeMillis the time of the step at {@code position}; 0 before schema version 6
      */
     public record PriorPosition(
-            long term, long position, @Since(6) long timeMillis) {
-        public PriorPosition selectEarlier(PriorPosition other) {
-            return position <= other.position ? this : other;
-        }
-
-        public PriorPosition selectLater(PriorPosition other) {
-            return position >= other.position ? this : other;
-        }
-    }
+            long term, long position, @Since(6) long timeMillis) {}
 
     /**
      * An effect of an earlier run. No emit is paired with one whose {@code site} and {@code scope} are both 0.
@@ -116,16 +101,8 @@ public record Rerun(
             return ByteBuffer.wrap(Sha256.computeDigest(payload)).getLong();
         }
 
-        public PriorEffect withSite(long newSite, long newScope) {
-            return new PriorEffect(typeDigest, payloadDigest, status, effectId, newSite, newScope, dueMillis);
-        }
-
         public PriorEffect withPayloadDigest(long newPayloadDigest) {
             return new PriorEffect(typeDigest, newPayloadDigest, status, effectId, site, scope, dueMillis);
-        }
-
-        public PriorEffect withDueMillis(long newDueMillis) {
-            return new PriorEffect(typeDigest, payloadDigest, status, effectId, site, scope, newDueMillis);
         }
     }
 
@@ -151,41 +128,6 @@ public record Rerun(
             boolean started,
             @Since(6) long delayMillis) {}
 
-    /** Identifies the first run, whose positions a restored descendant keeps if it is resubmitted alone. */
-    public long getTreeId() {
-        return firstOriginalId == Ids.NONE ? originalId : firstOriginalId;
-    }
-
-    /** Returns null if the original has no position for {@code term}. */
-    public @Nullable PriorPosition findPosition(long term) {
-        return findPosition(positions, term);
-    }
-
-    /** Returns the position of the original's last write to the field of {@code first}, or else {@code first}. */
-    public PriorPosition findLastPosition(PriorPosition first) {
-        PriorPosition last = findPosition(lastPositions, first.term);
-        return last == null ? first : first.selectLater(last);
-    }
-
-    private static @Nullable PriorPosition findPosition(List<PriorPosition> priors, long term) {
-        for (PriorPosition prior : priors) {
-            if (prior.term == term) {
-                return prior;
-            }
-        }
-        return null;
-    }
-
-    /** Returns a copy with the ids that the shard has assigned. */
-    public Rerun withIds(long newSenderId, long newRequestId) {
-        return createCopy(newSenderId, newRequestId, childSites, getOwnSite());
-    }
-
-    /** Returns the copy for the record of a step. */
-    public Rerun withChildSites(List<ChildSite> newChildSites) {
-        return createCopy(senderId, requestId, newChildSites, getOwnSite());
-    }
-
     /** Returns the copy for a request that the step with this copy sends, or null for an ordinary request. */
     @Nullable Rerun createChild(long childId) {
         if (childId == requestId) {
@@ -195,138 +137,41 @@ public record Rerun(
                 .filter(child -> child.childId == childId)
                 .findFirst()
                 .orElse(new ChildSite(childId, NEW_SITE, false, dueMillis, recordedDueMillis, pairedSiteCount));
-        return own.site == NO_SITE ? null : createCopy(senderId, requestId, List.of(), own);
+        return own.site == NO_SITE ? null : createCopy(own);
     }
 
     /**
-     * Returns what a child needs to know of its {@code send} at {@code site}, or null if that is the default.
-     *
-     * @param childPairedSiteCount the result of {@link #countPairedSites} for the sending step
-     * @param hasChanges the sending call has written or emitted
+     * Returns whether the request that has this copy, and was sent with {@code delayMillis}, is a restored timer that
+     * can repeat nothing: no earlier run has started it, it would have been due only after the resubmission, and no
+     * attempted effect may be its own. It can run as an ordinary request. Any other needs the old guards.
      */
-    public @Nullable ChildSite describeChild(
-            Op.Send send, long site, long targetDigest, int childPairedSiteCount, boolean hasChanges) {
-        boolean isKnown = emitSites.contains(site);
-        if (!isKnown && send.delayMillis() == 0) {
-            return null;
-        }
-        // A request that only polls has not done the restored work yet.
-        if (!isKnown && hasChanges && startsNewPeriod(send, targetDigest, childPairedSiteCount)) {
-            return new ChildSite(send.childId(), NO_SITE, false, 0, 0, 0);
-        }
-        long inputDigest = PriorEffect.computeDigest(send.input());
-        return createChildSite(
-                send.childId(),
-                isKnown ? site : NEW_SITE,
-                listDescendants(site).stream().anyMatch(prior -> prior.inputDigest != inputDigest),
-                findOriginalDelayMillis(send, site),
-                childPairedSiteCount);
-    }
-
-    /** A timer for a fixed time has a shorter delay in the new run, and is still due when the first run's was. */
-    private long findOriginalDelayMillis(Op.Send send, long site) {
-        long newDueMillis = Ids.getTimeMillis(send.childId()) + send.delayMillis();
-        return findFirstDescendant(site)
-                .filter(prior -> send.delayMillis() > 0
-                        && prior.delayMillis > send.delayMillis()
-                        && Math.abs(Ids.getTimeMillis(prior.id) + prior.delayMillis - newDueMillis)
-                                < DUE_TOLERANCE_MILLIS)
-                .map(PriorDescendant::delayMillis)
-                .orElse(send.delayMillis());
-    }
-
-    /**
-     * Returns whether a delayed {@code send} that no earlier run had is a recurring job's period beyond the undone
-     * work. Otherwise the job would keep its copy for ever. An ordinary request has no guard, so the child must not be
-     * overdue, and no attempted effect may be left for its emits to repeat.
-     */
-    private boolean startsNewPeriod(Op.Send send, long targetDigest, int childPairedSiteCount) {
-        return isUnstartedDelayedRequest()
-                && descendants.stream().anyMatch(prior -> !prior.started && prior.targetDigest == targetDigest)
-                && getEarliestStartMillis() + send.delayMillis() >= Ids.getTimeMillis(requestId)
-                && childPairedSiteCount == countAttemptedSites(_ -> true);
-    }
-
-    /**
-     * Returns the {@code pairedSiteCount} for the children of the request that has this copy, which has paired its
-     * emits with the effects {@code partnerIds}. Requests with {@link #NEW_SITE} add nothing, since two could count one
-     * site.
-     */
-    public int countPairedSites(Set<Long> partnerIds) {
-        return requestSite == NEW_SITE
-                ? pairedSiteCount
-                : pairedSiteCount
-                        + countAttemptedSites(effect -> effect.site != 0 && partnerIds.contains(effect.effectId));
-    }
-
-    private int countAttemptedSites(Predicate<PriorEffect> filter) {
-        return (int) effects.stream()
-                .filter(effect -> effect.status != EffectStatus.CANCELLED && filter.test(effect))
+    public boolean isRestoredTimer(long delayMillis) {
+        List<PriorDescendant> priors = listDescendants(requestSite);
+        long attemptedSiteCount = effects.stream()
+                .filter(effect -> effect.status != EffectStatus.CANCELLED)
                 .mapToLong(PriorEffect::site)
                 .distinct()
                 .count();
+        return Math.max(originalMillis + delayMillis, Math.max(dueMillis, recordedDueMillis))
+                        > Ids.getTimeMillis(requestId)
+                && priors.stream().noneMatch(PriorDescendant::started)
+                && (!priors.isEmpty() || pairedSiteCount == attemptedSiteCount);
     }
 
-    /** Returns the copy that a child will have if the request with this copy repeats its send at {@code site}. */
-    public Rerun predictChild(long site, long delayMillis) {
-        return createCopy(
-                senderId, requestId, List.of(), createChildSite(Ids.NONE, site, false, delayMillis, pairedSiteCount));
-    }
-
-    private ChildSite createChildSite(
-            long childId, long site, boolean hasOtherInput, long delayMillis, int childPairedSiteCount) {
-        long sendMillis = findFirstDescendant(site)
-                .map(prior -> Ids.getTimeMillis(prior.id))
-                .orElse(0L);
-        return new ChildSite(
-                childId,
-                site,
-                hasOtherInput,
-                dueMillis > 0 || delayMillis > 0 ? getScheduledMillis() + delayMillis : 0,
-                Math.max(getEarliestStartMillis(), sendMillis) + delayMillis,
-                childPairedSiteCount);
-    }
-
-    /** Returns the time of the original's first step, plus the delays that lead to the request that has this copy. */
-    public long getScheduledMillis() {
-        return Math.max(originalMillis, dueMillis);
-    }
-
-    /** Returns the earliest time at which the first run could start the request that has this copy. */
-    public long getEarliestStartMillis() {
-        return Math.max(getScheduledMillis(), recordedDueMillis);
-    }
-
-    /** Returns whether the request that has this copy follows a delay, and did not start in the first run. */
-    public boolean isUnstartedDelayedRequest() {
-        return dueMillis > 0
-                && findFirstDescendant(requestSite)
-                        .filter(PriorDescendant::started)
-                        .isEmpty();
-    }
-
-    private Optional<PriorDescendant> findFirstDescendant(long site) {
-        return listDescendants(site).stream().min(Comparator.comparingLong(prior -> Ids.getTimeMillis(prior.id)));
-    }
-
-    private ChildSite getOwnSite() {
-        return new ChildSite(Ids.NONE, requestSite, inputChanged, dueMillis, recordedDueMillis, pairedSiteCount);
-    }
-
-    private Rerun createCopy(long newSenderId, long newRequestId, List<ChildSite> newChildSites, ChildSite own) {
+    private Rerun createCopy(ChildSite own) {
         return new Rerun(
                 epoch,
                 originalId,
-                newRequestId,
+                requestId,
                 originalMillis,
                 positions,
                 effects,
-                newSenderId,
+                senderId,
                 earlierIds,
                 descendantIds,
                 emitSites,
                 own.site,
-                newChildSites,
+                List.of(),
                 lastPositions,
                 descendants,
                 own.inputChanged,

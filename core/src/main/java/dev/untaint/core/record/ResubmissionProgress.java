@@ -10,8 +10,4 @@ public record ResubmissionProgress(
     public static ResubmissionProgress createEmpty(int epoch) {
         return new ResubmissionProgress(epoch, 0, 0, 0, 0, 0);
     }
-
-    public long getRunningCount() {
-        return started - completed - failed;
-    }
 }

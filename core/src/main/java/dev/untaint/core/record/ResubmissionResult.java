@@ -45,10 +45,5 @@ public sealed interface ResubmissionResult {
         DEPENDENCY_PENDING,
         RETRY_PENDING,
         RESULT_UNKNOWN;
-
-        /** Returns whether the request is expected to run when the resubmission is repeated later. */
-        public boolean isTemporary() {
-            return this == PRINCIPAL_CONTAINED || this == DEPENDENCY_PENDING;
-        }
     }
 }

@@ -251,6 +251,10 @@ public sealed interface StreamRecord {
     @Tag(56)
     record RequestInterrupted(ChildSummary request, String reason) implements StreamRecord {}
 
+    /** A {@link RequestInterrupted} with the request's input. */
+    @Tag(93)
+    record RequestStopped(InterruptedRequest entry) implements StreamRecord {}
+
     /** The next step of a child request's call has been started {@code attemptCount} times without ending. */
     @Tag(57)
     record StepAttempted(long requestId, String callPath, String key, int attemptCount) implements StreamRecord {}

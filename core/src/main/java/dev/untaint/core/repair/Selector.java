@@ -39,6 +39,9 @@ public record Selector(
         @Since(4) @Nullable Inclusion include,
         @Since(4) long defaultFromMillis,
         @Since(7) @Nullable ChildFilter childFilter) {
+    /** Matches no request. */
+    public static final Selector NONE = new Selector(null, 0, 0, new long[0], null);
+
     public Selector(
             @Nullable String principal,
             long fromMillis,

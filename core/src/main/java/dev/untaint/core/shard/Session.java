@@ -214,10 +214,6 @@ final class Session extends SessionScope {
             case CallMessage.Deferred deferred -> calls.outgoingAttempts.onDeferred(senderNodeId, deferred);
             case CallMessage.CheckOwners check -> calls.cleaner.onCheckOwners(senderNodeId, check.calls());
             case CallMessage.OwnersEnded ended -> calls.cleaner.onOwnersEnded(senderNodeId, ended);
-            case CallMessage.CheckRequests check -> calls.endReporter.onCheck(senderNodeId, check);
-            case CallMessage.RequestsEnded ended -> effects.holds.onRequestsEnded(senderNodeId, ended);
-            case CallMessage.ListRunning query -> calls.endReporter.onListRunning(senderNodeId, query);
-            case CallMessage.RunningRequests running -> effects.holds.onRunningRequests(senderNodeId, running);
             case CallMessage.FindUnpairedEffects question -> calls.effectLookups.onQuestion(senderNodeId, question);
             case CallMessage.UnpairedEffects answer -> calls.deferredEffects.onAnswer(senderNodeId, answer);
             case CallMessage.ChildWaiting waiting -> outbox.onChildWaiting(waiting);

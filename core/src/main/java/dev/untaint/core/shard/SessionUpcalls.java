@@ -1,16 +1,12 @@
 package dev.untaint.core.shard;
 
 import dev.untaint.core.message.StreamMessage;
-import dev.untaint.core.record.Op;
-import dev.untaint.core.record.Outcome;
-import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.repair.LiveLoad;
 import dev.untaint.core.repair.Policy;
 import dev.untaint.core.repair.WorkShare;
 import dev.untaint.core.shard.outbox.OutboxHost;
 import dev.untaint.core.shard.repair.RepairHost;
 import dev.untaint.core.store.StoredEffect;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -43,11 +39,6 @@ final class SessionUpcalls implements OutboxHost, RepairHost {
     }
 
     @Override
-    public LongSet collectRunningRequestIds() {
-        return session.calls.endReporter.collectRunningRequestIds();
-    }
-
-    @Override
     public boolean isKeyDrained(String key) {
         return session.calls.handover.isDrained(key);
     }
@@ -60,11 +51,6 @@ final class SessionUpcalls implements OutboxHost, RepairHost {
     @Override
     public long getIdFloorMillis() {
         return session.calls.admission.getIdFloorMillis();
-    }
-
-    @Override
-    public void onRerunEnded(RequestInfo request, Op.Send send, Outcome outcome) {
-        session.calls.policy.resubmitter.onEnded(request, send, outcome);
     }
 
     @Override

@@ -396,8 +396,6 @@ public final class Shard {
             }
         } else if (message instanceof StreamMessage.ShardDirective directive) {
             adoptLayout(directive.layout().changes());
-        } else if (message instanceof StreamMessage.DependentResult result && phase != Phase.RELEASING) {
-            session.effects.holds.onDependents(NodeIds.getGroup(senderNodeId), result);
         }
         if (!context.group.isInGroup(senderNodeId)) {
             return;

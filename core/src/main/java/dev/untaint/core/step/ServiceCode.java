@@ -1,7 +1,6 @@
 package dev.untaint.core.step;
 
 import dev.untaint.core.record.Value;
-import dev.untaint.core.resubmission.ServiceTraits;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Consumer;
@@ -15,10 +14,6 @@ public interface ServiceCode extends Operations {
     /** Identifies the code, for the history. */
     default String getVersion() {
         return "";
-    }
-
-    default ServiceTraits getTraits() {
-        return ServiceTraits.EMPTY;
     }
 
     /** Returns the seed of a new call. A resumable call records it. The default is reproducible, for simulations. */

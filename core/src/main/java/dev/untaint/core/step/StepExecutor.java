@@ -319,7 +319,6 @@ public final class StepExecutor implements StepContext {
     }
 
     private Op addWrite(Op.Write write, long extraBytes) {
-        sink.checkWrite(write);
         Value after = write.after();
         // A repair can leave a value or a key beyond its limit. Only growth fails, so that a service can shrink them.
         if (after instanceof Value.Bytes(byte[] bytes)

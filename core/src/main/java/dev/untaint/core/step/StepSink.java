@@ -10,8 +10,6 @@ public interface StepSink {
 
     default void checkSend(String service, String key, String handler, byte[] input) {}
 
-    default void checkWrite(Op.Write write) {}
-
     /** Returns 0 to add {@code emit} to the step's ops, and otherwise the effect id that the handler gets instead. */
     default long withholdEmit(Op.Emit emit) {
         return Ids.NONE;

@@ -15,6 +15,7 @@ import dev.untaint.core.record.StepDetails;
 import dev.untaint.core.record.StreamRecord;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -71,6 +72,13 @@ public final class JournalLayout {
     /** The inverse of {@link #createCallKey}, with {@link Table#parseId}. */
     public static String parseCallPath(byte[] entryKey) {
         return new String(entryKey, 1 + Long.BYTES, entryKey.length - 1 - Long.BYTES, StandardCharsets.UTF_8);
+    }
+
+    /** Returns whether {@code entryKey} is that of the entry that a root call has from its first step to its end. */
+    public static boolean isFirstRootStepKey(byte[] entryKey) {
+        return entryKey.length > Long.BYTES
+                && entryKey[0] == Table.CALL_STEP.getTag()
+                && Arrays.equals(entryKey, createStepKey(Table.parseId(entryKey), "", 0));
     }
 
     public static byte[] createIdempotencyPrefix(CallOwner.Client client) {

@@ -72,7 +72,11 @@ public final class StoreLayout {
                 sink.accept(new Mutation(Table.INTERRUPTED.createKey(child.id()), ChildSummary.CODEC.encode(child)));
             case StreamRecord.RequestInterrupted(ChildSummary request, String reason) ->
                 sink.accept(new Mutation(
-                        Table.INTERRUPTED.createKey(request.id()), new InterruptedRequest(request, reason).encode()));
+                        Table.INTERRUPTED.createKey(request.id()),
+                        new InterruptedRequest(request, reason, null).encode()));
+            case StreamRecord.RequestStopped(InterruptedRequest entry) ->
+                sink.accept(
+                        new Mutation(Table.INTERRUPTED.createKey(entry.request().id()), entry.encode()));
             case StreamRecord.StepAttempted step -> sink.accept(JournalLayout.createOpenStep(step));
             case StreamRecord.EmitsDeferred deferred -> JournalLayout.addDeferredEmits(deferred, sink);
             case StreamRecord.TimestampsReserved(long limitMillis) ->

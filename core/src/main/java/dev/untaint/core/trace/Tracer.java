@@ -5,6 +5,7 @@ import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.cluster.SpillException;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.history.History;
+import dev.untaint.core.repair.Finding;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.TraceCounts;
 import dev.untaint.core.trace.closure.Members;
@@ -306,7 +307,8 @@ public final class Tracer {
                 evaluatingShards.stream().boxed().toList(),
                 memberLoader.getFirstWriteOffset(),
                 idle ? partitions.listBases() : null,
-                new TraceCounts(members.getMarkedCount(), members.getCount(), dirtyCount, feeds.getEffectCount()),
+                new TraceCounts(members.getMarkedCount(), members.getCount(), dirtyCount, feeds.getEffectCount())
+                        .plusFindings(Finding.Kind.MARKED_PINNED_WRITES, markedSearch.getPinnedWriteCount()),
                 refusal,
                 Refusals.checkRetention(context.job, retention));
     }

@@ -9,8 +9,6 @@ import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.coordinator.CommandResult.Accepted;
 import dev.untaint.core.coordinator.CommandResult.Conflict;
-import dev.untaint.core.lineage.LossAcceptance;
-import dev.untaint.core.loss.LineageCommand;
 import dev.untaint.core.placement.Member;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.repair.TraceCounts;
@@ -68,53 +66,6 @@ class MetadataStateTest {
         MetadataState restored =
                 new MetadataState(new Topology(1, List.of()), codec.decode(codec.encode(state.createSnapshot())));
         assertThat(restored.findCurrent()).extracting(Repair::id).isEqualTo(2L);
-    }
-
-    /** With a start time of 0, any accepted loss makes the resubmission skip its requests. */
-    @Test
-    void resubmissionInAnEarlierReleasesCheckpointStartsAfterItsRepair() {
-        var commit = new Repair.Committed(1, new Stamp(1, 1), TraceCounts.ZERO, false);
-        createRepair(true, "", 0);
-        state.apply(new MetadataCommand.Commit(1, commit));
-        state.apply(new MetadataCommand.Finish(1, new Repair.Done(commit, 0, 0, 5_000)));
-        state.apply(new MetadataCommand.Resubmit(1, 500, false, true));
-        MetadataSnapshot snapshot = state.createSnapshot();
-        var expected = new Resubmission(1, 1, 500, false, null, 5_000);
-        assertThat(snapshot.policies().resubmissions()).containsExactly(expected);
-        var policies = new PolicyState.Snapshot(1, List.of(), List.of(new Resubmission(1, 1, 500, false, null, 0)));
-        var earlierSnapshot = new MetadataSnapshot(
-                snapshot.repairs(),
-                snapshot.lastRepairId(),
-                snapshot.lastOrder(),
-                snapshot.layout(),
-                policies,
-                snapshot.adminRecords(),
-                snapshot.lineage(),
-                snapshot.placement(),
-                snapshot.replacements());
-
-        var restored = new MetadataState(new Topology(1, List.of()), earlierSnapshot);
-
-        assertThat(restored.createSnapshot().policies().resubmissions())
-                .as("the restored resubmissions")
-                .containsExactly(expected);
-    }
-
-    /** The lost commands may include an earlier resubmission of the repair. */
-    @Test
-    void restoredResubmissionHasNoStartTimeIfItsRepairPrecedesAMetadataLoss() {
-        var commit = new Repair.Committed(1, new Stamp(1, 1), TraceCounts.ZERO, false);
-        createRepair(true, "", 0);
-        state.apply(new MetadataCommand.Commit(1, commit));
-        state.apply(new MetadataCommand.ChangeLineage(
-                new LineageCommand.AcceptLoss(1, new LossAcceptance(4_000, "root", "test"))));
-        state.apply(new MetadataCommand.Finish(1, new Repair.Done(commit, 0, 0, 5_000)));
-        state.apply(new MetadataCommand.Resubmit(1, 500, false, true, 6_000));
-
-        var restored = new MetadataState(new Topology(1, List.of()), state.createSnapshot());
-
-        assertThat(restored.createSnapshot().policies().resubmissions())
-                .containsExactly(new Resubmission(1, 1, 500, false, null, 0));
     }
 
     private CommandResult createRepair(boolean apply, String key, long digest) {

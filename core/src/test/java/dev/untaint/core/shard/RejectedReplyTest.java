@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.RejectedMessages;
 import dev.untaint.core.record.Outcome;
-import dev.untaint.core.record.RerunOutputs;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.step.StepResult;
 import java.nio.charset.StandardCharsets;
@@ -48,19 +47,7 @@ class RejectedReplyTest extends ShardFixture {
 
     private void receiveSubstitute(CallMessage.Invoke invoke, boolean mayHaveOutputs) {
         var reply = new CallMessage.Reply(
-                invoke.callId(),
-                Outcome.OK,
-                NO_INPUT,
-                0,
-                false,
-                true,
-                0,
-                0,
-                false,
-                mayHaveOutputs,
-                false,
-                RerunOutputs.NONE,
-                0);
+                invoke.callId(), Outcome.OK, NO_INPUT, 0, false, true, 0, 0, false, mayHaveOutputs, false, 0);
         receiveFromRemote((CallMessage) Objects.requireNonNull(RejectedMessages.createSubstitute(reply)));
     }
 }

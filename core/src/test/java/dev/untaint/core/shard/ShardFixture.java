@@ -14,7 +14,6 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
-import dev.untaint.core.record.RerunOutputs;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.record.Value;
@@ -187,19 +186,7 @@ abstract class ShardFixture {
 
     void reply(CallMessage.Invoke invoke, Outcome outcome, int epoch, boolean confirmed) {
         receiveFromRemote(new CallMessage.Reply(
-                invoke.callId(),
-                outcome,
-                NO_INPUT,
-                epoch,
-                false,
-                confirmed,
-                0,
-                0,
-                false,
-                false,
-                false,
-                RerunOutputs.NONE,
-                0));
+                invoke.callId(), outcome, NO_INPUT, epoch, false, confirmed, 0, 0, false, false, false, 0));
     }
 
     /** Returns the number of the store's entries that exist only for resumption. */

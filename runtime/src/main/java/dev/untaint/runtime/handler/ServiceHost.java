@@ -7,7 +7,6 @@ import dev.untaint.api.Operation;
 import dev.untaint.api.Service;
 import dev.untaint.api.ValueType;
 import dev.untaint.core.record.Value;
-import dev.untaint.core.resubmission.ServiceTraits;
 import dev.untaint.core.step.Execution;
 import dev.untaint.core.step.HandlerInfo;
 import dev.untaint.core.step.Invocation;
@@ -29,7 +28,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +38,6 @@ public final class ServiceHost implements ServiceCode {
     private final HandlerScheduler scheduler;
     private final ContextTickets tickets;
     private final EffectRunner effects;
-    private final ServiceTraits traits;
     private final SecureRandom seeds = new SecureRandom();
     private final HandlerInvoker invoker = new HandlerInvoker();
     private final CallMemory callMemory;
@@ -88,17 +85,6 @@ public final class ServiceHost implements ServiceCode {
             handlerInfos.put(
                     name, new HandlerInfo(definition instanceof HandlerDefinition.Query, exposed, resubmittable));
         });
-        traits = new ServiceTraits(
-                listNames(handlerInfos, HandlerInfo::resubmittable),
-                listNames(handlerInfos, HandlerInfo::query),
-                listNames(service.operations(), Operation::commutative));
-    }
-
-    private static <T> List<String> listNames(Map<String, T> valuesByName, Predicate<T> condition) {
-        return valuesByName.entrySet().stream()
-                .filter(entry -> condition.test(entry.getValue()))
-                .map(Map.Entry::getKey)
-                .toList();
     }
 
     public void addMetrics(MetricsPage page) {
@@ -108,11 +94,6 @@ public final class ServiceHost implements ServiceCode {
     @Override
     public String getVersion() {
         return service.version();
-    }
-
-    @Override
-    public ServiceTraits getTraits() {
-        return traits;
     }
 
     @Override

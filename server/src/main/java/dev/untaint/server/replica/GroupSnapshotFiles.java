@@ -5,6 +5,7 @@ import dev.untaint.core.codec.Since;
 import dev.untaint.core.group.GroupSnapshot;
 import dev.untaint.core.group.PreparedRepair;
 import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.repair.Policy;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -34,6 +35,12 @@ final class GroupSnapshotFiles {
 
     GroupSnapshotFiles(Path workingDirectory) {
         this.workingDirectory = workingDirectory;
+    }
+
+    static Policy readPolicy(Path checkpointDirectory) throws IOException {
+        return SnapshotFiles.read(checkpointDirectory.resolve(STATE_FILE), Manifest.class)
+                .snapshot
+                .policy();
     }
 
     GroupSnapshot read(Path checkpointDirectory, MemoryBudget budget) throws IOException {

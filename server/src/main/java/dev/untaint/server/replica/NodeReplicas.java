@@ -52,6 +52,8 @@ import org.jspecify.annotations.Nullable;
  * their current state machines, which a replica replaces when it rebuilds itself from its peers.
  */
 public final class NodeReplicas implements TransportListener, AutoCloseable {
+    static final String METADATA_NAME = "metadata";
+
     private static final int TRACER_HEAP_PERCENT = 60;
     private static final int MIN_TRACER_HEAP_PERCENT = 10;
 
@@ -120,6 +122,17 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
     }
 
     public void start() throws IOException {
+        if (!clusterFile.settings().abandonOldResubmission()) {
+            String name = getGroupName(config.group());
+            OldResubmissionCheck.requireFinished(new ReplicaOptions(
+                    config.dataDirectory().resolve(name),
+                    clusterFile.clusterId(),
+                    name,
+                    config.replica(),
+                    getPeers(LogNodeConfig::replicationPort),
+                    0,
+                    ReplicaOptions.DEFAULT_CHECKPOINT_THRESHOLD_BYTES));
+        }
         TrackingSetting.pin(config.dataDirectory(), trackingEnabled);
         host.start(this);
         startReplica(
@@ -138,7 +151,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
         if (config.runsMetadataGroup()) {
             // Not the preferred leader of log group 0, so that one crash does not take both.
             startReplica(
-                    "metadata",
+                    METADATA_NAME,
                     LogNodeConfig::metadataPort,
                     1,
                     METADATA_CHECKPOINT_BYTES,

@@ -10,7 +10,6 @@ import dev.untaint.core.coordinator.Coordinator;
 import dev.untaint.core.coordinator.MetadataSnapshot;
 import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.coordinator.RepairStatus;
-import dev.untaint.core.coordinator.Resubmission;
 import dev.untaint.core.group.GroupSnapshot;
 import dev.untaint.core.group.LogGroup;
 import dev.untaint.core.group.StreamState;
@@ -205,10 +204,6 @@ public final class DurableState {
     /** Returns the simulated time at which the cancellation became durable. */
     public long getCancelledMillis(long repairId) {
         return Objects.requireNonNull(cancelledMillis.get(repairId));
-    }
-
-    public List<Resubmission> getResubmissions() {
-        return coordinator.createSnapshot().policies().resubmissions();
     }
 
     /** Returns the number of committed repairs. */

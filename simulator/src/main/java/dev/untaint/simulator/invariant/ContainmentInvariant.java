@@ -3,7 +3,6 @@ package dev.untaint.simulator.invariant;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.RequestInfo;
-import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.Containment;
@@ -150,7 +149,7 @@ final class ContainmentInvariant implements Invariant {
                             && periods.stream().anyMatch(period -> isInRange(period, request)));
         }
 
-        /** Returns what the repairs up to {@code epoch} have excluded, with its descendants and resubmissions. */
+        /** Returns what the repairs up to {@code epoch} have excluded, with its descendants. */
         private Set<Long> findHonestIds(int epoch) {
             Set<Long> ids = new HashSet<>();
             for (Closure closure : run.model().getClosures()) {
@@ -160,7 +159,7 @@ final class ContainmentInvariant implements Invariant {
                 }
             }
             run.forEachRecord(StreamRecord.Step.class, (_, step) -> {
-                if (ids.contains(step.request().parentId()) || ids.contains(getOriginalId(step.request()))) {
+                if (ids.contains(step.request().parentId())) {
                     ids.add(step.request().id());
                 }
             });
@@ -172,13 +171,8 @@ final class ContainmentInvariant implements Invariant {
             long oldestMillis =
                     containment.createdMillis() - run.cluster().getOptions().retentionMillis();
             return containment.principal().equals(request.principal())
-                    && Ids.getTimeMillis(getOriginalId(request)) >= containment.fromMillis()
+                    && Ids.getTimeMillis(request.id()) >= containment.fromMillis()
                     && Ids.getTimeMillis(request.id()) >= Math.max(oldestMillis, period.retainedFromMillis());
-        }
-
-        private static long getOriginalId(RequestInfo request) {
-            Rerun rerun = request.rerun();
-            return rerun != null ? rerun.originalId() : request.id();
         }
     }
 }

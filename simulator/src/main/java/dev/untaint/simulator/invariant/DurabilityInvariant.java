@@ -2,7 +2,6 @@ package dev.untaint.simulator.invariant;
 
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.RequestInfo;
-import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.simulator.cluster.DurableState;
@@ -12,7 +11,6 @@ import dev.untaint.simulator.workload.ExecutedStep;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -98,7 +96,6 @@ final class DurabilityInvariant implements Invariant {
                 startCounts.merge(step.request().id(), 1, Integer::sum);
             }
         });
-        Set<Long> withdrawnIds = run.collectWithdrawnIds();
         run.forEachOp(Op.Send.class, (step, send) -> {
             RequestInfo sender = step.request();
             RequestInfo child = new RequestInfo(send.childId(), sender.id(), sender.principal(), sender.traceId());
@@ -106,8 +103,7 @@ final class DurabilityInvariant implements Invariant {
                     || run.model().getClosures().stream()
                             .anyMatch(closure -> closure.selector().matches(child));
             int startCount = Objects.requireNonNullElse(startCounts.remove(child.id()), 0);
-            int expectedCount = step.callPath().equals(Rerun.SENDER_PATH) && withdrawnIds.contains(child.id()) ? 0 : 1;
-            if (startCount > expectedCount || (startCount < expectedCount && !isUndone)) {
+            if (startCount > 1 || (startCount < 1 && !isUndone)) {
                 report.accept("child request " + child.id() + " started " + startCount + " times");
             }
         });

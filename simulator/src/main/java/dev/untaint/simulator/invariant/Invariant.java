@@ -16,8 +16,7 @@ public interface Invariant {
             new AtomicVisibilityInvariant(),
             new EffectInvariant(),
             new SurvivingEmitInvariant(),
-            new ContainmentInvariant(),
-            new ResubmissionInvariant());
+            new ContainmentInvariant());
 
     /** Returns the promise's id, such as {@code P1}. */
     String getPromise();

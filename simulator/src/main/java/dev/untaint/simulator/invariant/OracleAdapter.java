@@ -3,6 +3,7 @@ package dev.untaint.simulator.invariant;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.record.HistoryPageWriter;
+import dev.untaint.core.record.Op;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
@@ -18,14 +19,12 @@ import dev.untaint.simulator.cluster.DurableState;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.ServiceKey;
 import dev.untaint.simulator.workload.ServiceOperation;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Translates a run into the oracle's own types, whose names are qualified where they collide with those of core. */
@@ -33,10 +32,9 @@ final class OracleAdapter {
     private OracleAdapter() {}
 
     static Verdict verify(RunRecord run) {
-        RequestLineage lineage = new RequestLineage(run);
         Oracle oracle = new Oracle(
                 run.model().getClosures().stream()
-                        .map(closure -> convertClosure(closure, lineage))
+                        .map(closure -> convertClosure(closure, run))
                         .toList(),
                 (_, operation, current, argument) -> dev.untaint.oracle.Value.of(
                         ServiceOperation.valueOf(operation).apply(toNumber(current), toNumber(argument))));
@@ -79,20 +77,20 @@ final class OracleAdapter {
         }
     }
 
-    private static dev.untaint.oracle.Repair convertClosure(Closure closure, RequestLineage lineage) {
+    private static dev.untaint.oracle.Repair convertClosure(Closure closure, RunRecord run) {
         long[] marked = closure.batches().stream()
                 .flatMapToLong(batch -> IntStream.range(0, batch.size())
                         .filter(index -> batch.causes()[index] == MemberBatch.MARKED)
                         .mapToLong(index -> batch.ids()[index]))
                 .toArray();
         return new dev.untaint.oracle.Repair(
-                convertSelector(closure, lineage),
+                convertSelector(closure, run),
                 ReferenceModel.streamMembers(closure).toArray(),
                 marked);
     }
 
-    /** The oracle knows no resubmission and no inclusion, so a selector that uses either becomes a set of ids. */
-    private static dev.untaint.oracle.Selector convertSelector(Closure closure, RequestLineage lineage) {
+    /** The oracle knows no inclusion, so a selector with one becomes a set of ids. */
+    private static dev.untaint.oracle.Selector convertSelector(Closure closure, RunRecord run) {
         Selector selector = closure.selector();
         var converted = dev.untaint.oracle.Selector.of(
                 selector.principal(),
@@ -100,34 +98,30 @@ final class OracleAdapter {
                 selector.toMillis(),
                 selector.requestIds(),
                 selector.traceIds());
-        Set<Long> markedIds = new HashSet<>();
-        List<dev.untaint.oracle.Selector> alternatives = new ArrayList<>(List.of(converted));
-        if (selector.include() instanceof Inclusion(long[] requestIds, var traceIds, long toMillis)) {
-            alternatives.add(dev.untaint.oracle.Selector.of(null, 0, toMillis, requestIds, null));
-            alternatives.add(
-                    dev.untaint.oracle.Selector.of(null, selector.defaultFromMillis(), toMillis, null, traceIds));
+        if (!(selector.include() instanceof Inclusion(long[] requestIds, var traceIds, long toMillis))) {
+            return converted;
         }
-        long[] namedIds = selector.listNamedIds();
-        boolean hasSyntheticSender = false;
-        boolean matchesOriginal = false;
-        for (RequestInfo request : lineage.getRequests()) {
-            if (lineage.isSyntheticSender(request.id()) && Arrays.binarySearch(namedIds, request.id()) < 0) {
-                hasSyntheticSender = true;
-                continue;
-            }
-            Predicate<Long> matches = id -> alternatives.stream()
+        List<dev.untaint.oracle.Selector> alternatives = List.of(
+                converted,
+                dev.untaint.oracle.Selector.of(null, 0, toMillis, requestIds, null),
+                dev.untaint.oracle.Selector.of(null, selector.defaultFromMillis(), toMillis, null, traceIds));
+        Set<Long> markedIds = new HashSet<>();
+        Consumer<RequestInfo> markIfMatching = request -> {
+            if (alternatives.stream()
                     .anyMatch(alternative -> alternative.matches(
-                            id, request.principal(), request.traceId().toString()));
-            boolean replacesMatch =
-                    lineage.listReplacedIds(request, closure.epoch()).stream().anyMatch(matches);
-            if (replacesMatch || matches.test(request.id())) {
+                            request.id(), request.principal(), request.traceId().toString()))) {
                 markedIds.add(request.id());
             }
-            matchesOriginal |= replacesMatch;
-        }
-        return matchesOriginal || hasSyntheticSender || selector.include() != null
-                ? dev.untaint.oracle.Selector.ofRequestIds(markedIds)
-                : converted;
+        };
+        run.forEachRecord(StreamRecord.Step.class, (_, step) -> {
+            markIfMatching.accept(step.request());
+            for (Op op : step.ops()) {
+                if (op instanceof Op.Send send) {
+                    markIfMatching.accept(step.request().createChild(send.childId()));
+                }
+            }
+        });
+        return dev.untaint.oracle.Selector.ofRequestIds(markedIds);
     }
 
     private static dev.untaint.oracle.Value convertValue(Value value) {

@@ -59,11 +59,9 @@ final class ResumptionInvariant implements Invariant {
             }
         });
         run.forEachRecord(StreamRecord.RequestInterrupted.class, (_, record) -> report.accept("it has " + record));
-        Set<Long> withdrawnIds = run.collectWithdrawnIds();
         run.forEachOp(Op.Send.class, (step, send) -> {
             RequestInfo child = step.request().createChild(send.childId());
             if (!run.model().isMember(child.id())
-                    && !withdrawnIds.contains(child.id())
                     && run.model().getClosures().stream()
                             .noneMatch(closure -> closure.selector().matches(child))) {
                 new ProgramCheck(steps, child.id(), report)

@@ -1,7 +1,6 @@
 package dev.untaint.simulator.invariant;
 
 import dev.untaint.core.record.Op;
-import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.DurableRecord;
@@ -11,9 +10,7 @@ import dev.untaint.simulator.workload.CallRegistry;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.EffectSink;
 import dev.untaint.simulator.workload.Responder;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BiConsumer;
 
 /**
@@ -45,17 +42,6 @@ public record RunRecord(
                 action.accept(durable, type.cast(durable.record()));
             }
         }
-    }
-
-    /** Returns the resubmitted requests that left the outbox because of a containment. None may have a step. */
-    Set<Long> collectWithdrawnIds() {
-        Set<Long> ids = new HashSet<>();
-        forEachRecord(StreamRecord.SendCompleted.class, (_, completed) -> {
-            if (completed.outcome() == Outcome.PRINCIPAL_CONTAINED) {
-                ids.add(completed.childId());
-            }
-        });
-        return ids;
     }
 
     /** Passes each durable op of {@code type} to {@code action}, with its step. */

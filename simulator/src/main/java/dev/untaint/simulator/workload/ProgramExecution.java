@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Interprets the program of one call, step by step, and records what it observes. */
 final class ProgramExecution implements Execution {
-    private static final String UNUSED_FIELD = "unused";
 
     private final CallRegistry registry;
     private final SimulatedProcess process;
@@ -132,19 +131,13 @@ final class ProgramExecution implements Execution {
             byte[] input = registry.encode(child, List.of());
             step.send(child.target().service(), child.target().key(), child.getHandler(), input, delayMillis);
         } else if (instruction instanceof Instruction.Emit(EffectType type, long delayMillis, String payload)) {
-            if (invocation.request().rerun() != null) {
-                step.get(UNUSED_FIELD); // The emit may be withheld, and the step must still have a record.
-            }
             step.emit(type.name(), payload.getBytes(StandardCharsets.UTF_8), delayMillis);
         } else if (instruction instanceof Instruction.FieldAccess access) {
             Object result;
             try {
                 result = accessField(access, step);
             } catch (StepException error) {
-                // A resubmitted request's write conflict does not depend on any value.
-                if (!String.valueOf(error.getMessage()).contains("was written after the undone request")) {
-                    executed.getAccesses().add(new ExecutedStep.Access(access, ExecutedStep.FAILED));
-                }
+                executed.getAccesses().add(new ExecutedStep.Access(access, ExecutedStep.FAILED));
                 throw error;
             }
             executed.getAccesses().add(new ExecutedStep.Access(access, result));

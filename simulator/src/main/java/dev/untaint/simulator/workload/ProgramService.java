@@ -1,13 +1,11 @@
 package dev.untaint.simulator.workload;
 
 import dev.untaint.core.record.Value;
-import dev.untaint.core.resubmission.ServiceTraits;
 import dev.untaint.core.step.Execution;
 import dev.untaint.core.step.HandlerInfo;
 import dev.untaint.core.step.Invocation;
 import dev.untaint.core.step.ServiceCode;
 import dev.untaint.simulator.environment.SimulatedProcess;
-import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -27,14 +25,6 @@ public record ProgramService(
             return null;
         }
         return new HandlerInfo(name.equals(Program.QUERY_HANDLER), true, isResubmittable.getAsBoolean());
-    }
-
-    @Override
-    public ServiceTraits getTraits() {
-        return new ServiceTraits(
-                isResubmittable.getAsBoolean() ? List.of(Program.COMMAND_HANDLER) : List.of(),
-                List.of(Program.QUERY_HANDLER),
-                List.of(ServiceOperation.KEEP_MAXIMUM.name()));
     }
 
     @Override

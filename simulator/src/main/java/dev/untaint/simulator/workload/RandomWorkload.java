@@ -129,9 +129,6 @@ public final class RandomWorkload {
     private void createRepair(boolean isOptional) {
         boolean isApplied = !isOptional || events.drawBoolean(0.5);
         administrator.createRepair(drawInclusion(drawSelector()), isApplied, repairId -> {
-            if (events.drawBoolean(0.5)) {
-                responder.resubmitWhenDone(repairId, events.drawElement(List.of(20, 500)));
-            }
             if (isOptional && events.drawBoolean(0.2)) {
                 submitLater(new MetadataCommand.Cancel(repairId, Administrator.CANCEL_REASON));
             }

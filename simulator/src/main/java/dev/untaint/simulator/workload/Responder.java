@@ -1,10 +1,8 @@
 package dev.untaint.simulator.workload;
 
-import dev.untaint.core.coordinator.CommandResult;
 import dev.untaint.core.coordinator.ContainmentStatus;
 import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.coordinator.PolicyControl;
-import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.repair.Containment;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.DurableState;
@@ -16,7 +14,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** Contains principals and resubmits repairs, and notes when each containment was reported to be in force. */
+/** Contains principals, and notes when each containment was reported to be in force. */
 public final class Responder {
     private static final long POLL_MICROS = 100_000;
 
@@ -159,38 +157,9 @@ public final class Responder {
                 .max();
     }
 
-    /** Resubmits a repair as soon as it is done, unless it is cancelled or left as a plan. */
-    public void resubmitWhenDone(long repairId, int requestsPerSecond) {
-        pendingCount++;
-        events.schedule(POLL_MICROS, () -> tryResubmit(repairId, requestsPerSecond));
-    }
-
-    private void tryResubmit(long repairId, int requestsPerSecond) {
-        Repair.State state = cluster.getDurableState().getRepairs().stream()
-                .filter(repair -> repair.id() == repairId)
-                .findFirst()
-                .orElseThrow()
-                .state();
-        if (state instanceof Repair.Done) {
-            administrator.submit(new MetadataCommand.Resubmit(repairId, requestsPerSecond, false, true), result -> {
-                pendingCount--;
-                if (result instanceof CommandResult.Conflict) {
-                    resubmitWhenDone(repairId, requestsPerSecond);
-                }
-            });
-            return;
-        }
-        pendingCount--;
-        if (state instanceof Repair.Queued || state instanceof Repair.Committed) {
-            resubmitWhenDone(repairId, requestsPerSecond);
-        }
-    }
-
-    /** Returns whether a containment is not lifted, or a resubmission is not done. */
+    /** Returns whether a containment is not lifted. */
     public boolean hasWork() {
-        return pendingCount > 0
-                || cluster.getDurableState().getResubmissions().stream()
-                        .anyMatch(resubmission -> resubmission.result() == null);
+        return pendingCount > 0;
     }
 
     public List<ContainedPeriod> getPeriods() {

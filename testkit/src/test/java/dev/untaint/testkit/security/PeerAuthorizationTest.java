@@ -28,7 +28,6 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
-import dev.untaint.core.record.RerunOutputs;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.record.Value;
@@ -162,9 +161,6 @@ class PeerAuthorizationTest {
                     null,
                     0,
                     Outcome.OK);
-            peer.sendMessage(new StreamMessage.KeyWritesLookup(1, 0, 0, List.of("private")));
-            assertThat(peer.receiveMessage(StreamMessage.KeyWritesResult.class).writesByKey())
-                    .containsExactly(List.of());
 
             peer.sendMessage(createAppend(opened, RandomValues.encodeRecords(step), 1));
             peer.receiveMessage(StreamMessage.AppendAck.class);
@@ -329,8 +325,7 @@ class PeerAuthorizationTest {
 
     private static CallMessage.Reply createReply(long callId, String result) {
         byte[] body = ("{\"results\": [\"" + result + "\"]}").getBytes(UTF_8);
-        return new CallMessage.Reply(
-                callId, Outcome.OK, body, 0, false, true, 0, 0, false, false, false, RerunOutputs.NONE, 0);
+        return new CallMessage.Reply(callId, Outcome.OK, body, 0, false, true, 0, 0, false, false, false, 0);
     }
 
     private static Append createAppend(StreamMessage.StreamOpened opened, byte[] records, int recordCount) {

@@ -40,7 +40,9 @@ final class TestPeer implements AutoCloseable {
         String service = cluster.getNode(senderName) instanceof ServiceProcessConfig process
                 ? ", service " + process.service()
                 : "";
-        byte[] identity = (cluster.describeIdentity() + service).getBytes(StandardCharsets.UTF_8);
+        NodeConfig sender = cluster.getNode(senderName);
+        byte[] identity = (cluster.describeIdentity() + service + "\n" + sender.host() + ":" + sender.port())
+                .getBytes(StandardCharsets.UTF_8);
         try {
             writeFrame(
                     HANDSHAKE,

@@ -68,8 +68,6 @@ function renderProgress(repair, path) {
       ? createNotice(
           "success",
           "The repair is done. Next, ",
-          createLink("resubmit legitimate requests", `${path}/resubmit`),
-          ", ",
           createLink("sign off the worklist", `${path}/worklist`),
           " and ",
           createLink("lift the containment", "/contain"),

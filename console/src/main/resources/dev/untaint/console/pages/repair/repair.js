@@ -17,7 +17,6 @@ import {
   renderRequestsTab,
   renderViolationsTab,
 } from "./lists.js";
-import { renderResubmitTab } from "./resubmit.js";
 import { renderSummaryTab } from "./summary.js";
 import { renderWorklistTab } from "./worklist.js";
 
@@ -31,7 +30,6 @@ const TABS = [
   { name: "exposed", label: "Exposed queries", render: renderExposedTab },
   { name: "explain", label: "Explain", render: renderExplainTab },
   { name: "apply", label: "Apply", render: renderApplyTab },
-  { name: "resubmit", label: "Resubmit", render: renderResubmitTab, needsDone: true },
   { name: "worklist", label: "Worklist", render: renderWorklistTab, needsDone: true },
   { name: "export", label: "Export", render: renderExportTab },
 ];

@@ -110,12 +110,12 @@ public final class WrittenFields {
 
         @Override
         public void visit(long offset, ShardInfo shard, RecordView step) {
-            if (!writesField(step)) {
+            long serviceHash = context.getServiceHash(shard.id());
+            if (!writesField(serviceHash, step)) {
                 return;
             }
-            long serviceHash = context.getServiceHash(shard.id());
             long keyTerm = Terms.ofKey(serviceHash, step.getKey());
-            buffers.get(Partitions.getIndex(keyTerm)).addStep(offset, serviceHash, keyTerm, step);
+            buffers.get(Partitions.getIndex(keyTerm)).addStep(offset, serviceHash, keyTerm, step, context.pinnedFields);
             writtenShardIds.set(shard.id());
             opCount += step.getOpCount();
             if (opCount >= MAX_BUFFERED_OPS) {
@@ -135,9 +135,9 @@ public final class WrittenFields {
             }
         }
 
-        private static boolean writesField(RecordView step) {
+        private boolean writesField(long serviceHash, RecordView step) {
             for (OpCursor op = step.rewindOps(); op.next(); ) {
-                if (op.getKind().hasField() && !op.getKind().isRead()) {
+                if (context.pinnedFields.isRemovableWrite(serviceHash, op)) {
                     return true;
                 }
             }

@@ -12,7 +12,6 @@ import dev.untaint.core.step.StepParameters;
 import dev.untaint.core.step.StepResult;
 import dev.untaint.core.step.StepSink;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +30,6 @@ final class ActiveStep implements StepSink {
     private final CallComponents parts;
     private final SessionScope session;
     private final ShardContext context;
-    private final @Nullable RerunGuard guard;
     private final long timeMillis;
     private final @Nullable EmitPairing pairing;
 
@@ -45,12 +43,11 @@ final class ActiveStep implements StepSink {
         this.key = key;
         startMillis = nowMillis;
         idFloorMillis = call.queryHandler ? Long.MAX_VALUE : context.ids.getFloorMillis();
-        guard = call.guard;
         // A step that has waited for confirmations before its first op is still one step to its handler.
         timeMillis = call.transcript.observedTimeMillis != 0
                 ? call.transcript.observedTimeMillis
                 : context.clusterClock.getMillis(nowMillis);
-        pairing = guard != null || (call.keyedRun != null && call.keyedRun.followsAbortedRun())
+        pairing = call.keyedRun != null && call.keyedRun.followsAbortedRun()
                 ? new EmitPairing(context, call, timeMillis)
                 : null;
         executor = new StepExecutor(
@@ -80,22 +77,14 @@ final class ActiveStep implements StepSink {
         return pairing == null ? List.of() : pairing.getDeferredEmits();
     }
 
-    /** Only once, after the step is closed. A step that failed withheld nothing but a conflicting write. */
-    List<StreamRecord.Withheld> takeWithheld(boolean failed) {
-        if (pairing == null) {
-            return List.of();
-        }
-        List<StreamRecord.Withheld> records = new ArrayList<>(failed ? List.of() : pairing.getRecords());
-        if (guard != null) {
-            records.addAll(guard.takeRecords(failed, executor.getOps()));
-        }
-        return records;
+    /** Only after the step is closed. A step that failed withheld nothing. */
+    List<StreamRecord.Withheld> getWithheld(boolean failed) {
+        return pairing == null || failed ? List.of() : pairing.getRecords();
     }
 
     /** Returns whether the step writes, sends or emits, or may have had that withheld. */
     boolean hasOutputs() {
-        return !getPairedEmits().isEmpty()
-                || (guard == null ? executor.hasOutputs() : !executor.getOps().isEmpty());
+        return !getPairedEmits().isEmpty() || executor.hasOutputs();
     }
 
     @Override
@@ -107,13 +96,6 @@ final class ActiveStep implements StepSink {
     @Override
     public void checkSend(String service, String childKey, String handler, byte[] input) {
         OutgoingCalls.findOwner(context, service, childKey, handler, input);
-    }
-
-    @Override
-    public void checkWrite(Op.Write write) {
-        if (guard != null) {
-            guard.checkWrite(write);
-        }
     }
 
     @Override

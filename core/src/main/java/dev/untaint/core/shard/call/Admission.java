@@ -192,16 +192,8 @@ public final class Admission {
         }
     }
 
-    /**
-     * A resubmitted request that has started finishes like a client's, since its resubmission waits for it. One that
-     * may have lost steps only records its failure, and does not run its handler.
-     */
     private boolean isHeldChild(Call call) {
-        return call.childDueMillis != 0
-                && call.stepCount == 0
-                && !(call.request.isResubmitted() && call.attempt != null && call.attempt.repeated)
-                && !parts.resumption.mayHaveLostSteps(call)
-                && parts.effects.holds.holdsChild(call.request);
+        return call.childDueMillis != 0 && call.stepCount == 0 && parts.effects.holds.holdsChild(call.request);
     }
 
     /** A client's request may have arrived before its process knew the layout. */
@@ -271,9 +263,7 @@ public final class Admission {
             contention.addLastWaiter(key, call);
         } else if (reservation != null && reservation.excludesCall(call)) {
             reservation.addWaiter(call);
-        } else if (!parts.repair.compensate(key)
-                || !RerunGuard.prepareStep(parts, call)
-                || !assignId(call, nowMillis)) {
+        } else if (!parts.repair.compensate(key) || !assignId(call, nowMillis)) {
             parked.add(call);
         } else {
             key.locked = true;

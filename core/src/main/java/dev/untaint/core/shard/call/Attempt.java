@@ -3,7 +3,6 @@ package dev.untaint.core.shard.call;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.record.CallOwner;
 import dev.untaint.core.record.Ids;
-import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.step.CallOutput;
@@ -27,8 +26,6 @@ final class Attempt {
     @Nullable RequestInfo ownRequest;
     /** The first run of a client's command that a cutover has aborted, or {@link Ids#NONE}. */
     long abortedRunId;
-    /** The sends and emits that a resubmitted call has run again. */
-    List<Op> repeatedOutputs = List.of();
     /** The call ends without its handler. */
     boolean stopped;
 

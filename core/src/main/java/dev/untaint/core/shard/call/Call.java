@@ -4,8 +4,6 @@ import dev.untaint.core.record.CallOwner;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.RequestInfo;
-import dev.untaint.core.record.Rerun;
-import dev.untaint.core.record.RerunOutputs;
 import dev.untaint.core.record.StepDetails;
 import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.step.CallOutput;
@@ -89,11 +87,6 @@ public final class Call {
     boolean executionEnded;
 
     @Nullable ActiveStep step;
-
-    /** Present from the first step of a command handler in a resubmitted request. */
-    @Nullable RerunGuard guard;
-
-    RerunOutputs rerunOutputs = RerunOutputs.NONE;
 
     int stepCount;
     List<CallOutput> callOutputs = List.of();
@@ -201,14 +194,6 @@ public final class Call {
     /** Returns false only if the subtree's steps so far, and all its running callees, write, send and emit nothing. */
     boolean mayHaveOutputs() {
         return outputSourceCount > 0;
-    }
-
-    /** Does nothing unless the request has a rerun. */
-    void addRerunOutputs(RerunOutputs outputs) {
-        Rerun rerun = request.rerun();
-        if (rerun != null) {
-            rerunOutputs = rerunOutputs.merge(outputs, rerun);
-        }
     }
 
     /** Returns whether the call is a client's attempt that has yet to take over, or to rule out, an earlier one. */

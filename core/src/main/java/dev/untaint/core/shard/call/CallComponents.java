@@ -26,7 +26,6 @@ public final class CallComponents {
     public final HoldStatistics holds;
     public final KeyHandover handover;
     public final PolicyFollower policy;
-    public final RequestEndReporter endReporter;
     public final Resumption resumption;
 
     final SessionScope session;
@@ -82,11 +81,9 @@ public final class CallComponents {
         holds = new HoldStatistics(this);
         handover = new KeyHandover(this);
         policy = new PolicyFollower(this);
-        endReporter = new RequestEndReporter(this);
     }
 
     public void restore(RecoveredState state) {
-        policy.resubmitter.restore(state);
         recorder.codeVersions.restore(state);
         cleaner.restore(state);
         crashGuard.start();

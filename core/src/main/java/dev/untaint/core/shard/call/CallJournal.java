@@ -39,7 +39,6 @@ final class CallJournal {
     private final LinkedHashMap<CallId, Entry> unstored = new LinkedHashMap<>();
 
     private final Map<KeyDigest, Long> unstoredRequestIds = new HashMap<>();
-    private @Nullable OpenRequests openRequests;
 
     CallJournal(SessionScope session, ShardContext context) {
         this.session = session;
@@ -52,22 +51,6 @@ final class CallJournal {
         if (point.owner() instanceof CallOwner.Client client) {
             unstoredRequestIds.put(new KeyDigest(client), step.request().id());
         }
-        if (openRequests != null && step.callPath().isEmpty()) {
-            openRequests.onRootStep(step.request().id(), step.details().callOutcome() != null);
-        }
-    }
-
-    /** Starts to track the open requests, unless it does already. Only a containment needs them. */
-    OpenRequests trackRequests() {
-        if (openRequests == null) {
-            openRequests = new OpenRequests(session, context, this);
-            openRequests.loadIds(unstored.keySet());
-        }
-        return openRequests;
-    }
-
-    void stopTrackingRequests() {
-        openRequests = null;
     }
 
     void removeStoredEntries() {

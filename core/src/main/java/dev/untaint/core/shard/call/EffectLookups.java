@@ -32,7 +32,7 @@ public final class EffectLookups {
     private final SessionScope session;
     private final ShardContext context;
 
-    /** The last step with paired emits of each run or resubmitted request, in position order, until it is stored. */
+    /** The last step with paired emits of each run, in position order, until it is stored. */
     private final SequencedMap<Long, Long> positionsByRun = new LinkedHashMap<>();
 
     /** Has the runs with a scan in progress. */
@@ -55,8 +55,6 @@ public final class EffectLookups {
     boolean canPairEmits(Call call, Attempt attempt) {
         if (call.queryHandler) {
             return true;
-        } else if (call.request.rerun() != null && !hasStoredPairings(call.request.id())) {
-            return false;
         }
         // The first step of a new run has no request id yet.
         KeyedRun run = call.keyedRun == null ? new KeyedRun(attempt.abortedRunId, Ids.NONE) : call.keyedRun;

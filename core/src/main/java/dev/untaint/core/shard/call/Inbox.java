@@ -2,7 +2,6 @@ package dev.untaint.core.shard.call;
 
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.CallMessage.WaitCause;
-import dev.untaint.core.message.MessagePolicy;
 import dev.untaint.core.record.CallOwner;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
@@ -96,7 +95,7 @@ public final class Inbox {
             reportRunning(call);
             return;
         }
-        if (!session.isRecovered() || session.isDraining() || isWithdrawn(delivery.request())) {
+        if (!session.isRecovered() || session.isDraining()) {
             return;
         }
         long watermarkMillis = markers.updateWatermark(delivery);
@@ -138,15 +137,13 @@ public final class Inbox {
 
     private void startChild(CallMessage.Deliver delivery, boolean repeated) {
         session.clock.observeTimestamp(delivery.timestamp());
+        RequestInfo request = delivery.request();
+        if (request.rerun() != null
+                && request.rerun().isRestoredTimer(delivery.dueMillis() - Ids.getTimeMillis(request.id()))) {
+            request = new RequestInfo(request.id(), request.parentId(), request.principal(), request.traceId());
+        }
         Call call = new Call(
-                origin,
-                delivery.request(),
-                delivery.epoch(),
-                "",
-                delivery.key(),
-                delivery.handler(),
-                delivery.input(),
-                false);
+                origin, request, delivery.epoch(), "", delivery.key(), delivery.handler(), delivery.input(), false);
         call.childDueMillis = delivery.dueMillis();
         call.keyedRun = delivery.keyedRun();
         call.attempt = new Attempt(new CallOwner.Sender());
@@ -183,30 +180,12 @@ public final class Inbox {
                     logChildState(call, "failed with " + outcome, output.getMessage());
                 }
                 reportEnd(childId, output, call.saturated || parts.outbox.isSaturated() || parts.effects.isSaturated());
-            } else if (output.outcome() == Outcome.PRINCIPAL_CONTAINED && canWithdraw(call)) {
-                parts.outbox.onChildEnded(new CallMessage.ChildEnded(childId, output.outcome(), false, ""));
             } else if (output.outcome() == Outcome.PRINCIPAL_CONTAINED) {
                 reportWait(childId, WaitCause.CONTAINED, output.getMessage(), getEarliestStartMillis(call));
             } else {
                 deferChild(call, output.getMessage());
             }
         });
-    }
-
-    /**
-     * A resubmitted request that waited for a lift would stall its resubmission. One without a marker has no step, and
-     * this shard is also its sender, so it can leave the outbox with the certainty that it never runs.
-     */
-    private boolean canWithdraw(Call call) {
-        return !Objects.requireNonNull(call.attempt).repeated
-                && parts.policy.resubmitter.precedesContainment(call.request);
-    }
-
-    /** A withdrawn request has no marker to reject a delivery that was already queued. */
-    private boolean isWithdrawn(RequestInfo request) {
-        return request.isResubmitted()
-                && Ids.getShardId(request.id()) == context.info.id()
-                && parts.outbox.findReceiver(request.id()) == MessagePolicy.NO_RESPONDER;
     }
 
     private void removeRunningChild(Call call) {

@@ -133,7 +133,6 @@ public final class IncomingCalls {
                 call.saturated || (!call.queryHandler && session.findSaturation() != null),
                 call.mayHaveOutputs(),
                 call.mayHaveOrphans,
-                call.rerunOutputs,
                 call.query ? Timestamps.NONE : session.clock.getTimestamp());
     }
 

@@ -298,9 +298,7 @@ public final class OutgoingCalls {
         caller.callCount += reply.callCount();
         caller.outputSourceCount -= command && !reply.mayHaveOutputs() ? 1 : 0;
         caller.mayHaveOrphans |= reply.mayHaveOrphans();
-        if (reply.outcome() == Outcome.OK) {
-            caller.addRerunOutputs(reply.rerunOutputs());
-        }
+        if (reply.outcome() == Outcome.OK) {}
         caller.underRepair |= reply.underRepair();
         caller.saturated |= reply.saturated();
         caller.pausedMillis = Math.max(caller.pausedMillis, join.pausedMillisBefore + reply.pausedMillis());

@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PolicyFollower {
 
-    public final Resubmitter resubmitter;
-    final WriteGuards writeGuards;
-
     private final CallComponents parts;
     private final SessionScope session;
     private final ShardContext context;
@@ -34,8 +31,6 @@ public final class PolicyFollower {
         session = parts.session;
         context = parts.context;
         effectHolds = parts.effects.holds;
-        resubmitter = new Resubmitter(parts);
-        writeGuards = new WriteGuards(parts);
     }
 
     public Policy getPolicy() {
@@ -54,9 +49,6 @@ public final class PolicyFollower {
     public void onPolicy(Policy next) {
         if (next.version() > policy.version()) {
             policy = next;
-            if (next.containments().isEmpty()) {
-                parts.journal.stopTrackingRequests();
-            }
             discardVerdicts();
         }
     }
@@ -88,14 +80,23 @@ public final class PolicyFollower {
     public void onMessage(StreamMessage.PolicyReply message) {
         switch (message) {
             case StreamMessage.HoldVerdict verdict -> effectHolds.onVerdict(verdict);
-            case StreamMessage.SenderResult result -> parts.endReporter.onResult(result);
-            case StreamMessage.CandidatePage page -> resubmitter.onPage(page);
-            case StreamMessage.KeyWritesResult result -> writeGuards.onResult(result);
+            case StreamMessage.ListRunning query -> sendRunningRequests(query);
         }
     }
 
+    private void sendRunningRequests(StreamMessage.ListRunning query) {
+        long[] requestIds = parts.runner.getCalls().stream()
+                .filter(call -> !call.query)
+                .mapToLong(call -> call.request.id())
+                .distinct()
+                .toArray();
+        var response =
+                new StreamMessage.RunningRequests(query.clearance(), session.stream.getWriterEpoch(), requestIds);
+        // An aborted call does not wait for its records.
+        session.stream.awaitDurable(session.stream.getLastPosition(), () -> context.group.send(response));
+    }
+
     public void onTick(long nowMillis) {
-        writeGuards.onTick(nowMillis);
         if (worklistPosition < 0 && session.isRecovered()) {
             worklistPosition = session.stream.getDurablePosition();
         }
@@ -110,7 +111,6 @@ public final class PolicyFollower {
                 heldCountKnown = true;
                 effectHolds.onTick(nowMillis);
             }
-            resubmitter.onTick(nowMillis);
         }
         if (reportedStatus != null && !createStatus().equals(reportedStatus)) {
             parts.repair.scheduleStatus();
@@ -134,8 +134,7 @@ public final class PolicyFollower {
                                         + (policy.containments().isEmpty()
                                                 ? 0
                                                 : parts.deferredEffects.countOverdueEmits()),
-                                parts.outbox.getWaitingCount(CallMessage.WaitCause.CONTAINED),
-                                effectHolds.getBlockingRequestId())
+                                parts.outbox.getWaitingCount(CallMessage.WaitCause.CONTAINED))
                         : null,
                 worklistPosition);
     }

@@ -18,7 +18,6 @@ import dev.untaint.core.step.StepParameters;
 import dev.untaint.core.step.StepResult;
 import dev.untaint.core.step.StepSink;
 import dev.untaint.core.store.JournalLayout;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -35,7 +34,6 @@ final class Reexecution {
     private final Call call;
     private final Attempt attempt;
     private final int recordCount;
-    private final List<Op> outputs = new ArrayList<>();
 
     private int recordIndex;
 
@@ -78,17 +76,7 @@ final class Reexecution {
         }
 
         @Override
-        public void checkSend(String service, String key, String handler, byte[] input) {
-            if (call.request.rerun() != null) {
-                outputs.add(new Op.Send(Ids.NONE, service, key, handler, input, 0));
-            }
-        }
-
-        @Override
         public long withholdEmit(Op.Emit emit) {
-            if (call.request.rerun() != null) {
-                outputs.add(emit);
-            }
             return recorded.isWithheld(emit) ? emit.effectId() : Ids.NONE;
         }
 
@@ -110,12 +98,11 @@ final class Reexecution {
         call.enterState(Call.State.RUNNING);
         call.stepCount = recordCount;
         call.transcript.recordCount = recordCount;
-        attempt.repeatedOutputs = outputs;
         StreamRecord.Step last = readRecord(recordCount - 1);
         if (last != null) {
             call.transcript.stepIndex = last.details().stepIndex();
-            if (parts.resumption.mayHaveLostSteps(call)) {
-                stop(Resumption.LOST_STEPS_REASON);
+            if (call.request.rerun() != null) {
+                stop(Resumption.OLD_RESUBMISSION_REASON);
                 return;
             }
             StreamRecord.Step first = readRecord(0);

@@ -6,7 +6,6 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RecordedOutput;
-import dev.untaint.core.record.RerunOutputs;
 import dev.untaint.core.shard.stream.Counter;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
@@ -30,7 +29,8 @@ import org.slf4j.LoggerFactory;
  * lease, a split, a containment and a repair apply to it as to any step. Owner thread only.
  */
 public final class Resumption {
-    static final String LOST_STEPS_REASON = "may have run further steps before an accepted loss";
+    static final String OLD_RESUBMISSION_REASON =
+            "belongs to a resubmission that release 0.2.0 or an earlier one has not finished";
 
     private static final Logger LOG = LoggerFactory.getLogger(Resumption.class);
 
@@ -114,9 +114,9 @@ public final class Resumption {
                     Outcome.OUTCOME_UNKNOWN,
                     "it has started, and has no record to resume from."
                             + " If an earlier attempt has stopped it, that process has logged why");
-        } else if (mayHaveLostSteps(call)) {
+        } else if (call.request.rerun() != null) {
             attempt.stopped = true;
-            call.execution = new StoppedExecution(Outcome.OUTCOME_UNKNOWN, "it " + LOST_STEPS_REASON);
+            call.execution = new StoppedExecution(Outcome.OUTCOME_UNKNOWN, "it " + OLD_RESUBMISSION_REASON);
         } else if (error != null && call.isInChildRequest()) {
             parts.runner.abort(call, Outcome.UNAVAILABLE, error);
         } else if (error != null) {
@@ -124,16 +124,6 @@ public final class Resumption {
             call.execution = new StoppedExecution(Outcome.INVALID_REQUEST, error);
         }
         return !call.hasEnded();
-    }
-
-    /**
-     * Returns whether {@code call} is the root of a resubmitted request that was sent before an accepted loss. Its
-     * callees in other log groups may have run and deleted their journal entries, so its calls must not be repeated.
-     */
-    boolean mayHaveLostSteps(Call call) {
-        return call.isRoot()
-                && call.request.isResubmitted()
-                && Ids.getTimeMillis(call.request.id()) <= context.lossMillis;
     }
 
     private boolean adoptEntry(Call call, Attempt attempt, CallJournal.Entry entry) {
@@ -186,14 +176,6 @@ public final class Resumption {
         call.mayHaveOrphans = stored.callCount() > 0;
         call.outputSourceCount = stored.mayHaveOutputs() ? 1 : 0;
         call.readPosition = entry.position();
-        if (call.request.rerun() != null && stored.mayHaveOutputs()) {
-            try {
-                call.addRerunOutputs(RerunOutputs.createPaired(RerunGuard.readPartnerIds(context, call)));
-            } catch (RuntimeException error) {
-                parts.runner.abortOnStoreError(call, error);
-                return;
-            }
-        }
         String error = call.findHandlerError(context);
         if (stored.output() instanceof RecordedOutput(Outcome outcome, byte[] body)) {
             context.count(Counter.CALLS_DEDUPLICATED);

@@ -65,11 +65,9 @@ final class StepRecorder {
             boolean failed = output != null && output.outcome() != Outcome.OK;
             commitCommandStep(step, failed ? step.executor.getObservations() : ops, result, output);
             call.transcript.observedTimeMillis = 0;
-            for (StreamRecord.Withheld record : step.takeWithheld(failed)) {
+            for (StreamRecord.Withheld record : step.getWithheld(failed)) {
                 call.writePosition = parts.policy.appendWithheld(record);
-                if (call.guard == null) {
-                    context.count(Counter.EFFECTS_NOT_REPEATED);
-                }
+                context.count(Counter.EFFECTS_NOT_REPEATED);
             }
             if (!failed && !step.getDeferredEmits().isEmpty()) {
                 recordDeferredEmits(call, step.getDeferredEmits());
@@ -140,7 +138,7 @@ final class StepRecorder {
         StepDetails details = detailed ? createDetails(step, ops, digest, output) : StepDetails.NONE;
         codeVersions.recordIfChanged();
         var record = new StreamRecord.Step(
-                call.guard == null ? call.request : call.guard.createRecordedRequest(ops, details.pairedEmits()),
+                call.request,
                 call.path,
                 call.key,
                 call.handler,
@@ -153,7 +151,6 @@ final class StepRecorder {
                 detailed ? session.clock.createTimestamp(step.getTimeMillis()) : Timestamps.NONE,
                 details);
         long position = session.stream.append(record);
-        parts.policy.writeGuards.onStep(record, position);
         if (awaited) {
             call.readPosition = position;
         }
@@ -175,9 +172,6 @@ final class StepRecorder {
     }
 
     private void onEmitsPaired(Call call, long position) {
-        if (call.guard != null) {
-            parts.effectLookups.onEmitsPaired(call.request.id(), position);
-        }
         if (call.keyedRun != null && call.keyedRun.followsAbortedRun()) {
             parts.effectLookups.onEmitsPaired(call.keyedRun.requestId(), position);
         }
@@ -329,7 +323,7 @@ final class StepRecorder {
         }
     }
 
-    /** A resubmission skips a request whose outcome is not recorded. */
+    /** A replay cannot rerun a request whose outcome is not recorded. */
     private boolean isResubmittableClientRequest(Call call) {
         HandlerInfo handler = context.code.findHandler(call.handler);
         return call.request.parentId() == Ids.NONE && handler != null && handler.resubmittable();

@@ -91,7 +91,7 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         this.host = host;
         this.session = session;
         this.context = context;
-        holds = new EffectHolds(session, context, host, this);
+        holds = new EffectHolds(context, host, this);
         queues = new DueQueueGroup<>(session, context, this);
         waiting = new WaitingEffects(queues);
         unchecked = queues.createQueue();

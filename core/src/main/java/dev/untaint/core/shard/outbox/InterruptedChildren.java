@@ -10,6 +10,8 @@ import dev.untaint.core.message.InspectionMessage.WaitingChild;
 import dev.untaint.core.record.ChildSummary;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.InterruptedRequest;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
@@ -58,6 +60,18 @@ public final class InterruptedChildren {
         session.stream.appendAttached(new StreamRecord.RequestInterrupted(
                 request, reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH))));
         count++;
+    }
+
+    /** As {@link #add}, for a child request. */
+    void addChild(RequestInfo child, Op.Send send, String reason) {
+        ChildSummary summary = ChildSummary.create(child, send);
+        if (child.rerun() == null) {
+            add(summary, reason);
+        } else {
+            session.stream.appendAttached(
+                    new StreamRecord.RequestStopped(new InterruptedRequest(summary, reason, send.input())));
+            count++;
+        }
     }
 
     /** Stops counting the commands whose keys have another owner now. */

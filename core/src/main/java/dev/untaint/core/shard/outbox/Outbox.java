@@ -6,10 +6,8 @@ import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.CallMessage.WaitCause;
 import dev.untaint.core.message.MessagePolicy;
 import dev.untaint.core.message.StreamMessage;
-import dev.untaint.core.record.ChildSummary;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
-import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.shard.stream.Counter;
 import dev.untaint.core.shard.stream.RecoveredState;
@@ -48,15 +46,6 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
 
     /** How long a receiver's report of saturation throttles this shard's ingress. */
     private static final long SATURATION_MILLIS = 100;
-
-    /**
-     * A restored child that follows at least this total delay is listed as interrupted if it fails, because its
-     * resubmission's lists may have expired. A shard does not know the retention.
-     */
-    private static final long MIN_LISTED_DELAY_MILLIS = 30_000;
-
-    private static final String LATE_FAILURE_REASON =
-            "this delayed child of a resubmitted request has failed; check whether a retry has replaced it";
 
     public final InterruptedChildren interruptedChildren;
 
@@ -358,22 +347,10 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
         }
         long position = session.stream.append(new StreamRecord.SendCompleted(entry.id, outcome));
         if (outcome.isInterruption() || (outcome == Outcome.REQUEST_UNDONE && !interruptionReason.isEmpty())) {
-            interruptedChildren.add(ChildSummary.create(entry.child, entry.send), interruptionReason);
-        } else if (isLateRerunFailure(entry.child.rerun(), outcome)) {
-            interruptedChildren.add(ChildSummary.create(entry.child, entry.send), LATE_FAILURE_REASON);
-        }
-        if (entry.child.rerun() != null) {
-            host.onRerunEnded(entry.child, entry.send, outcome);
+            interruptedChildren.addChild(entry.child, entry.send, interruptionReason);
         }
         session.stream.runWhenDurable(position, () -> getRoute(entry).unsettled.remove(entry));
         deliverDueEntries(getRoute(entry));
-    }
-
-    private static boolean isLateRerunFailure(@Nullable Rerun rerun, Outcome outcome) {
-        return rerun != null
-                && outcome != Outcome.OK
-                && outcome != Outcome.REQUEST_UNDONE
-                && rerun.getScheduledMillis() - rerun.originalMillis() >= MIN_LISTED_DELAY_MILLIS;
     }
 
     private void setWaiting(PendingSend entry, CallMessage.@Nullable ChildWaiting waiting) {

@@ -1,12 +1,8 @@
 package dev.untaint.core.shard.outbox;
 
 import dev.untaint.core.message.StreamMessage;
-import dev.untaint.core.record.Op;
-import dev.untaint.core.record.Outcome;
-import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.repair.Policy;
 import dev.untaint.core.store.StoredEffect;
-import it.unimi.dsi.fastutil.longs.LongSet;
 
 /** What the outboxes need to know of the shard's calls and repairs. */
 public interface OutboxHost {
@@ -39,9 +35,6 @@ public interface OutboxHost {
 
     Policy getPolicy();
 
-    /** Returns the requests that have a call on this shard. */
-    LongSet collectRunningRequestIds();
-
     /** Returns whether a split holds the effects of {@code key}. */
     boolean isKeyDraining(String key);
 
@@ -50,7 +43,4 @@ public interface OutboxHost {
 
     /** Returns a time before which no child request that is yet to enter the outbox has its id. */
     long getIdFloorMillis();
-
-    /** Follows the record that takes a resubmitted request, or a descendant of one, out of the outbox. */
-    void onRerunEnded(RequestInfo request, Op.Send send, Outcome outcome);
 }

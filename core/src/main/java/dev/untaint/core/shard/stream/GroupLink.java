@@ -21,12 +21,8 @@ public final class GroupLink {
     }
 
     public void sendToAll(StreamMessage.FromShard message) {
-        sendToReplicas(group, message);
-    }
-
-    public void sendToReplicas(int receiverGroup, StreamMessage.FromShard message) {
         for (int replica = 0; replica < NodeIds.REPLICA_COUNT; replica++) {
-            network.send(NodeIds.ofLogNode(receiverGroup, replica), message);
+            network.send(NodeIds.ofLogNode(group, replica), message);
         }
     }
 

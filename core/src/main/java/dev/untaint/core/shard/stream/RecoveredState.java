@@ -3,7 +3,6 @@ package dev.untaint.core.shard.stream;
 import dev.untaint.core.store.Mutation;
 import dev.untaint.core.store.Store;
 import dev.untaint.core.store.StoreLayout;
-import dev.untaint.core.store.StoredSend;
 import dev.untaint.core.store.Table;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -15,14 +14,11 @@ import java.util.function.Function;
 
 /**
  * The small tables of a store. The owners of the others read them with a {@link TableScan}.
- *
- * @param sends only the resubmitted requests
  */
 public record RecoveredState(
         int epoch,
         int finishedEpoch,
         long changedFields,
-        Map<Long, StoredSend> sends,
         Map<Long, Long> watermarks,
         long timestampLimitMillis,
         long attemptWatermark,
@@ -37,23 +33,10 @@ public record RecoveredState(
                 repair.getOrDefault(StoreLayout.REPAIR_EPOCH, 0L).intValue(),
                 repair.getOrDefault(StoreLayout.REPAIR_FINISHED_EPOCH, 0L).intValue(),
                 repair.getOrDefault(StoreLayout.REPAIR_CHANGED_FIELDS, 0L),
-                readResubmittedSends(store),
                 readTable(store, Table.WATERMARK, StoreLayout.NUMBER_CODEC::decode),
                 clock.getOrDefault(StoreLayout.CLOCK_LIMIT_MILLIS, 0L),
                 clock.getOrDefault(StoreLayout.CLOCK_ATTEMPT_WATERMARK, 0L),
                 readTable(store, Table.CODE_VERSION, value -> new String(value, StandardCharsets.UTF_8)));
-    }
-
-    private static Map<Long, StoredSend> readResubmittedSends(Store store) {
-        Map<Long, StoredSend> sends = new LinkedHashMap<>();
-        store.scan(Table.SEND.getPrefix(), (key, value) -> {
-            StoredSend stored = StoredSend.CODEC.decode(value);
-            if (stored.getChild().isResubmitted()) {
-                sends.put(Table.parseId(key), stored);
-            }
-            return true;
-        });
-        return sends;
     }
 
     private static <T> Map<Long, T> readTable(Store store, Table table, Function<byte[], T> decoder) {

@@ -35,7 +35,7 @@ public final class Candidates {
     }
 
     /** Removes all candidates, and returns them in order of id. */
-    List<MemberBatch> drainBatches() {
+    public List<MemberBatch> drainBatches() {
         LongArrays.radixSort(ids.elements(), causes.elements(), 0, size());
         List<MemberBatch> batches = new ArrayList<>();
         for (int from = 0; from < size(); from += MemberBatch.MAX_SIZE) {

@@ -32,6 +32,8 @@ public final class RetentionCheck {
 
     private final Candidates foundStartTimes = new Candidates();
 
+    private long oldestId = Long.MAX_VALUE;
+
     public RetentionCheck(TraceJob job) {
         coveredFromMillis = job.coveredFromMillis();
         Selector selector = job.selector();
@@ -44,6 +46,7 @@ public final class RetentionCheck {
     }
 
     public void addRequests(long[] sortedIds) {
+        oldestId = sortedIds.length == 0 ? oldestId : Math.min(oldestId, sortedIds[0]);
         for (int index = 0;
                 index < sortedIds.length && Ids.getTimeMillis(sortedIds[index]) < coveredFromMillis;
                 index++) {
@@ -88,6 +91,11 @@ public final class RetentionCheck {
     /** Returns the oldest request that is not known to be covered, or {@link Ids#NONE}. */
     long findUncoveredId() {
         return uncoveredIds.isEmpty() ? Ids.NONE : uncoveredIds.firstLong();
+    }
+
+    /** Returns the least id of a member or a named request, or {@link Long#MAX_VALUE}. */
+    long getOldestId() {
+        return oldestId;
     }
 
     public long getAllocatedBytes() {

@@ -19,6 +19,7 @@ public final class TraceContext implements RemovalLookup {
     public final Topology topology;
     public final EarlierClosures earlierClosures;
     public final Members members;
+    public final PinnedFields pinnedFields;
     public final PageAllocator allocator;
     /** Lookups end here. The records from here to the input's endOffset are the tail, which has not been scanned. */
     public long endOffset;
@@ -35,6 +36,7 @@ public final class TraceContext implements RemovalLookup {
         allocator = new PageAllocator(budget.createSpillFile());
         members = new Members(allocator, new BatchSpiller(budget));
         this.job = job;
+        pinnedFields = new PinnedFields(job.pins());
         this.history = history;
         this.topology = topology;
         earlierClosures = new EarlierClosures(job.earlierClosures(), allocator, job.scope() != null);

@@ -3,6 +3,7 @@ package dev.untaint.core.trace.closure;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.ContainmentScope;
+import dev.untaint.core.repair.Pin;
 import dev.untaint.core.repair.Selector;
 import java.util.List;
 import java.util.stream.Stream;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param frozen the closure is final and arrives as input, so the tracer computes its compensations and effects only
  * @param scope present for a run of containments; it then decides which requests are marked
  * @param evaluatesOperations the caller has shards evaluate symbolic values; else each observation of one differs
+ * @param pins the fields whose writes the tracer ignores
  */
 public record TraceJob(
         Selector selector,
@@ -27,7 +29,31 @@ public record TraceJob(
         long maxMembers,
         boolean frozen,
         @Nullable ContainmentScope scope,
-        boolean evaluatesOperations) {
+        boolean evaluatesOperations,
+        List<Pin> pins) {
+    /** Creates a job without pins. */
+    public TraceJob(
+            Selector selector,
+            int epoch,
+            List<Closure> earlierClosures,
+            long coveredFromMillis,
+            long retainedFromMillis,
+            long maxMembers,
+            boolean frozen,
+            @Nullable ContainmentScope scope,
+            boolean evaluatesOperations) {
+        this(
+                selector,
+                epoch,
+                earlierClosures,
+                coveredFromMillis,
+                retainedFromMillis,
+                maxMembers,
+                frozen,
+                scope,
+                evaluatesOperations,
+                List.of());
+    }
 
     /** Creates a job for groups that all have the same {@code coveredFromMillis}, without evaluations. */
     public TraceJob(
@@ -38,6 +64,20 @@ public record TraceJob(
             long maxMembers,
             boolean frozen) {
         this(selector, epoch, earlierClosures, coveredFromMillis, coveredFromMillis, maxMembers, frozen, null, false);
+    }
+
+    public TraceJob withPins(List<Pin> others) {
+        return new TraceJob(
+                selector,
+                epoch,
+                earlierClosures,
+                coveredFromMillis,
+                retainedFromMillis,
+                maxMembers,
+                frozen,
+                scope,
+                evaluatesOperations,
+                others);
     }
 
     public boolean marks(RequestInfo request) {

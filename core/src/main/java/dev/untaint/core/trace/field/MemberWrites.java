@@ -6,6 +6,7 @@ import dev.untaint.core.history.CounterSummary;
 import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.OpCursor;
 import dev.untaint.core.record.RecordView;
+import dev.untaint.core.trace.closure.PinnedFields;
 import dev.untaint.core.trace.read.LargeRecordCache;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
@@ -44,8 +45,8 @@ public final class MemberWrites {
         return keyTerms.size();
     }
 
-    /** Moves the cursor of {@code step}. */
-    public void addStep(long offset, long serviceHash, long keyTerm, RecordView step) {
+    /** Leaves out the writes to {@code pinnedFields}; {@code step} must have another one. Moves its cursor. */
+    public void addStep(long offset, long serviceHash, long keyTerm, RecordView step, PinnedFields pinnedFields) {
         writer.writeFixedLong(offset);
         writer.writeFixedLong(serviceHash);
         keyTerms.add(keyTerm);
@@ -53,7 +54,7 @@ public final class MemberWrites {
         // A counter would parse a large record once for each of its fields.
         boolean allowsCounters = step.getOpCount() < LargeRecordCache.MIN_OP_COUNT;
         for (OpCursor op = step.rewindOps(); op.next(); ) {
-            if (op.getKind().hasField() && !op.getKind().isRead()) {
+            if (pinnedFields.isRemovableWrite(serviceHash, op)) {
                 boolean isAdd =
                         allowsCounters && op.getKind() == OpCursor.Kind.ADD && CounterSummary.isSmall(op.getNumber());
                 writer.writeByte(isAdd ? ADD : OTHER);

@@ -189,9 +189,7 @@ public final class FoldState {
         Value value = findCleanValue();
         SubsetRange range = findCleanRange();
         return isTainted()
-                && (value == null
-                        || value.add(delta) == null
-                        || (range != null && range.changesAdd(value, real, delta)));
+                && (value == null || value.add(delta) == null || (range != null && range.changesAdd(value, delta)));
     }
 
     /** Returns the range around {@link #findCleanValue}. An operation can map other inputs to any value. */

@@ -1,6 +1,5 @@
 package dev.untaint.core.trace.fold;
 
-import dev.untaint.core.history.CounterSummary;
 import dev.untaint.core.record.Value;
 
 /** Bounds how far a field can be from its clean value if only some of the members' writes are left out. */
@@ -9,9 +8,6 @@ record SubsetRange(long minDelta, long maxDelta) {
 
     /** The field can have any value. */
     static final SubsetRange UNBOUNDED = new SubsetRange(Long.MIN_VALUE, Long.MAX_VALUE);
-
-    /** Leaves a margin for the small writes of running requests, and for a small delta. */
-    private static final long MAX_SAFE_MAGNITUDE = 1L << 62;
 
     SubsetRange includeAdd(long delta) {
         return includeAdds(new SubsetRange(Math.min(0, delta), Math.max(0, delta)));
@@ -46,16 +42,9 @@ record SubsetRange(long minDelta, long maxDelta) {
                 && high <= max;
     }
 
-    /**
-     * Returns whether the add may not apply. That includes a value near an overflow if {@code real} is not, since the
-     * search for a running request's dependents sees only real values.
-     */
-    boolean changesAdd(Value clean, Value real, long delta) {
-        long realValue = real instanceof Value.Int(long value) ? value : 0;
-        long min = CounterSummary.isSmall(Math.min(0, realValue)) ? -MAX_SAFE_MAGNITUDE : Long.MIN_VALUE;
-        long max = CounterSummary.isSmall(Math.max(0, realValue)) ? MAX_SAFE_MAGNITUDE : Long.MAX_VALUE;
-        return !isWithin(clean, min, max)
-                || !isWithin(clean, Long.MIN_VALUE - Math.min(0, delta), Long.MAX_VALUE - Math.max(0, delta));
+    /** Returns whether the add may not apply. */
+    boolean changesAdd(Value clean, long delta) {
+        return !isWithin(clean, Long.MIN_VALUE - Math.min(0, delta), Long.MAX_VALUE - Math.max(0, delta));
     }
 
     boolean changesAtLeast(Value clean, long threshold) {

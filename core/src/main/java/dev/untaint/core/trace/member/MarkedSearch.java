@@ -54,6 +54,11 @@ public final class MarkedSearch {
     private final Candidates marked = new Candidates();
     private final Candidates startTimes = new Candidates();
     private final LongArrayList offsets = new LongArrayList();
+
+    /** The marked steps that write a pinned field. Several terms can lead to one step. */
+    private final LongOpenHashSet pinnedWriteOffsets = new LongOpenHashSet();
+
+    private long pinnedWriteCount;
     private boolean searchesByRequest;
     private int termIndex;
     private long nextOffset;
@@ -89,6 +94,11 @@ public final class MarkedSearch {
         termIndex = context.job.frozen() ? terms.size() : 0;
     }
 
+    /** Returns the number of the marked requests' writes to pinned fields. */
+    public long getPinnedWriteCount() {
+        return pinnedWriteCount;
+    }
+
     public boolean isComplete() {
         return termIndex == terms.size();
     }
@@ -118,7 +128,7 @@ public final class MarkedSearch {
                 reader.prefetchFrom(offsets, element);
                 RecordView record = reader.read(offsets.getLong(element));
                 if (record != null && record.isStep()) {
-                    checkStep(reader.getShardId(), record, offsets.getLong(element));
+                    checkStepAndPins(record, offsets.getLong(element), reader.getShardId());
                 }
             }
             boolean hasMore = offsets.size() == MAX_PAGE_RECORDS;
@@ -130,14 +140,18 @@ public final class MarkedSearch {
         return work;
     }
 
-    /** Notes the step's request and its children, if they match. It may move the step's cursor. */
-    void checkStep(int shardId, RecordView step, long offset) {
+    /**
+     * Notes the step's request and its children, if they match, and returns whether the request does. It may move the
+     * step's cursor.
+     */
+    public boolean checkStep(int shardId, RecordView step, long offset) {
         // Children have their sender's principal.
         if (context.job.frozen() || !hasSelectedPrincipal(step)) {
-            return;
+            return false;
         }
         RequestInfo request = step.decodeRequest();
-        if (context.job.marks(request) || isDelayedChild(shardId, step, request)) {
+        boolean isMarked = context.job.marks(request) || isDelayedChild(shardId, step, request);
+        if (isMarked) {
             mark(request.id(), request.principal(), offset);
             // An undone request does not become a member, so MemberLoader never reads its start time.
             if (searchesByRequest
@@ -150,10 +164,11 @@ public final class MarkedSearch {
                 mark(op.getCreatedId(), request.principal(), offset);
             }
         }
+        return isMarked;
     }
 
     /** Adds the requests that {@link #checkStep} has noted to the closure. */
-    void addMembers() {
+    public void addMembers() {
         context.members.addFound(marked);
         retention.addFound(startTimes);
     }
@@ -168,6 +183,18 @@ public final class MarkedSearch {
                         step.timeMillis(),
                         context.topology.getShard(shardId).service(),
                         step.handler());
+    }
+
+    /** Calls {@link #checkStep}, and counts the pinned writes of a marked step. */
+    void checkStepAndPins(RecordView step, long offset, int shardId) {
+        int count = checkStep(shardId, step, offset)
+                ? context.pinnedFields.countWrites(context.getServiceHash(shardId), step)
+                : 0;
+        if (count > 0
+                && context.earlierClosures.findRemovalEpoch(step.getRequestId(), offset) == FoldState.SURVIVES
+                && pinnedWriteOffsets.add(offset)) {
+            pinnedWriteCount += count;
+        }
     }
 
     private boolean hasSelectedPrincipal(RecordView step) {

@@ -167,7 +167,8 @@ public final class MemberLoader {
             boolean emits = false;
             for (OpCursor op = step.rewindOps(); op.next(); ) {
                 switch (op.getKind()) {
-                    case PUT, ADD, APPLY -> writes = true;
+                    case PUT, ADD, APPLY ->
+                        writes |= context.pinnedFields.isRemovableWrite(context.getServiceHash(shardId), op);
                     case SEND -> addChild(step, op.getCreatedId(), offset);
                     case EMIT -> emits = true;
                     case GET, GET_ALL, AT_LEAST -> {}
@@ -184,7 +185,8 @@ public final class MemberLoader {
                         context.topology.getShard(shardId).id());
                 firstWriteOffset = Math.min(firstWriteOffset, offset);
                 long keyTerm = Terms.ofKey(serviceHash, step.getKey());
-                writesByPartition[Partitions.getIndex(keyTerm)].addStep(offset, serviceHash, keyTerm, step);
+                writesByPartition[Partitions.getIndex(keyTerm)].addStep(
+                        offset, serviceHash, keyTerm, step, context.pinnedFields);
             }
         }
 

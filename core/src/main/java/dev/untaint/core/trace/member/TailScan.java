@@ -63,7 +63,7 @@ public final class TailScan {
             return 0;
         }
         if (record.isStep()) {
-            markedSearch.checkStep(reader.getShardId(), record, offset);
+            markedSearch.checkStepAndPins(record, offset, reader.getShardId());
             if (context.members.contains(record.getRequestId())) {
                 memberStepOffsets.add(offset);
             }

@@ -42,7 +42,6 @@ public final class RefusalAudit {
             new ActionRoute("POST", "repairs", "repair.create", "cluster"),
             new ActionRoute("POST", "repairs/([^/]+)/apply", "repair.apply", "repair $1"),
             new ActionRoute("POST", "repairs/([^/]+)/cancel", "repair.cancel", "repair $1"),
-            new ActionRoute("POST", "repairs/([^/]+)/resubmission", "repair.resubmit", "repair $1"),
             new ActionRoute("POST", "repairs/([^/]+)/worklist/sign-offs", "worklist.sign_off", "repair $1"),
             new ActionRoute("POST", "containments", "containment.create", PRINCIPAL_TARGET),
             new ActionRoute("POST", "containments/lift", "containment.lift", PRINCIPAL_TARGET),

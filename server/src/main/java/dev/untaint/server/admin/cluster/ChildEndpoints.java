@@ -45,7 +45,8 @@ public final class ChildEndpoints {
             "principal",
             "parent_request_id",
             "due_at",
-            "sender");
+            "sender",
+            "input");
 
     private record DismissRequest(@Nullable List<@Nullable String> requestIds) {}
 
@@ -82,7 +83,8 @@ public final class ChildEndpoints {
         ChildList page = firstPage;
         while (page != null) {
             page.interrupted()
-                    .forEach(child -> sink.accept(createRow(shard, child.request(), "interrupted", child.reason())));
+                    .forEach(child -> sink.accept(createRow(shard, child.request(), "interrupted", child.reason())
+                            .set("input", child.input() == null ? null : Json.parseDocument(child.input()))));
             page.waiting()
                     .forEach(waiting -> sink.accept(
                             createRow(shard, waiting.child(), Json.formatConstant(waiting.cause()), waiting.reason())));

@@ -1,5 +1,7 @@
 package dev.untaint.server.admin.format;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.untaint.core.coordinator.ContainmentStatus;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.repair.Containment;
@@ -48,9 +50,11 @@ public record ContainmentStatusJson(
             }
         }
         if (!status.blockingRequestIds().isEmpty()) {
-            warnings.add("clean effects are held too, because the search for the requests that depend on unfinished"
-                    + " ones has exceeded its limits or timed out; the oldest unfinished request is "
-                    + Ids.formatRequestId(status.blockingRequestIds().getFirst()));
+            warnings.add("untainted effects or child requests wait for unfinished commands, which can still taint"
+                    + " them; the oldest unfinished requests are "
+                    + status.blockingRequestIds().stream()
+                            .map(Ids::formatRequestId)
+                            .collect(joining(", ")));
         }
         if (!status.uncounted().isEmpty()) {
             warnings.add("the held counts are incomplete: there is none for " + String.join(", ", status.uncounted()));

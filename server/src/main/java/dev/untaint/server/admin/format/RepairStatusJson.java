@@ -67,7 +67,7 @@ public final class RepairStatusJson {
                 json.put("longest_hold_millis", done.longestHoldMillis())
                         .put("done_at", Json.formatTime(done.doneMillis()));
             case Repair.Cancelled(String reason) -> json.put("reason", reason);
-            case Repair.Queued(long _, long maxTainted)
+            case Repair.Queued(long _, long maxTainted, var _, boolean _)
             when maxTainted != Long.MAX_VALUE -> json.put("max_tainted_requests", maxTainted);
             case Repair.Queued _, Repair.Committed _ -> {}
         }

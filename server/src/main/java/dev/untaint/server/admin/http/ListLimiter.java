@@ -23,8 +23,8 @@ import org.eclipse.jetty.io.AbstractEndPoint;
  * the bound closes the connection of a client that has stopped reading, or else waits briefly. Thread-safe.
  */
 public final class ListLimiter {
-    private static final Pattern LIST_PATH = Pattern.compile("/v1/(history|requests|key-history|audit|children"
-            + "|repairs/[^/]+/(?!summary|closure|replica|resubmission/?$)[^/]).*");
+    private static final Pattern LIST_PATH = Pattern.compile(
+            "/v1/(history|requests|key-history|audit|children" + "|repairs/[^/]+/(?!summary|closure|replica)[^/]).*");
     private static final long STALL_MILLIS = 1_000;
     private static final long POLL_MILLIS = 100;
     private static final long TIMEOUT_MILLIS = 3_000;

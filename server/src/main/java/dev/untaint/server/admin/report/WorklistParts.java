@@ -75,7 +75,7 @@ final class WorklistParts {
                     long timeMillis = retained != null
                             ? retained.timeMillis()
                             : listsRepetitions ? times.findTimeMillis(withheld, offset) : 0;
-                    ObjectNode row = ResubmissionLists.convertWithheld(shard, withheld)
+                    ObjectNode row = convertWithheld(shard, withheld)
                             .put("status", Json.formatConstant(withheld.kind()))
                             .put(WorklistSection.EPOCH_MEMBER, withheld.epoch())
                             .put(WorklistSection.TIME_MEMBER, timeMillis);
@@ -95,6 +95,20 @@ final class WorklistParts {
     private static boolean mayHaveAlias(StreamRecord.Withheld withheld) {
         return Ids.getTimeMillis(withheld.effectId()) + ClusterClock.MAX_SKEW_MILLIS
                 >= Ids.getTimeMillis(withheld.requestId());
+    }
+
+    private static ObjectNode convertWithheld(ShardInfo shard, StreamRecord.Withheld record) {
+        boolean effect = record.kind().isEffect();
+        return Json.createObject()
+                .put("original_request_id", Json.formatRequestId(record.originalId()))
+                .put("request_id", Json.formatRequestId(record.requestId()))
+                .put("service", shard.service())
+                .put("key", record.key())
+                .put("kind", Json.formatConstant(record.kind()))
+                .put("field", effect ? null : record.name())
+                .put("effect_id", effect ? Ids.formatEffectId(record.effectId()) : null)
+                .put("type", effect ? record.name() : null)
+                .set("payload", Json.parseDocument(record.payload()));
     }
 
     private static void addEarlierRequests(ObjectNode row, StreamRecord.Withheld withheld, @Nullable Rerun rerun) {

@@ -1,0 +1,69 @@
+package dev.untaint.core.coordinator;
+
+import dev.untaint.core.repair.EngineSetup;
+import dev.untaint.core.repair.Pin;
+import dev.untaint.core.repair.RepairKind;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What the committed repairs mean for the next run: their pins, their selectors, and which may be its target. */
+record EarlierRepairs(Map<Long, Repair> repairs, Collection<Pin> servicePins, PolicyState policies) {
+    /** Returns why {@code create} cannot have its target, or null. */
+    @Nullable CommandResult findTargetError(MetadataCommand.Create create) {
+        if (!create.kind().hasTarget()) {
+            return null;
+        }
+        Repair target = repairs.get(create.targetRepairId());
+        String name = "repair " + create.targetRepairId();
+        if (target == null) {
+            return new CommandResult.NotFound(name + " does not exist");
+        }
+        if (target.findCommit() == null) {
+            return new CommandResult.Conflict(name + " has not committed");
+        } else if (policies.findResubmission(target.id()) != null) {
+            return new CommandResult.Conflict(
+                    name + " was resubmitted by an earlier release: its honest requests have run again under new ids,"
+                            + " so restoring them would run them twice");
+        } else if (create.kind() == RepairKind.REVERT && target.kind().hasTarget()) {
+            return new CommandResult.Conflict(
+                    name + " has marked no requests; to remove what it restored, plan a repair that selects them");
+        }
+        return null;
+    }
+
+    /** Returns the pins that are in force in the run of {@code repair}, or of a containment if that is null. */
+    List<Pin> listPins(@Nullable Repair repair) {
+        Stream<Pin> addedPins =
+                Stream.concat(streamCommitted(), Stream.ofNullable(repair)).flatMap(pinning -> pinning.pins().stream());
+        return Stream.concat(servicePins.stream(), addedPins).distinct().toList();
+    }
+
+    /** {@code repair} is null for a containment. */
+    EngineSetup createEngineSetup(@Nullable Repair repair) {
+        if (repair == null || !repair.kind().replays()) {
+            return new EngineSetup(RepairKind.REMOVE, 0, List.of());
+        }
+        Set<Long> revertedIds = Stream.concat(streamCommitted(), Stream.of(repair))
+                .filter(reverting -> reverting.kind() == RepairKind.REVERT)
+                .map(Repair::targetRepairId)
+                .collect(Collectors.toSet());
+        Repair target = repairs.get(repair.targetRepairId());
+        Repair.Committed commit = target == null ? null : target.findCommit();
+        return new EngineSetup(
+                repair.kind(),
+                commit == null ? 0 : commit.epoch(),
+                streamCommitted()
+                        .filter(earlier -> !earlier.kind().hasTarget() && !revertedIds.contains(earlier.id()))
+                        .map(Repair::selector)
+                        .toList());
+    }
+
+    private Stream<Repair> streamCommitted() {
+        return repairs.values().stream().filter(repair -> repair.findCommit() != null);
+    }
+}

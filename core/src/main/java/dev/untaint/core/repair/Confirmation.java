@@ -1,0 +1,63 @@
+package dev.untaint.core.repair;
+
+import dev.untaint.core.repair.Finding.Kind;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * What an operator must permit before a repair commits, if its counts at the cutover require it. The order of the
+ * constants is part of the stored format.
+ */
+public enum Confirmation {
+    KEEP_PINNED_WRITES("pinned fields would keep %d writes of marked requests"),
+    ALLOW_COMPENSATIONS("%d effects would be compensated while an emit of their type is held or changed,"
+            + " or a child request is held"),
+    ALLOW_MOVED_REQUESTS("%d requests would move to other keys");
+
+    private final String descriptionFormat;
+
+    Confirmation(String descriptionFormat) {
+        this.descriptionFormat = descriptionFormat;
+    }
+
+    public static List<Confirmation> listRequired(TraceCounts counts) {
+        return listMissing(counts, List.of());
+    }
+
+    /** Returns those that {@code counts} require, and that are not among {@code given}. */
+    public static List<Confirmation> listMissing(TraceCounts counts, Collection<Confirmation> given) {
+        return Arrays.stream(values())
+                .filter(confirmation -> !given.contains(confirmation) && confirmation.countCases(counts) > 0)
+                .toList();
+    }
+
+    /** Returns the name of the admin API's parameter. */
+    public String getApiName() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    public String describeCases(TraceCounts counts) {
+        return String.format(Locale.ROOT, descriptionFormat, countCases(counts));
+    }
+
+    public long countCases(TraceCounts counts) {
+        return switch (this) {
+            case KEEP_PINNED_WRITES -> counts.countFindings(Kind.MARKED_PINNED_WRITES);
+            case ALLOW_COMPENSATIONS -> countAmbiguousCompensations(counts);
+            case ALLOW_MOVED_REQUESTS -> counts.countFindings(Kind.MOVED_REQUESTS);
+        };
+    }
+
+    private static long countAmbiguousCompensations(TraceCounts counts) {
+        boolean holdsChildren = counts.countFindings(Kind.HELD_CHILDREN) > 0;
+        return counts.findings().stream()
+                .filter(finding -> finding.kind() == Kind.COMPENSATED_EFFECTS)
+                .filter(finding -> holdsChildren
+                        || counts.countFindings(Kind.HELD_EFFECTS, finding.subject()) > 0
+                        || counts.countFindings(Kind.CHANGED_EFFECTS, finding.subject()) > 0)
+                .mapToLong(Finding::count)
+                .sum();
+    }
+}

@@ -1,0 +1,57 @@
+# Disks, copies and losses
+
+The invariant: a log is created only by an explicit command, a node talks only to its own incarnation of the cluster, and missing history is a
+record that no repair crosses unconfirmed. Only the parts before "Not built" exist.
+
+## A copy wrote into the original
+
+A cold copy on other ports, started without one service process, found the original's process in its metadata. It forwarded 15 of 200 writes there.
+All ids and certificates of a copy match, so only its addresses distinguish it. Only the chosen option was built.
+
+| option | verdict |
+|---|---|
+| The cluster file takes precedence over the metadata | A joined process is in no file. |
+| A digest of the log nodes' addresses in the identity | Moving one log node would partition the cluster until each host has the new file. |
+| Trust an address only after a heartbeat | Calls between shards would need the coordinator after a restart. |
+| **The handshake has the sender's own address, and a service's process refuses an unknown one** | Chosen. It needs no stored state. |
+
+A log node accepts any address: only a cluster file leads to it, and a moved process must be able to report there. So a copy whose file still names a
+log node of the original is not detected. The names of Unix sockets now derive from the address instead of the node's name, since a copy had the same ones.
+The cost: a node's `host` must have the same spelling in every host's file. Test: `CopiedClusterTest`.
+
+## A foreign entry in `checkpoints/`
+
+`CheckpointStore` loaded the last name in sort order, so a directory `backup` counted as a corrupt checkpoint on all three replicas. It now loads and deletes
+only names of 19 digits. Test: `ReplicaFilesTest`. `LogFiles.checkGroup` still refuses a foreign directory in `log/`, and `Quarantine.hasLostData` counts any entry.
+
+## `cluster format`
+
+Three empty replicas looked like a first start. Now `ReplicaFormatter` writes an empty `lineage` file, and `GroupAssessment` reports a loss for three replicas
+without a lineage and entries. So existing disks count as formatted, no format changes, and `accept-loss` stays the way to resume without data.
+One formatted replica is enough, as after a crash during a first start. `ClusterDirectory.create` formats when it writes `cluster.json`, and `ClusterGrowth` when it writes
+a local group. Tests: `GroupAssessmentTest`, `LineageTest`.
+
+## Not built
+
+These designs come from reading the code. None was run.
+
+1. **The rest of `cluster format`.** The simulator's `ReplicaSet` lacks the rule, so `LossWitnessTest.emptyLogAndHomesServeNothingBeforeAJoinedProcessHasReportedTheLoss` is still
+   expected to fail. The command has no test, and no row in `docs/command-line.md`. `AcceptLossTest` and the other end-to-end tests that empty all log disks have not run to their end since.
+   `add-group` does not format local nodes that were written into the file by hand. `NodeDataGenerator` uses the disks that `ClusterDirectory.create` has formatted.
+2. **Incarnation ids.** `ClusterGrowth.writeGroup` draws one into the cluster file, with 0 for existing groups. `LineageFile` stores it in format version 2, and `PeerStatus` carries it.
+   `GroupAssessment` counts a replica with another id as no member, and `selectSurvivor` never selects it. Do not put it in `ReplicaOptions.getGroupUuid`: the node would then
+   exit instead of rebuilding. `ClusterGrowth.requireNoData` can go. Test: `LossWitnessTest.staleDisksOfAnAddedGroupDisplaceNoLaterWrite`.
+3. **Readiness.** `LossGuard` exists only on the leader, so a follower needs the replicated `LineageState.isUnchecked`, and `RaftReplica.isServing` for the time before that command.
+   But `unchecked` also lasts through the 5 s for receipts, so the confirmation needs a state of its own. `ClusterGrowth.addGroup` waits for readiness before the layout has the
+   group, which the metadata group has then not checked: reverse that order. `ReplacementMonitor` uses the same `NodeReplicas.getProblem`. The second probe in
+   `LocalCluster.startAndAwait` can go.
+4. **Authenticated receipts.** An HMAC over shard id, branch, position and sequence, with a key that only log nodes read. It must not be in the cluster file, which joined processes fetch.
+   `StreamLineages.checkReceipt` gives `LOG_LOSS` only for a valid one. Open: receipts of earlier releases have none, and a shard chooses `StreamReceipt.timeMillis` itself.
+   Tests: `LossWitnessTest.falseClaimOfALossStopsNoGroupAfterAnElection` and `falseClaimOfALossStopsNoGroupAfterARestart`.
+5. **Gap records** replace `StreamLineages.getLossMillis` and its users. A repair across one gets a `Finding.Kind` and a `Confirmation`, and lists the children without a sender.
+   What happens to a replay that a group has lost is not decided.
+6. **Adopting a store that is ahead of the log** needs the gap record, since the store's position becomes the gap's end.
+7. The simulator's check of the invariant, and the shorter `docs/data-loss.md`, whose caveats hold until the above exist.
+8. **Two failover tests of `RaftReplicaTest`.** `assertBoundedFailover` waits for a higher term, so its limit covers the detection, and also the pre-vote's thread starts.
+   [Earlier runs](bugs/slow-failover-after-restart.md) found the excess there. Also, votes must arrive within a fixed 420-520 ms, which [slow disks prevent](bugs/no-leader-on-slow-disks.md).
+   Try threads and connections that exist before the election, and a vote timeout that grows with each failed round.

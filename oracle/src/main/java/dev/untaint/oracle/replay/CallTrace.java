@@ -1,0 +1,102 @@
+package dev.untaint.oracle.replay;
+
+import dev.untaint.oracle.Value;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One execution of a call, with its callees: the original, or that of a pass. */
+final class CallTrace {
+    /** The corresponding call of the original, which may be this one. */
+    final @Nullable CallTrace original;
+    /** The call path of {@link #original}. */
+    final @Nullable String path;
+
+    final List<StepTrace> steps = new ArrayList<>(2);
+    /** Null, like the input, for an original without a record until its caller has been reproduced. */
+    @Nullable Target target;
+
+    Value.@Nullable Bytes input;
+
+    @Nullable Reply reply;
+    /** The original's caller went on without its reply. */
+    boolean isAbandoned;
+    /** The records lack a part of this original. */
+    boolean isIncomplete;
+
+    boolean hasRecord;
+
+    @Nullable Long randomSeed;
+    /** The version that reproduces this original in the current repair, or null if none does. */
+    @Nullable Application code;
+
+    /** Creates an original. */
+    CallTrace(String path) {
+        this.original = this;
+        this.path = path;
+    }
+
+    CallTrace(@Nullable CallTrace original, @Nullable Target target, Value.@Nullable Bytes input) {
+        this.original = original;
+        this.path = original == null ? null : original.path;
+        this.target = target;
+        this.input = input;
+    }
+
+    @Nullable Target findTarget() {
+        return target != null || original == null ? target : original.target;
+    }
+
+    Value.@Nullable Bytes findInput() {
+        return input != null || original == null ? input : original.input;
+    }
+
+    @Nullable StepTrace findStep(int index) {
+        return index < steps.size() ? steps.get(index) : null;
+    }
+
+    Stream<CallTrace> streamCallees() {
+        return steps.stream().flatMap(step -> step.callees().stream());
+    }
+
+    /** Returns this call and all below it. */
+    List<CallTrace> listTree() {
+        List<CallTrace> calls = new ArrayList<>(List.of(this));
+        for (int index = 0; index < calls.size(); index++) {
+            calls.get(index).streamCallees().forEach(calls::add);
+        }
+        return calls;
+    }
+
+    /** Returns the nth call to each target, at index n. */
+    Map<Target, List<CallTrace>> groupCallees() {
+        Map<Target, List<CallTrace>> callees = new HashMap<>();
+        streamCallees()
+                .forEach(callee -> callees.computeIfAbsent(callee.findTarget(), _ -> new ArrayList<>())
+                        .add(callee));
+        return callees;
+    }
+
+    /** Returns the targets of all calls and sends below this call. */
+    Set<Target> listTargets() {
+        Set<Target> targets = new HashSet<>();
+        for (CallTrace call : listTree()) {
+            call.streamCallees()
+                    .flatMap(callee -> Stream.ofNullable(callee.findTarget()))
+                    .forEach(targets::add);
+            for (StepTrace step : call.steps) {
+                for (Action action : step.actions()) {
+                    if (action instanceof Action.Send send) {
+                        targets.add(send.target());
+                    }
+                }
+            }
+        }
+        return targets;
+    }
+}

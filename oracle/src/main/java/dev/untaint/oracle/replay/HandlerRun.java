@@ -1,0 +1,100 @@
+package dev.untaint.oracle.replay;
+
+import dev.untaint.oracle.Value;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** One execution of a call's handler. */
+final class HandlerRun implements AutoCloseable {
+    private final Application application;
+    private final State state;
+    private final CallSite site;
+    private final Handler handler;
+    private final OutputIds ids;
+
+    HandlerRun(Application application, State state, CallSite site, CallTrace trace) {
+        this.application = application;
+        this.state = state;
+        this.site = site;
+        handler = application.createHandler(site, Objects.requireNonNull(trace.findInput()));
+        ids = new OutputIds(application, site, trace.original);
+    }
+
+    /** Runs step {@code index} on {@code fields}, with the replies that the earlier steps of {@code trace} got. */
+    StepAccess.Result runStep(CallTrace trace, int index, Map<String, Value> fields, long timeMillis, int fieldLimit) {
+        List<Reply> replies = index == 0
+                ? List.of()
+                : trace.steps.get(index - 1).callees().stream()
+                        .map(callee -> Objects.requireNonNull(callee.reply))
+                        .toList();
+        KeyOverlay overlay = state.createOverlay(site.target().key(), fields);
+        return new StepAccess(overlay, ids, timeMillis, replies, fieldLimit).runHandler(handler);
+    }
+
+    /**
+     * Runs the steps of {@code trace} on the fields before them, and returns whether the handler gives the same writes,
+     * calls, sends, emits and output, whatever else it reads in a recorded step. That completes the targets and inputs
+     * of callees without a record, and takes the timestamp from a step that has a record only by chance.
+     */
+    boolean reproduceSteps(CallTrace trace) {
+        for (int index = 0; index < trace.steps.size(); index++) {
+            StepTrace step = trace.steps.get(index);
+            // A step that exceeds the limit has observed all fields.
+            int fieldLimit = trace.hasRecord && step.actions().contains(new Action.GetAll())
+                    ? application.getMaxFieldsPerKey()
+                    : Integer.MAX_VALUE;
+            StepAccess.Result result = runStep(trace, index, step.readFields(), step.timeMillis(), fieldLimit);
+            Reply expected = index == trace.steps.size() - 1 ? trace.reply : null;
+            // The message of a failure may depend on the ids of discarded sends, which no record has.
+            boolean hasSameEnd = switch (result.end()) {
+                case Reply reply ->
+                    expected != null
+                            && (reply.status() == Reply.Status.OK
+                                    ? expected.matches(reply)
+                                    : expected.status() == reply.status());
+                case StepEnd.Wait(var calls) -> expected == null && matchCalls(calls, step.callees());
+            };
+            if (expected != null && expected.exceedsStepSize()) {
+                return true;
+            } else if (!hasSameEnd
+                    || !listOutputs(result.actions()).equals(listOutputs(step.actions()))
+                    || (step.order() == null && !result.actions().isEmpty())) {
+                return false;
+            } else if (step.actions().isEmpty()
+                    && !result.hasOperation()
+                    && !result.readsTime()
+                    && (index > 0 || site.caller() != null)) {
+                trace.steps.set(index, new StepTrace(null, 0, false, List.of(), Map.of(), step.callees()));
+            }
+        }
+        return true;
+    }
+
+    private static List<Action> listOutputs(List<Action> actions) {
+        return actions.stream().filter(Action::isOutput).toList();
+    }
+
+    private static boolean matchCalls(List<StepEnd.OutgoingCall> calls, List<CallTrace> callees) {
+        if (calls.size() != callees.size()) {
+            return false;
+        }
+        for (int index = 0; index < calls.size(); index++) {
+            StepEnd.OutgoingCall call = calls.get(index);
+            CallTrace callee = callees.get(index);
+            if (callee.findTarget() == null) {
+                callee.target = call.target();
+                callee.input = call.input();
+            } else if (!call.target().equals(callee.findTarget())
+                    || !call.input().equals(callee.findInput())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    @Override
+    public void close() {
+        handler.close();
+    }
+}

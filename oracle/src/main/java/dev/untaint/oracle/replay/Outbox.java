@@ -1,0 +1,69 @@
+package dev.untaint.oracle.replay;
+
+import dev.untaint.oracle.RequestIds;
+import dev.untaint.oracle.Value;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The children that are pending or held, unless they have started, and the cutovers that decide when one is due. */
+final class Outbox {
+    /** A child that a step has sent, or that a repair holds. */
+    record Entry(Value.Bytes input, boolean isHeld) {}
+
+    private final Map<Long, Entry> entries = new HashMap<>();
+    private final Map<Long, Long> releasedIds = new HashMap<>();
+    private final List<Long> cutoverTimestamps = new ArrayList<>();
+
+    void addSend(Action.Send send) {
+        entries.put(send.childId(), new Entry(send.input(), false));
+    }
+
+    /** Makes the held child {@code heldId} pending as the request {@code requestId}. Returns false if it is not held. */
+    boolean releaseChild(long heldId, long requestId) {
+        Entry entry = entries.get(heldId);
+        if (entry == null || !entry.isHeld) {
+            return false;
+        }
+        entries.remove(heldId);
+        entries.put(requestId, new Entry(entry.input, false));
+        if (heldId != requestId) {
+            releasedIds.put(heldId, requestId);
+        }
+        return true;
+    }
+
+    /** Returns the id of the request as which {@code childId} was released, or else {@code childId}. */
+    long getReleasedId(long childId) {
+        return releasedIds.getOrDefault(childId, childId);
+    }
+
+    /** Returns null unless {@code child} waits with the same input. */
+    @Nullable Entry findEntry(RepairResult.Child child) {
+        Entry entry = entries.get(child.request().id());
+        return entry != null && entry.input.equals(child.input()) ? entry : null;
+    }
+
+    void addCutover(long timestamp) {
+        cutoverTimestamps.add(timestamp);
+    }
+
+    /** Returns when a new child is due. Its epoch counts the cutovers that do not follow that timestamp. */
+    Order computeDueOrder(Order send, long delayMillis) {
+        long timestamp = RequestIds.addMillis(send.timestamp(), delayMillis);
+        int epoch = send.epoch();
+        while (epoch < cutoverTimestamps.size() && cutoverTimestamps.get(epoch) <= timestamp) {
+            epoch++;
+        }
+        return new Order(epoch, timestamp);
+    }
+
+    /** Drops each child that the corrected history {@code pass} does not keep. */
+    void replaceEntries(Pass pass) {
+        entries.clear();
+        pass.pendingChildren.forEach(child -> entries.put(child.request().id(), new Entry(child.input(), false)));
+        pass.heldChildren.forEach(child -> entries.put(child.request().id(), new Entry(child.input(), true)));
+    }
+}

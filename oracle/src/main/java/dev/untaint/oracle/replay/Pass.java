@@ -1,0 +1,356 @@
+package dev.untaint.oracle.replay;
+
+import dev.untaint.oracle.OperationEvaluator;
+import dev.untaint.oracle.Value;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs every command outside R serially, from an empty state.
+ *
+ * <p>A call whose next step has a later timestamp of its own waits in a priority queue. Any other step inherits the
+ * present timestamp, and runs at once from a stack, which is depth-first program order. Children start when the stack
+ * is empty. A new child with a delay waits in the queue until it is due.
+ */
+final class Pass {
+    /** What all passes of one repair share. */
+    record Setup(
+            Originals originals,
+            OperationEvaluator evaluator,
+            RepairClaim claim,
+            int epoch,
+            Map<Long, CallTrace> previousReplays,
+            Outbox outbox,
+            List<PinnedWrite> pinnedWrites) {}
+
+    /** A write of an original to a pinned field. */
+    record PinnedWrite(Order order, Request request, Key key, Action.Write write) {}
+
+    /** Gets each step before its writes are applied. Its sends have the ids of the requests that they start. */
+    interface StepListener {
+        void onStep(Request request, Key key, Order order, List<Action> actions, KeyOverlay fields);
+    }
+
+    /** {@code tieIndex} is 0 for a step with an original, and counts the new children. */
+    private record Waiting(Order order, int tieIndex, CallRun call) {}
+
+    private record Delivery(RepairResult.Child child, Order dueOrder) {}
+
+    private record Root(Originals.Entry entry, RequestRun run) {}
+
+    private static final int PREPARED_BATCH_SIZE = 256;
+    private static final int MAX_NEW_CHILDREN = 1_000_000;
+
+    final Application application;
+    final State state;
+    final Set<HandlerRun> openHandlers = new HashSet<>();
+    /** In the order of their first stops. */
+    final Map<Long, Set<StopCause>> stops = new LinkedHashMap<>();
+    /** The root calls of the requests that did not repeat their originals. */
+    final Map<Long, CallTrace> replays = new Long2ObjectOpenHashMap<>();
+    /** The keys of {@link #replays}, which stays empty in a pass with {@link KeyLogs}. */
+    final LongSet rerunIds = new LongOpenHashSet();
+
+    /** By request, the replies of the root calls that differ from their originals'. */
+    final Map<Long, Reply> responses = new HashMap<>();
+
+    /** The children that were sent, whether or not they are in R. */
+    final LongSet sentIds = new LongOpenHashSet();
+
+    final List<RepairResult.Child> pendingChildren = new ArrayList<>();
+    final List<RepairResult.Child> heldChildren = new ArrayList<>();
+    final List<RepairResult.Child> newChildren = new ArrayList<>();
+    final LongSet movedIds = new LongOpenHashSet();
+    final List<RepairResult.Emit> emits = new ArrayList<>();
+
+    private final Setup setup;
+    private final boolean isReplay;
+    private final boolean isScoped;
+    private final RemovedRequests removed;
+    private final @Nullable StepListener listener;
+    private final PriorityQueue<Waiting> waitingCalls =
+            new PriorityQueue<>(Comparator.comparing(Waiting::order).thenComparingInt(Waiting::tieIndex));
+    private final Deque<CallRun> readyCalls = new ArrayDeque<>();
+    private final List<Delivery> sentChildren = new ArrayList<>();
+    private final Deque<Delivery> readyChildren = new ArrayDeque<>();
+    private int pinnedWriteIndex;
+
+    Pass(Setup setup, boolean isReplay, RemovedRequests removed, @Nullable StepListener listener) {
+        this(setup, isReplay, removed, listener, new State(setup.evaluator));
+    }
+
+    /** Creates a replay of some requests, in which {@code logs} supplies the steps of all others. */
+    Pass(Setup setup, RemovedRequests removed, KeyLogs logs) {
+        this(setup, true, removed, null, logs.createState());
+    }
+
+    private Pass(Setup setup, boolean isReplay, RemovedRequests removed, @Nullable StepListener listener, State state) {
+        this.setup = setup;
+        this.isReplay = isReplay;
+        this.removed = removed;
+        this.listener = listener;
+        application = setup.claim.application();
+        this.state = state;
+        isScoped = state instanceof KeyLogs.ScopedState;
+    }
+
+    Pass run() {
+        try {
+            streamRoots().forEachOrdered(root -> {
+                runWaitingCalls(root.entry.firstOrder);
+                startRoot(root);
+                runReadyCalls(Order.FIRST);
+            });
+            runWaitingCalls(Order.LAST);
+            applyPinnedWrites(_ -> true);
+            return this;
+        } finally {
+            openHandlers.forEach(HandlerRun::close);
+        }
+    }
+
+    /** Returns false if a difference stops every request. */
+    boolean isReplay() {
+        return isReplay;
+    }
+
+    boolean isPinned(Key key, String field) {
+        return setup.claim.isPinned().test(key.service(), field);
+    }
+
+    void pushCall(CallRun call) {
+        readyCalls.push(call);
+    }
+
+    void stopRequest(long requestId, Set<StopCause> causes) {
+        stops.computeIfAbsent(requestId, _ -> causes).addAll(causes);
+    }
+
+    void endRequest(RequestRun request, CallTrace root) {
+        long id = request.request.id();
+        if (request.isMovedBy(root)) {
+            movedIds.add(id);
+        }
+        if (!request.differsFromOriginal) {
+            return;
+        }
+        rerunIds.add(id);
+        if (!isScoped) {
+            replays.put(id, root);
+        }
+        Reply originalReply = request.original == null ? null : request.original.reply;
+        if (root.reply != null && originalReply != null && !root.reply.matches(originalReply)) {
+            responses.put(id, root.reply);
+        }
+    }
+
+    /** Returns the fields before the step. */
+    Map<String, Value> commitStep(Request request, Key key, Order order, List<Action> actions) {
+        if (listener != null) {
+            List<Action> resolved = actions.stream()
+                    .map(action -> action instanceof Action.Send send
+                            ? new Action.Send(
+                                    resolveChild(request, send).id(), send.target(), send.input(), send.delayMillis())
+                            : action)
+                    .toList();
+            listener.onStep(request, key, order, resolved, state.createOverlay(key));
+        }
+        KeyOverlay overlay = state.createOverlay(key);
+        Map<String, Value> readFields = state.copyFields(key, actions);
+        for (Action action : actions) {
+            if (action instanceof Action.Write) {
+                overlay.runAction(action);
+            } else if (action instanceof Action.Send send) {
+                sentChildren.add(new Delivery(
+                        new RepairResult.Child(
+                                resolveChild(request, send), send.childId(), send.target(), send.input()),
+                        setup.outbox.computeDueOrder(order, send.delayMillis())));
+            } else if (action instanceof Action.Emit emit) {
+                emits.add(new RepairResult.Emit(request.id(), key, emit.type(), emit.payload(), emit.delayMillis()));
+            }
+        }
+        overlay.getWrites().forEach((field, value) -> {
+            if (!isPinned(key, field)) {
+                state.writeField(key, field, value);
+            }
+        });
+        return readFields;
+    }
+
+    RepairResult createResult(
+            List<RepairResult.FieldChange> changes,
+            Set<RepairResult.PinnedField> markedPinnedWrites,
+            Map<Long, Set<StopCause>> stopCauses,
+            EffectPairing effects) {
+        return new RepairResult(
+                setup.epoch,
+                changes,
+                responses,
+                pendingChildren,
+                heldChildren,
+                newChildren,
+                listUnsentIds(),
+                markedPinnedWrites,
+                stopCauses,
+                rerunIds,
+                movedIds,
+                effects);
+    }
+
+    private LongSet listUnsentIds() {
+        return LongOpenHashSet.toSet(setup.originals.getEntries().stream()
+                .filter(entry -> entry.request.isChild()
+                        && entry.firstOrder.epoch() < setup.epoch
+                        && !sentIds.contains(entry.request.id())
+                        && !removed.contains(entry.request))
+                .mapToLong(entry -> entry.request.id()));
+    }
+
+    private void runWaitingCalls(Order end) {
+        while (!waitingCalls.isEmpty() && end.isAfter(waitingCalls.element().order)) {
+            Waiting next = waitingCalls.remove();
+            state.advanceTo(next.order);
+            applyPinnedWrites(next.order::isAfter);
+            next.call.runStep(next.order);
+            applyPinnedWrites(next.order::equals);
+            runReadyCalls(next.order);
+        }
+    }
+
+    private void runReadyCalls(Order now) {
+        while (!readyCalls.isEmpty() || !sentChildren.isEmpty() || !readyChildren.isEmpty()) {
+            if (readyCalls.isEmpty()) {
+                sentChildren.reversed().forEach(readyChildren::push);
+                sentChildren.clear();
+                deliverChild(readyChildren.pop(), now);
+                continue;
+            }
+            CallRun call = readyCalls.pop();
+            Order order = call.findOriginalOrder();
+            if (order != null && order.isAfter(now)) {
+                waitingCalls.add(new Waiting(order, 0, call));
+            } else {
+                call.runStep(now);
+            }
+        }
+    }
+
+    /** Returns the request that {@code send} starts, after all releases and aborts of its children. */
+    private Request resolveChild(Request sender, Action.Send send) {
+        Request child = sender.createChild(send.childId());
+        while (true) {
+            long nextId = removed.isOnlyAborted(child)
+                    ? application.deriveReplacementId(child.id())
+                    : setup.outbox.getReleasedId(child.id());
+            if (nextId == child.id()) {
+                return child;
+            }
+            sentIds.add(child.id());
+            child = sender.createChild(nextId);
+        }
+    }
+
+    private void deliverChild(Delivery delivery, Order now) {
+        RepairResult.Child child = delivery.child;
+        sentIds.add(child.request().id());
+        if (removed.contains(child.request())) {
+            return;
+        }
+        Originals.Entry entry = setup.originals.findEntry(child.request().id(), setup.epoch);
+        Outbox.Entry waiting = setup.outbox.findEntry(child);
+        if (entry != null) {
+            pushCall(createRun(entry).createRoot(null, child.input()));
+        } else if (waiting != null) {
+            (waiting.isHeld() ? heldChildren : pendingChildren).add(child);
+        } else if (delivery.dueOrder.epoch() >= setup.epoch) {
+            heldChildren.add(child);
+        } else {
+            startNewChild(child, delivery.dueOrder, now);
+        }
+    }
+
+    private void startNewChild(RepairResult.Child child, Order dueOrder, Order now) {
+        newChildren.add(child);
+        if (newChildren.size() > MAX_NEW_CHILDREN) {
+            throw new IllegalStateException("a pass has more than " + MAX_NEW_CHILDREN + " new children");
+        }
+        CallRun root = new RequestRun(
+                        this,
+                        child.request(),
+                        null,
+                        setup.previousReplays.get(child.request().id()))
+                .createRoot(child.target(), child.input());
+        if (dueOrder.isAfter(now)) {
+            waitingCalls.add(new Waiting(dueOrder, newChildren.size(), root));
+        } else {
+            pushCall(root);
+        }
+    }
+
+    /** A scoped pass reproduces the originals on other threads, which does not depend on its state. */
+    private Stream<Root> streamRoots() {
+        Stream<Originals.Entry> entries = setup.originals.listRootRequests().stream()
+                .filter(entry -> entry.firstOrder.epoch() < setup.epoch
+                        && (entry.request.isChild() || !removed.contains(entry.request)));
+        if (!isScoped) {
+            return entries.map(entry -> new Root(entry, createRun(entry)));
+        }
+        return entries.gather(Gatherers.windowFixed(PREPARED_BATCH_SIZE))
+                .gather(Gatherers.mapConcurrent(Runtime.getRuntime().availableProcessors(), batch -> {
+                    List<Root> roots = batch.stream()
+                            .map(entry -> new Root(entry, createRun(entry)))
+                            .toList();
+                    roots.forEach(root -> root.run.listStopCauses());
+                    return roots;
+                }))
+                .flatMap(List::stream);
+    }
+
+    /** A root is a child request if its sender is outside the scope, and so repeats its send. */
+    private void startRoot(Root root) {
+        Request request = root.entry.request;
+        if (request.isChild()) {
+            sentIds.add(request.id());
+        }
+        if (!removed.contains(request)) {
+            pushCall(root.run.createRoot(null, null));
+        } else if (request.isChild() && removed.isOnlyAborted(request)) {
+            throw new IllegalStateException("the scope lacks the sender of the aborted child " + request.id());
+        }
+    }
+
+    private RequestRun createRun(Originals.Entry entry) {
+        CallTrace previous = setup.previousReplays.get(entry.request.id());
+        CallTrace original = previous != null
+                ? Objects.requireNonNull(previous.original)
+                : setup.originals.decodeOriginal(entry, setup.epoch);
+        return new RequestRun(this, entry.request, original, previous);
+    }
+
+    private void applyPinnedWrites(Predicate<Order> isDue) {
+        List<PinnedWrite> writes = setup.pinnedWrites;
+        while (pinnedWriteIndex < writes.size() && isDue.test(writes.get(pinnedWriteIndex).order)) {
+            PinnedWrite pinned = writes.get(pinnedWriteIndex++);
+            KeyOverlay overlay = state.createOverlay(pinned.key);
+            overlay.runAction(pinned.write);
+            state.writeField(pinned.key, pinned.write.field(), overlay.getValue(pinned.write.field()));
+        }
+    }
+}

@@ -1,0 +1,39 @@
+package dev.untaint.oracle.replay;
+
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+
+/**
+ * A committed repair: what the administrator asked for, and what the system claims about R.
+ *
+ * @param undoneEpoch the epoch of the repair that a resubmit or revert names
+ * @param cutoverTimestamp a new child runs in the past if it is due before that
+ * @param isMarked the selector
+ * @param isPinned gets a service and a field, and covers the pins of earlier repairs too
+ * @param removedIds R after the repair, with the members of earlier ones. It may hold children that are not sent.
+ * @param stops the requests that this repair's passes stopped, as far as they are reported
+ */
+public record RepairClaim(
+        Kind kind,
+        int undoneEpoch,
+        long cutoverTimestamp,
+        Predicate<Request> isMarked,
+        BiPredicate<String, String> isPinned,
+        Application application,
+        LongSet removedIds,
+        Map<Long, Stop> stops) {
+    public enum Kind {
+        REMOVE,
+        /** A removal that must be closed, but whose members need no reason. {@code Oracle} can justify them. */
+        REMOVE_UNJUSTIFIED,
+        REPLAY,
+        RESUBMIT,
+        REVERT
+    }
+
+    /** Passes need only be numbered in order. One of {@code causes} must be true. */
+    public record Stop(long pass, Set<StopCause> causes) {}
+}

@@ -1,0 +1,148 @@
+package dev.untaint.oracle.replay;
+
+import dev.untaint.oracle.Value;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** What the calls of one request share during a pass. */
+final class RequestRun {
+    final Request request;
+    /** Null for a new child. */
+    final @Nullable CallTrace original;
+    /** Null if the last corrected history has the original, or lacks the request. */
+    final @Nullable CallTrace previous;
+
+    boolean differsFromOriginal;
+
+    private final Pass pass;
+    private final Map<CallTrace, CallTrace> replaysByOriginal;
+    private @Nullable EnumSet<StopCause> stopCauses;
+    private @Nullable Target rootTarget;
+
+    RequestRun(Pass pass, Request request, @Nullable CallTrace original, @Nullable CallTrace previous) {
+        this.pass = pass;
+        this.request = request;
+        this.original = original;
+        this.previous = previous;
+        rootTarget = original == null ? null : original.target;
+        replaysByOriginal = previous == null ? Map.of() : new HashMap<>();
+        if (previous != null) {
+            previous.listTree().forEach(call -> replaysByOriginal.put(call.original, call));
+        }
+    }
+
+    /** A null {@code target} or {@code input} stands for the original's. */
+    CallRun createRoot(@Nullable Target target, Value.@Nullable Bytes input) {
+        CallTrace root = new CallTrace(original, target, input);
+        rootTarget = root.findTarget();
+        return new CallRun(pass, this, null, root, previous);
+    }
+
+    /** Returns whether the calls and sends to one service and handler lose a key in {@code root}, and gain another. */
+    boolean isMovedBy(CallTrace root) {
+        CallTrace earlier = previous != null ? previous : original;
+        if (earlier == null || (previous == null && !differsFromOriginal)) {
+            return false;
+        }
+        Set<Target> before = earlier.listTargets();
+        Set<Target> after = root.listTargets();
+        return !Collections.disjoint(listHandlersOfOtherKeys(before, after), listHandlersOfOtherKeys(after, before));
+    }
+
+    private static Set<List<String>> listHandlersOfOtherKeys(Set<Target> targets, Set<Target> excluded) {
+        return targets.stream()
+                .filter(target -> !excluded.contains(target))
+                .map(target -> List.of(target.key().service(), target.handler()))
+                .collect(Collectors.toSet());
+    }
+
+    boolean wasReplayed() {
+        return previous != null;
+    }
+
+    @Nullable CallTrace findReplay(CallTrace originalCall) {
+        return replaysByOriginal.get(originalCall);
+    }
+
+    /** Returns a new set with the causes that stop each of its calls at a difference. */
+    Set<StopCause> listStopCauses() {
+        if (stopCauses == null) {
+            stopCauses = computeStopCauses();
+        }
+        return EnumSet.copyOf(stopCauses);
+    }
+
+    private EnumSet<StopCause> computeStopCauses() {
+        if (!pass.isReplay()) {
+            return EnumSet.of(StopCause.TAINTED);
+        }
+        EnumSet<StopCause> causes = EnumSet.noneOf(StopCause.class);
+        if (rootTarget != null && !pass.application.isReplayable(rootTarget)) {
+            causes.add(StopCause.NOT_REPLAYABLE);
+        }
+        if (original == null) {
+            return causes;
+        } else if (original.reply == null) {
+            causes.add(StopCause.UNFINISHED);
+        } else if (original.reply.status() != Reply.Status.OK && !request.isChild()) {
+            causes.add(StopCause.FAILED);
+        }
+        for (CallTrace call : original.listTree()) {
+            if (call.reply != null && call.reply.status() == Reply.Status.INTERRUPTED) {
+                causes.add(StopCause.INTERRUPTED);
+            }
+            if (call.isIncomplete) {
+                causes.add(StopCause.NOT_REPRODUCIBLE);
+            }
+        }
+        if (causes.isEmpty()
+                && reproduceOriginal(request, original, pass.application, pass.state).stream()
+                        .anyMatch(call -> !call.hasRecord)) {
+            // A crash has lost the only record of that call.
+            causes.add(StopCause.NOT_REPRODUCIBLE);
+        }
+        return causes;
+    }
+
+    /** Finds the version that reproduces each call of a complete original, and returns the calls that have none. */
+    static List<CallTrace> reproduceOriginal(Request request, CallTrace root, Application application, State state) {
+        List<CallTrace> unreproducedCalls = new ArrayList<>();
+        Map<CallTrace, CallSite> sites = new HashMap<>();
+        sites.put(root, CallSite.create(request, null, root, 0));
+        for (CallTrace call : root.listTree()) {
+            CallSite site = sites.get(call);
+            if (site == null) {
+                continue; // It has no record, and no version reproduces its caller.
+            }
+            call.code = findVersion(call, site, application, state);
+            if (call.code == null) {
+                unreproducedCalls.add(call);
+            }
+            call.groupCallees().forEach((target, callees) -> {
+                for (int index = 0; target != null && index < callees.size(); index++) {
+                    sites.put(callees.get(index), CallSite.create(request, site, callees.get(index), index));
+                }
+            });
+        }
+        return unreproducedCalls;
+    }
+
+    private static @Nullable Application findVersion(
+            CallTrace call, CallSite site, Application application, State state) {
+        for (Application version : application.listVersions(site)) {
+            try (HandlerRun handler = new HandlerRun(version, state, site, call)) {
+                if (handler.reproduceSteps(call)) {
+                    return version;
+                }
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,249 @@
+package dev.untaint.oracle.replay;
+
+import dev.untaint.oracle.RequestIds;
+import dev.untaint.oracle.Value;
+import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes steps without their requests, in a few dozen bytes each: names become indexes, and numbers varints. */
+final class StepCodec {
+    private static final Reply.Status[] STATUSES = Reply.Status.values();
+    private static final Tag[] TAGS = Tag.values();
+
+    private enum Tag {
+        GET,
+        GET_ALL,
+        AT_LEAST,
+        PUT,
+        ADD,
+        APPLY,
+        SEND,
+        EMIT,
+        DERIVED_READ
+    }
+
+    private final Object2IntOpenHashMap<Object> indexes = new Object2IntOpenHashMap<>();
+    private final List<Object> names = new ArrayList<>();
+    private final FastByteArrayOutputStream output = new FastByteArrayOutputStream();
+
+    byte[] encodeStep(RecordedStep step, int number) {
+        output.reset();
+        writeNumber(number);
+        writeName(step.callPath());
+        writeName(step.target());
+        writeNumber(step.stepIndex());
+        writeNumber(step.order().epoch());
+        writeNumber(step.order().timestamp() - step.request().id());
+        writeNumber(step.timeMillis() - RequestIds.getTimeMillis(step.request().id()));
+        writeBytes(step.input());
+        writeList(step.randomSeed() == null ? List.<Long>of() : List.of(step.randomSeed()), this::writeNumber);
+        writeNumber(step.replies() == null ? 0 : 1);
+        if (step.replies() != null) {
+            writeList(step.replies(), replies -> writeList(replies, this::writeReply));
+        }
+        writeList(step.actions(), this::writeAction);
+        writeList(step.end() == null ? List.of() : List.of(step.end()), this::writeReply);
+        return Arrays.copyOf(output.array, output.length);
+    }
+
+    /** Reads what follows the step's number. */
+    RecordedStep decodeStep(Request request, ByteBuffer input) {
+        return new RecordedStep(
+                request,
+                readString(input),
+                readTarget(input),
+                readInt(input),
+                new Order(readInt(input), readLong(input) + request.id()),
+                readLong(input) + RequestIds.getTimeMillis(request.id()),
+                readOptionalBytes(input),
+                readInt(input) == 0 ? null : readLong(input),
+                readInt(input) == 0 ? null : readList(input, _ -> readList(input, StepCodec::readReply)),
+                readList(input, this::readAction),
+                readInt(input) == 0 ? null : readReply(input));
+    }
+
+    /** Encodes {@code numbers}, for {@link #readLong}, and then {@code actions}. */
+    byte[] encodeActions(List<Action> actions, long... numbers) {
+        output.reset();
+        for (long number : numbers) {
+            writeNumber(number);
+        }
+        writeList(actions, this::writeAction);
+        return Arrays.copyOf(output.array, output.length);
+    }
+
+    List<Action> decodeActions(ByteBuffer input) {
+        return readList(input, this::readAction);
+    }
+
+    /** Returns one instance for all equal strings. */
+    String internString(String text) {
+        return (String) names.get(getIndex(text));
+    }
+
+    private void writeAction(Action action) {
+        switch (action) {
+            case Action.Get(String field) -> writeHeader(Tag.GET, field);
+            case Action.DerivedRead read -> {
+                writeHeader(Tag.DERIVED_READ, read.field());
+                writeList(read.actions(), this::writeAction);
+            }
+            case Action.GetAll _ -> writeNumber(Tag.GET_ALL.ordinal());
+            case Action.AtLeast(String field, long threshold) -> {
+                writeHeader(Tag.AT_LEAST, field);
+                writeNumber(threshold);
+            }
+            case Action.Put(String field, Value value) -> {
+                writeHeader(Tag.PUT, field);
+                writeValue(value);
+            }
+            case Action.Add(String field, long delta) -> {
+                writeHeader(Tag.ADD, field);
+                writeNumber(delta);
+            }
+            case Action.Apply(String field, String operation, Value argument) -> {
+                writeHeader(Tag.APPLY, field);
+                writeName(operation);
+                writeValue(argument);
+            }
+            case Action.Send send ->
+                writeOutput(Tag.SEND, send.childId(), send.target(), send.input(), send.delayMillis());
+            case Action.Emit emit ->
+                writeOutput(Tag.EMIT, emit.effectId(), emit.type(), emit.payload(), emit.delayMillis());
+        }
+    }
+
+    private Action readAction(ByteBuffer input) {
+        return switch (TAGS[readInt(input)]) {
+            case GET -> new Action.Get(readString(input));
+            case DERIVED_READ ->
+                new Action.DerivedRead(readString(input), readList(input, _ -> (Action.FieldAction) readAction(input)));
+            case GET_ALL -> new Action.GetAll();
+            case AT_LEAST -> new Action.AtLeast(readString(input), readLong(input));
+            case PUT -> new Action.Put(readString(input), readValue(input));
+            case ADD -> new Action.Add(readString(input), readLong(input));
+            case APPLY -> new Action.Apply(readString(input), readString(input), readValue(input));
+            case SEND -> new Action.Send(readLong(input), readTarget(input), readBytes(input), readLong(input));
+            case EMIT -> new Action.Emit(readLong(input), readString(input), readBytes(input), readLong(input));
+        };
+    }
+
+    private void writeHeader(Tag tag, String field) {
+        writeNumber(tag.ordinal());
+        writeName(field);
+    }
+
+    private void writeOutput(Tag tag, long id, Object name, Value.Bytes content, long delayMillis) {
+        writeNumber(tag.ordinal());
+        writeNumber(id);
+        writeName(name);
+        writeBytes(content);
+        writeNumber(delayMillis);
+    }
+
+    private void writeReply(Reply reply) {
+        writeNumber(reply.status().ordinal());
+        writeBytes(reply.body());
+    }
+
+    private static Reply readReply(ByteBuffer input) {
+        return new Reply(STATUSES[readInt(input)], readOptionalBytes(input));
+    }
+
+    private void writeValue(Value value) {
+        writeBytes(value instanceof Value.Bytes bytes ? bytes : null);
+        if (!(value instanceof Value.Bytes)) {
+            writeList(value instanceof Value.Int(long number) ? List.of(number) : List.<Long>of(), this::writeNumber);
+        }
+    }
+
+    private static Value readValue(ByteBuffer input) {
+        Value bytes = readOptionalBytes(input);
+        return bytes != null ? bytes : readInt(input) == 0 ? Value.ABSENT : Value.of(readLong(input));
+    }
+
+    private void writeBytes(Value.@Nullable Bytes content) {
+        writeNumber(content == null ? -1 : content.bytes().length);
+        if (content != null) {
+            output.write(content.bytes(), 0, content.bytes().length);
+        }
+    }
+
+    private static Value.@Nullable Bytes readOptionalBytes(ByteBuffer input) {
+        int length = readInt(input);
+        if (length < 0) {
+            return null;
+        }
+        byte[] bytes = new byte[length];
+        input.get(bytes);
+        return new Value.Bytes(bytes);
+    }
+
+    private static Value.Bytes readBytes(ByteBuffer input) {
+        return Objects.requireNonNull(readOptionalBytes(input));
+    }
+
+    private <T> void writeList(List<T> elements, Consumer<T> writeElement) {
+        writeNumber(elements.size());
+        elements.forEach(writeElement);
+    }
+
+    private static <T> List<T> readList(ByteBuffer input, Function<ByteBuffer, T> readElement) {
+        int count = readInt(input);
+        List<T> elements = new ArrayList<>(count);
+        while (elements.size() < count) {
+            elements.add(readElement.apply(input));
+        }
+        return elements;
+    }
+
+    private int getIndex(Object name) {
+        return indexes.computeIfAbsent(name, _ -> {
+            names.add(name);
+            return names.size() - 1;
+        });
+    }
+
+    private void writeName(Object name) {
+        writeNumber(getIndex(name));
+    }
+
+    private String readString(ByteBuffer input) {
+        return (String) names.get(readInt(input));
+    }
+
+    private Target readTarget(ByteBuffer input) {
+        return (Target) names.get(readInt(input));
+    }
+
+    private void writeNumber(long number) {
+        long bits = number << 1 ^ number >> 63;
+        for (; bits >>> 7 != 0; bits >>>= 7) {
+            output.write((byte) (bits | 0x80));
+        }
+        output.write((byte) bits);
+    }
+
+    static int readInt(ByteBuffer input) {
+        return (int) readLong(input);
+    }
+
+    static long readLong(ByteBuffer input) {
+        long bits = 0;
+        for (int shift = 0; ; shift += 7) {
+            byte next = input.get();
+            bits |= (next & 0x7FL) << shift;
+            if (next >= 0) {
+                return bits >>> 1 ^ -(bits & 1);
+            }
+        }
+    }
+}

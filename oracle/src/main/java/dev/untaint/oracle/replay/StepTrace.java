@@ -1,0 +1,27 @@
+package dev.untaint.oracle.replay;
+
+import dev.untaint.oracle.Value;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One step of an execution.
+ *
+ * @param order null for a step of an original that has no timestamp
+ * @param readsTime it is known to have read {@code timeMillis}
+ * @param actions only the reads, if the step failed
+ * @param readFields the fields before it; in a scoped pass, only those that it read
+ */
+record StepTrace(
+        @Nullable Order order,
+        long timeMillis,
+        boolean readsTime,
+        List<Action> actions,
+        Map<String, Value> readFields,
+        List<CallTrace> callees) {
+    static StepTrace createUnrecorded() {
+        return new StepTrace(null, 0, false, List.of(), Map.of(), new ArrayList<>());
+    }
+}
