@@ -14,6 +14,6 @@ public enum Index {
     PRINCIPAL,
     /** By trace id: the steps that have one. */
     TRACE,
-    /** By epoch: the records that the repair wrote. */
+    /** By epoch: the records that the repair wrote. By key, and by run: those of the replay engine. */
     REPAIR
 }

@@ -1,5 +1,6 @@
 package dev.untaint.core.history;
 
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.record.Ids;
@@ -53,6 +54,11 @@ public final class RecordIndexer {
             }
         } else if (record.isRepairRecord()) {
             addTerm(Index.REPAIR, Terms.ofRepair(record.getEpoch()));
+        } else if (record.isReplayRecord()) {
+            addTerm(Index.REPAIR, Terms.ofKeyRevisions(Terms.ofKey(getServiceHash(shardId), record.getKey())));
+            if (record.decode() instanceof StreamRecord.Revised revised) {
+                addTerm(Index.REPAIR, Terms.ofRunRevisions(revised.runId(), revised.shardId()));
+            }
         }
         if (record.isStep() || record.isCompensated()) {
             long keyTerm = Terms.ofKey(getServiceHash(shardId), record.getKey());

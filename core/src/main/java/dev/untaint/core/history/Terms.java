@@ -1,5 +1,6 @@
 package dev.untaint.core.history;
 
+import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.record.ByteSlice;
 import dev.untaint.core.record.TraceId;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -72,6 +73,18 @@ public final class Terms {
 
     public static long ofTrace(TraceId traceId) {
         return HashCommon.murmurHash3(traceId.high()) ^ traceId.low();
+    }
+
+    /** Returns the term of a key's replay records in {@link Index#REPAIR}. It is greater than that of any epoch. */
+    public static long ofKeyRevisions(long keyTerm) {
+        return (1L << HASH_BITS) | shortenTerm(keyTerm);
+    }
+
+    /** Like {@link #ofKeyRevisions}, for the revisions that a shard has appended for a run. */
+    public static long ofRunRevisions(Stamp runId, int shardId) {
+        return (2L << HASH_BITS)
+                | shortenTerm(
+                        HashCommon.murmurHash3(HashCommon.murmurHash3(runId.term()) + runId.sequence()) + shardId);
     }
 
     /** Repair terms never collide. */

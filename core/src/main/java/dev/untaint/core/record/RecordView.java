@@ -13,6 +13,7 @@ import dev.untaint.core.codec.MalformedDataException;
 import dev.untaint.core.record.StreamRecord.Compensated;
 import dev.untaint.core.record.StreamRecord.FieldChange;
 import dev.untaint.core.record.StreamRecord.Step;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ public final class RecordView {
     private @Nullable ByteSlice eventField;
     private @Nullable Rerun rerun;
     private @Nullable Outcome outcome;
+    private int wrappedLength;
     private int header;
     private int epoch;
     private int opCount;
@@ -104,6 +106,7 @@ public final class RecordView {
 
     public RecordView wrap(byte[] bytes, int offset, int length) {
         reader.reset(bytes, offset, length);
+        wrappedLength = length;
         readHeader();
         return this;
     }
@@ -126,6 +129,11 @@ public final class RecordView {
         return this;
     }
 
+    /** Returns the length that the last {@link #wrap} got. */
+    public int getLength() {
+        return wrappedLength;
+    }
+
     public boolean isStep() {
         return header >= STEP;
     }
@@ -136,6 +144,10 @@ public final class RecordView {
 
     public boolean isQueryBatch() {
         return otherRecord instanceof StreamRecord.QueryBatch;
+    }
+
+    public boolean isReplayRecord() {
+        return otherRecord instanceof StreamRecord.ReplayRecord;
     }
 
     public boolean isRepairRecord() {
@@ -176,7 +188,7 @@ public final class RecordView {
         return requestId;
     }
 
-    /** Returns the key of a step or of a compensation record. */
+    /** Returns the key of a step, a compensation record or a replay record. */
     public ByteSlice getKey() {
         return key;
     }
@@ -264,6 +276,10 @@ public final class RecordView {
             reader.seek(start);
             otherRecord = StreamRecordCodec.readDerived(reader);
             epoch = otherRecord instanceof StreamRecord.RepairRecord repairRecord ? repairRecord.epoch() : 0;
+            if (otherRecord instanceof StreamRecord.ReplayRecord replayed) {
+                byte[] keyBytes = replayed.key().getBytes(StandardCharsets.UTF_8);
+                key.wrap(keyBytes, 0, keyBytes.length);
+            }
         }
         opCount = otherRecord == null ? reader.readLength() : 0;
         opsPosition = reader.getPosition();

@@ -21,7 +21,17 @@ public record RequestInfo(
 
     /** Returns false for the descendants and the sender of a resubmitted request, too. */
     public boolean isResubmitted() {
-        return rerun != null && rerun.requestId() == id;
+        return rerun != null && rerun.requestId() == id && !rerun.isRedelivery();
+    }
+
+    /** Returns {@link #rerun}, unless that only names the id under which a replay has sent this request. */
+    public @Nullable Rerun findResubmission() {
+        return rerun == null || rerun.isRedelivery() ? null : rerun;
+    }
+
+    /** Returns the id that handlers see. For a child request, that is what {@code send} has returned. */
+    public long getSentId() {
+        return rerun != null && rerun.isRedelivery() ? rerun.originalId() : id;
     }
 
     /** Returns the child request {@code childId} that this one sends. */
@@ -34,6 +44,6 @@ public record RequestInfo(
      * stands for each of the original's descendants that it may repeat.
      */
     public List<Long> listReplacedIds() {
-        return rerun == null ? List.of() : rerun.listReplacedIds(id);
+        return rerun == null || rerun.isRedelivery() ? List.of() : rerun.listReplacedIds(id);
     }
 }

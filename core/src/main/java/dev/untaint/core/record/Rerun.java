@@ -58,6 +58,16 @@ public record Rerun(
         @Since(6) int pairedSiteCount,
         @Since(7) List<OrderedRead> orderedReads,
         @Since(7) long firstOriginalId) {
+    /** Creates the value for a released child request, whose sender knows it as {@code sentId}. It replaces nothing. */
+    public static Rerun createRedelivery(int epoch, long sentId, long requestId) {
+        return new Rerun(epoch, sentId, requestId, 0, List.of(), List.of(), requestId, List.of(), List.of(), List.of(), 0, List.of(), List.of(), List.of(), false, 0, 0, List.of(), 0, List.of(), Ids.NONE);
+    }
+
+    /** Returns whether this is a result of {@link #createRedelivery}. No resubmitted request is its own sender. */
+    public boolean isRedelivery() {
+        return senderId == requestId;
+    }
+
     /** The call path of the step that sends a resubmitted request. No handler ran for that step. */
     public static final String SENDER_PATH = "-1";
 
@@ -132,7 +142,9 @@ public record Rerun(
     @Nullable Rerun createChild(long childId) {
         if (childId == requestId) {
             return this;
-        }
+        } else if (isRedelivery()) {
+return null;
+}
         ChildSite own = childSites.stream()
                 .filter(child -> child.childId == childId)
                 .findFirst()

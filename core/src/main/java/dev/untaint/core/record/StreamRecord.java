@@ -1,5 +1,7 @@
 package dev.untaint.core.record;
 
+import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Tag;
 import java.util.ArrayList;
@@ -274,6 +276,43 @@ public sealed interface StreamRecord {
 
     /** {@code partnerRunId} is the run whose cancelled effect {@code emit} repeats, or {@link Ids#NONE}. */
     record DeferredEmit(Op.Emit emit, long partnerRunId) {}
+
+    /** A record of the replay engine about one key. See {@code RevisionLog}. */
+    sealed interface ReplayRecord extends StreamRecord {
+        int epoch();
+
+        String key();
+    }
+
+    /**
+     * A run of the replay engine has changed its result for a key. That counts only if the run commits.
+     *
+     * @param shardId the shard that has appended the record
+     * @param revision an encoded {@code KeyRevision}
+     */
+    @Tag(70)
+    record Revised(int epoch, Stamp runId, int shardId, String key, byte[] revision) implements ReplayRecord {
+        public static final Codec<List<Revised>> CHUNK_CODEC = Codecs.createListCodec(Codecs.get(Revised.class));
+    }
+
+    /**
+     * A child request of the corrected history enters the outbox, under a new id.
+     *
+     * @param key the key whose revision has the delivery
+     * @param sender its {@link Rerun} has the child's id in the corrected history
+     */
+    @Tag(71)
+    record SendAdded(
+            int epoch,
+            String key,
+            RequestInfo sender,
+            Op.Send send,
+            @Nullable KeyedRun keyedRun) implements ReplayRecord {
+        /** Returns the id that the sender has got from its {@code send}. */
+        public long getSentId() {
+            return sender.createChild(send.childId()).getSentId();
+        }
+    }
 
     record FieldChange(String field, Value before, Value after) {}
 }

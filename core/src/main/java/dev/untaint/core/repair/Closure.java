@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param bases null if an earlier release saved the closure
  * @param cutoverMillis the cluster time at which the group prepared the commit; 0 if an earlier release saved the
  *     closure
+ * @param pins all that are in force, including those of earlier repairs
+ * @param engineRun null if the tracer computed the closure. Otherwise the batches may also have requests that the
+ *     repair has {@link MemberBatch#RESTORED}.
  */
 public record Closure(
         long repairId,
@@ -23,7 +26,23 @@ public record Closure(
         long firstOffset,
         long endOffset,
         @Since(4) @Nullable FoldBases bases,
-        @Since(5) long cutoverMillis) {
+        @Since(5) long cutoverMillis, @Since(9) List<Pin> pins,
+        @Since(9) @Nullable EngineRun engineRun) {
+    /** The result of {@link #findCause} for a request that no batch has. */
+    public static final long NO_CAUSE = -1;
+
+    /** Creates a tracer's closure without pins. */
+    public Closure(
+            long repairId,
+            int epoch,
+            Selector selector,
+            List<MemberBatch> batches,
+            long firstOffset,
+            long endOffset,
+            @Nullable FoldBases bases, long cutoverMillis) {
+        this(repairId, epoch, selector, batches, firstOffset, endOffset, bases, cutoverMillis, List.of(), null);
+    }
+
     /** Creates a closure without bases. */
     public Closure(
             long repairId, int epoch, Selector selector, List<MemberBatch> batches, long firstOffset, long endOffset) {
@@ -38,8 +57,8 @@ public record Closure(
                 List.copyOf(otherBatches),
                 otherFirstOffset,
                 otherEndOffset,
-                bases,
-                cutoverMillis);
+                bases, cutoverMillis, pins,
+                engineRun);
     }
 
     public FoldBases getBases() {
@@ -47,7 +66,28 @@ public record Closure(
     }
 
     public Closure withBases(FoldBases otherBases) {
-        return new Closure(repairId, epoch, selector, batches, firstOffset, endOffset, otherBases, cutoverMillis);
+        return new Closure(repairId, epoch, selector, batches, firstOffset, endOffset, otherBases, cutoverMillis, pins, engineRun);
+    }
+
+    /** Returns this closure with nothing but its members in its batches. */
+    public Closure withoutRestored() {
+        return engineRun == null
+                ? this
+                : withContent(
+                        batches.stream()
+                                .map(batch -> batch.filter(index -> batch.getCause(index) != MemberBatch.RESTORED))
+                                .filter(batch -> batch.size() > 0)
+                                .toList(),
+                        firstOffset,
+                        endOffset);
+    }
+
+    public boolean isReplay() {
+        return engineRun != null && engineRun.kind().replays();
+    }
+
+    public Closure withEngineRun(@Nullable EngineRun otherRun) {
+        return new Closure(repairId, epoch, selector, batches, firstOffset, endOffset, bases, cutoverMillis, pins, otherRun);
     }
 
     /** Returns the time of the oldest member, or the latest time that an id can have if there is no member. */
@@ -65,12 +105,30 @@ public record Closure(
 
     /** Searches every batch, so bulk users build a hash set instead. */
     public boolean contains(long requestId) {
+        long cause = findCause(requestId);
+        return cause != NO_CAUSE && cause != MemberBatch.RESTORED;
+    }
+
+    /** Returns the request's cause in its {@link MemberBatch}, or {@link #NO_CAUSE}. */
+    public long findCause(long requestId) {
         for (MemberBatch batch : batches) {
-            if (batch.indexOf(requestId) >= 0) {
-                return true;
+            int index = batch.indexOf(requestId);
+            if (index >= 0) {
+                return batch.getCause(index);
             }
         }
-        return false;
+        return NO_CAUSE;
+    }
+
+    /** Returns the one of {@code closures}, which may have any order, by which a request is removed now, or null. */
+    public static @Nullable Closure findRemoval(List<Closure> closures, long requestId) {
+        Closure newest = null;
+        for (Closure closure : closures.reversed()) {
+            if ((newest == null || closure.epoch > newest.epoch) && closure.findCause(requestId) != NO_CAUSE) {
+                newest = closure;
+            }
+        }
+        return newest != null && newest.contains(requestId) ? newest : null;
     }
 
     /**

@@ -1,5 +1,10 @@
 package dev.untaint.core.repair;
 
+import dev.untaint.core.record.Rerun;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.KeyedRun;
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.codec.Tag;
@@ -97,4 +102,100 @@ public sealed interface FeedItem {
             return argument instanceof Value.Int(long delta) ? current.add(delta) : null;
         }
     }
+
+    /** Concerns the effects of one key. */
+    sealed interface EffectItem extends FeedItem {
+        String key();
+    }
+
+    /**
+     * The emits of a call that the repair removes, restores or runs again. It replaces an earlier item of that call.
+     *
+     * @param callId identifies the call within its request, across repairs. That of a call with an original is its
+     * path.
+     * @param originals the emits of the call's live execution, even if an earlier repair has removed or changed them
+     * @param emits those of the corrected history, in program order
+     * @param isRemoved the corrected history has no step of the request
+     */
+    @Tag(10)
+    record CallEmits(
+            String key,
+            RequestInfo request,
+            String callId,
+            List<Op.Emit> originals,
+            List<CorrectedEmit> emits,
+            boolean isRemoved)
+            implements EffectItem {}
+
+    /** The repair no longer changes the call of an earlier {@link CallEmits}. */
+    @Tag(11)
+    record CallEmitsWithdrawal(String key, long requestId, String callId) implements EffectItem {}
+
+    /**
+     * An emit of the corrected history.
+     *
+     * @param dueMillis the time of its step plus its delay
+     * @param timestamp that of its step
+     * @param tieOrder orders the steps of a key that have one timestamp, as an unsigned byte string
+     */
+    record CorrectedEmit(String type, byte[] payload, long delayMillis, long dueMillis, long timestamp, byte[] tieOrder) {}
+
+    /** Changes the child requests that the shard holds after the commit. */
+    sealed interface DeliveryChange extends FeedItem {}
+
+    /**
+     * A child request that the corrected history sends, and that is held. It replaces an item with its {@link
+     * #getItemId}.
+     *
+     * @param key the key whose revision has the delivery
+     * @param sender the request whose revision has the delivery: the child's sender, or the aborted child itself
+     * @param send has the child's id in the corrected history.
+     * @param keyedRun that of the sender
+     */
+    @Tag(4)
+    record Delivery(
+            String key,
+            RequestInfo sender,
+            Op.Send send,
+            long dueMillis,
+            @Nullable KeyedRun keyedRun)
+            implements DeliveryChange {
+        /**
+         * Returns the child's id, negated for a self-delivery. The engine withdraws a self-delivery once it finds the
+         * sender, and that withdrawal may follow the sender's delivery in the same feed.
+         */
+        public long getItemId() {
+            return isSelfDelivery() ? -send.childId() : send.childId();
+        }
+
+        private boolean isSelfDelivery() {
+            return sender.getSentId() == send.childId();
+        }
+
+        public StreamRecord.SendAdded createRecord(int epoch, long newId) {
+            return new StreamRecord.SendAdded(
+                    epoch,
+                    key,
+                    new RequestInfo(
+                            isSelfDelivery() ? sender.parentId() : sender.id(),
+                            isSelfDelivery() ? Ids.NONE : sender.parentId(),
+                            sender.principal(),
+                            sender.traceId(),
+                            Rerun.createRedelivery(epoch, send.childId(), newId)),
+                    new Op.Send(
+                            newId,
+                            send.service(),
+                            send.key(),
+                            send.handler(),
+                            send.input(),
+                            Math.max(0, dueMillis - Ids.getTimeMillis(newId))),
+                    keyedRun);
+        }
+    }
+
+    /** Withdraws the earlier {@link Delivery} whose {@link Delivery#getItemId} is {@code childId}. */
+    @Tag(5)
+    record DeliveryWithdrawal(long childId) implements DeliveryChange {}
+
+
 }

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -37,6 +38,24 @@ public final class MemberBatch {
     };
 
     public static final long MARKED = 0;
+
+    /** The cause of a request that a pass of a replay stopped. Only the replay engine uses this and the next causes. */
+    public static final long STOPPED = 1;
+
+    /** The request was still running at the cutover, so it is never restored. */
+    public static final long ABORTED = 2;
+
+    /** The child request is not sent any more, or is delivered under another id. */
+    public static final long UNSENT = 3;
+
+    /** The request would be restored, but the selector of another repair matches it. */
+    public static final long RETAINED = 4;
+
+    /** The request is no member: an earlier repair had removed it, and it now belongs to the history again. */
+    public static final long RESTORED = 5;
+
+    /** The cause of all requests in a batch that takes earlier members of its run back. No closure has such a batch. */
+    private static final long WITHDRAWN = 6;
 
     /** Bounds the time that the owner thread of a log group spends on one batch. */
     public static final int MAX_SIZE = 16_384;
@@ -108,6 +127,59 @@ public final class MemberBatch {
 
     public long getId(int index) {
         return ids.get(index);
+    }
+
+    public long getCause(int index) {
+        return causes.get(index);
+    }
+
+    /** Returns whether {@code cause} is the id of a request, and none of the constants. */
+    public static boolean isRequestId(long cause) {
+        return cause > WITHDRAWN;
+    }
+
+    /** Returns the change that takes {@code sortedIds} out of the members of a run. */
+    public static MemberBatch createWithdrawal(long[] sortedIds) {
+        return create(sortedIds, WITHDRAWN);
+    }
+
+    public static MemberBatch create(long[] sortedIds, long cause) {
+        long[] causes = new long[sortedIds.length];
+        Arrays.fill(causes, cause);
+        return new MemberBatch(sortedIds, causes);
+    }
+
+    public boolean isWithdrawal() {
+        return size() > 0 && causes.get(0) == WITHDRAWN;
+    }
+
+    /** Adds this batch to {@code members}, or removes its requests from them if it is a withdrawal. */
+    public void applyTo(List<MemberBatch> members) {
+        if (!isWithdrawal()) {
+            members.add(this);
+            return;
+        }
+        members.replaceAll(batch -> intersects(batch) ? batch.filter(index -> indexOf(batch.getId(index)) < 0) : batch);
+        members.removeIf(batch -> batch.size() == 0);
+    }
+
+    private boolean intersects(MemberBatch other) {
+        MemberBatch smaller = size() < other.size() ? this : other;
+        MemberBatch larger = size() < other.size() ? other : this;
+        return smaller.size() > 0
+                && getId(0) <= other.getId(other.size() - 1)
+                && other.getId(0) <= getId(size() - 1)
+                && IntStream.range(0, smaller.size()).anyMatch(index -> larger.indexOf(smaller.getId(index)) >= 0);
+    }
+
+    /** Returns the members whose index satisfies {@code isKept}. The result is this batch if those are all. */
+    public MemberBatch filter(IntPredicate isKept) {
+        int[] indexes = IntStream.range(0, size()).filter(isKept).toArray();
+        return indexes.length == size()
+                ? this
+                : new MemberBatch(
+                        Arrays.stream(indexes).mapToLong(ids::get).toArray(),
+                        Arrays.stream(indexes).mapToLong(causes::get).toArray());
     }
 
     /** The caller must not change the result. For a spilled batch it is a copy, which is cached while in use. */

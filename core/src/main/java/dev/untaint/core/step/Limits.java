@@ -101,6 +101,20 @@ public record Limits(
         }
     }
 
+    /** Checks a call by the call with {@code callerPath}. {@code callCount} includes it. */
+    public void checkCall(String callerPath, boolean queryCaller, CallTarget target, long callCount) {
+        check("call count", callCount, "max_calls_per_request", maxCallsPerRequest);
+        int depth = callerPath.isEmpty() ? 1 : 2;
+        for (int index = 0; index < callerPath.length(); index++) {
+            depth += callerPath.charAt(index) == '.' ? 1 : 0;
+        }
+        check("call depth", depth, "max_call_depth", maxCallDepth);
+        if (queryCaller && !target.queryHandler()) {
+            throw new StepException(
+                    Outcome.INVALID_REQUEST, "a query cannot call the command handler " + target.handler());
+        }
+    }
+
     public void checkInput(String kind, byte[] input) {
         check(kind, input.length, "max_request_body_bytes", maxInputBytes);
         // Even the record of a failed step holds its call's input.

@@ -33,9 +33,9 @@ public final class RecordedStep implements KeyView {
 
     private int idCount;
 
-    /** {@code record} is null for a step without ops that has none, and otherwise has a resume point. */
-    public RecordedStep(StreamRecord.@Nullable Step record) {
-        ops = record == null ? List.of() : record.ops();
+    /** {@code observedFields} has the values that the step has read, and not written. */
+    public RecordedStep(List<Op> ops, List<ResumePoint.ObservedField> observedFields) {
+        this.ops = ops;
         for (Op op : ops) {
             switch (op) {
                 case Op.Write write -> values.putIfAbsent(write.field(), write.before());
@@ -45,6 +45,12 @@ public final class RecordedStep implements KeyView {
                 case Op.GetAll _, Op.AtLeast _, Op.DerivedRead _ -> {}
             }
         }
+        observedFields.forEach(observed -> values.put(observed.field(), observed.value()));
+    }
+
+    /** {@code record} is null for a step without ops that has none, and otherwise has a resume point. */
+    public RecordedStep(StreamRecord.@Nullable Step record) {
+        this(record == null ? List.of() : record.ops(), List.of());
         StepDetails details = record == null ? StepDetails.NONE : record.details();
         ResumePoint point = details.resumePoint();
         if (point != null) {

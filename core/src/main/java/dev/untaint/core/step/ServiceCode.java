@@ -24,6 +24,17 @@ public interface ServiceCode extends Operations {
     /** Prepares one call of a known handler. No handler code runs before the first {@link Execution#resume}. */
     Execution createExecution(Invocation invocation);
 
+    /** Runs a known handler for a replay, on the thread of a {@link #runBatch batch}, until it gets no further step. */
+    default void runHandler(Invocation invocation, StepDriver driver) {
+        driver.runExecution(createExecution(invocation));
+    }
+
+    /** Runs {@code batch} where it delays no live call, and then {@code onCompletion} on the owner thread. */
+    default void runBatch(HandlerBatch batch, Runnable onCompletion) {
+        batch.runSteps();
+        onCompletion.run();
+    }
+
     /**
      * Applies an operation in a repair. Its step was acknowledged, so no check of the result may refuse it. It throws
      * {@link LaterVersionException} if the repair must wait for a deployment.

@@ -210,7 +210,7 @@ public final class StepExecutor implements StepContext {
     public long send(String service, String childKey, String handler, byte[] input, long delayMillis) {
         return runCommandOp(() -> {
                     sink.checkSend(service, childKey, handler, input);
-                    Op.Send op = new Op.Send(createId(delayMillis), service, childKey, handler, input, delayMillis);
+                    Op.Send op = new Op.Send(checkId(sink.createChildId(service, childKey, handler, checkDelay(delayMillis))), service, childKey, handler, input, delayMillis);
                     return addOp(
                             op,
                             Limits.countUtf8Bytes(service)
@@ -225,8 +225,9 @@ public final class StepExecutor implements StepContext {
     public long emit(String type, byte[] payload, long delayMillis) {
         return runCommandOp(() -> {
             limits.checkInput("payload", payload);
+checkDelay(delayMillis);
             Op.Emit op = countOp(
-                    new Op.Emit(createId(delayMillis), type, payload, delayMillis),
+                    new Op.Emit(checkId(sink.createEffectId(type)), type, payload, delayMillis),
                     Limits.countUtf8Bytes(type) + payload.length);
             long replacementId = sink.withholdEmit(op);
             if (replacementId != Ids.NONE) {
@@ -285,9 +286,12 @@ public final class StepExecutor implements StepContext {
         }
     }
 
-    private long createId(long delayMillis) {
+    private static long checkDelay(long delayMillis) {
         Limits.check("delay", delayMillis, "max_delay_millis", Limits.MAX_DELAY_MILLIS);
-        long id = sink.createId();
+        return delayMillis;
+}
+
+private static long checkId(long id) {
         if (id == Ids.NONE) {
             throw new StepException(Outcome.UNAVAILABLE, "the shard has used up its reserved ids");
         }

@@ -8,6 +8,14 @@ public interface StepSink {
     /** Returns the id of the step's next child request or effect, or 0 if none is available. */
     long createId();
 
+    default long createChildId(String service, String key, String handler, long delayMillis) {
+        return createId();
+    }
+
+    default long createEffectId(String type) {
+        return createId();
+    }
+
     default void checkSend(String service, String key, String handler, byte[] input) {}
 
     /** Returns 0 to add {@code emit} to the step's ops, and otherwise the effect id that the handler gets instead. */

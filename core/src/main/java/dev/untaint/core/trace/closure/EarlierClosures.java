@@ -46,7 +46,8 @@ public final class EarlierClosures {
                 index >= 0 && offset < closures.get(index).endOffset();
                 index--) {
             if (lookups.get(index).contains(requestId)) {
-                return closures.get(index).epoch();
+                Closure closure = closures.get(index);
+return closure.engineRun() == null || closure.contains(requestId) ? closure.epoch() : 0;
             }
         }
         return 0;
@@ -132,7 +133,7 @@ public final class EarlierClosures {
             if (remainingSearches < 0 && set == null) {
                 set = RequestSet.of(closure.batches(), allocator);
             }
-            return closure.contains(requestId);
+            return closure.findCause(requestId) != Closure.NO_CAUSE;
         }
     }
 }

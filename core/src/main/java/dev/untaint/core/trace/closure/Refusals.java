@@ -32,7 +32,11 @@ public final class Refusals {
     }
 
     public static String checkClosure(TraceJob job, Members members) {
-        if (members.getCount() > job.maxMembers()) {
+        return checkClosureSize(job, members.getCount());
+    }
+
+    public static String checkClosureSize(TraceJob job, long memberCount) {
+        if (memberCount > job.maxMembers()) {
             return "the closure exceeds the maximum closure size of " + job.maxMembers() + " requests";
         }
         return "";
@@ -59,7 +63,7 @@ public final class Refusals {
                         + " MiB of it, so try again when they have ended, or give the log nodes more heap";
     }
 
-    private static String describeCoverage(TraceJob job) {
+    public static String describeCoverage(TraceJob job) {
         return ": the oldest time that the history covers is " + Instant.ofEpochMilli(job.coveredFromMillis());
     }
 }

@@ -1,0 +1,43 @@
+package dev.untaint.core.repair;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
+import java.util.List;
+
+/** Lists the requests that a resubmission or a revert takes out of the removed ones, unless a selector retains them. */
+public final class RestoredRequests {
+    private RestoredRequests() {}
+
+    /**
+     * Returns the sorted ids.
+     *
+     * @param closures those of the committed repairs, each once and in epoch order
+     */
+    public static long[] listCandidates(List<Closure> closures, EngineSetup setup) {
+        LongOpenHashSet ids = new LongOpenHashSet();
+        for (Closure closure : closures) {
+            if (setup.kind().hasTarget() && closure.epoch() >= setup.targetEpoch()) {
+                closure.batches().forEach(batch -> addBatch(ids, closure, batch, setup));
+            }
+        }
+        long[] sortedIds = ids.toLongArray();
+        Arrays.sort(sortedIds);
+        return sortedIds;
+    }
+
+    private static void addBatch(LongOpenHashSet ids, Closure closure, MemberBatch batch, EngineSetup setup) {
+        boolean reverts = setup.kind() == RepairKind.REVERT;
+        boolean replays = closure.isReplay();
+        for (int index = 0; index < batch.size(); index++) {
+            long cause = batch.getCause(index);
+            boolean isCandidate = closure.epoch() == setup.targetEpoch()
+                    ? reverts || cause != MemberBatch.MARKED
+                    : (replays && cause == MemberBatch.STOPPED) || (reverts && cause == MemberBatch.RETAINED);
+            if (cause == MemberBatch.ABORTED || cause == MemberBatch.RESTORED) {
+                ids.remove(batch.getId(index));
+            } else if (isCandidate) {
+                ids.add(batch.getId(index));
+            }
+        }
+    }
+}

@@ -1,0 +1,314 @@
+package dev.untaint.core.replay;
+
+import dev.untaint.core.repair.Finding;
+import dev.untaint.core.cluster.MemoryBudget;
+import dev.untaint.core.record.Timestamps;
+import dev.untaint.core.repair.FieldBase;
+import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.repair.ReplayCounts;
+import dev.untaint.core.repair.TraceCounts;
+import dev.untaint.core.replay.job.EncodedRevision;
+import dev.untaint.core.replay.job.ExecutorPayload;
+import dev.untaint.core.replay.job.PassState;
+import dev.untaint.core.replay.job.ReplayInput;
+import dev.untaint.core.replay.job.ReplayOutput;
+import dev.untaint.core.replay.message.EngineMessage;
+import dev.untaint.core.replay.model.CallAddress;
+import dev.untaint.core.replay.model.Removal;
+import dev.untaint.core.replay.read.ReplayContext;
+import dev.untaint.core.replay.read.ReplayRefusedException;
+import dev.untaint.core.replay.request.MemberChanges;
+import dev.untaint.core.replay.request.RequestTable;
+import dev.untaint.core.trace.closure.Refusals;
+import dev.untaint.core.trace.closure.Workers;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The state of a {@link ReplayEngine}, and the rounds that advance it. One thread uses it at a time. */
+final class EngineState {
+    /** The bases are saved in one log entry. */
+    private static final long MAX_BASE_BYTES = 8 << 20;
+
+    /** Beyond this fraction of the budget, further encoded calls go to disk. The fields cannot. */
+    private static final int SPILL_THRESHOLD_DIVISOR = 3;
+
+    final RequestTable requests;
+    final ReplayContext context;
+
+    private final EngineLimits limits;
+    private final MemoryBudget.Reservation memory;
+    private final MemberChanges members;
+    private final Partitions partitions;
+    private final Passes passes;
+    private final RequestLoader loader;
+    private final PeerLinks peers;
+    private final ExecutorTasks tasks = new ExecutorTasks();
+    private final TimeWindow window;
+
+    private long targetOffset = -1;
+
+    /** No round has run since the calls without a caller were evaluated. */
+    private boolean orphansChecked = true;
+
+    EngineState(ReplayContext context, Workers workers, EngineLimits limits, MemoryBudget.Reservation memory) {
+        this.context = context;
+        this.limits = limits;
+        this.memory = memory;
+        requests = new RequestTable(context);
+        members = new MemberChanges(context, requests);
+        partitions = new Partitions(context, requests, workers, limits.cacheBytes());
+        passes = new Passes(context, requests, partitions);
+        loader = new RequestLoader(context, requests, partitions, passes);
+        peers = new PeerLinks(context.job.group(), context.topology.getGroupCount());
+        window = new TimeWindow(context.topology.getGroupCount(), limits.sliceWork());
+    }
+
+    ReplayOutput advance(ReplayInput input) {
+        refuseUnlessEmpty(context.job.setup().kind().hasTarget() ? "" : Refusals.checkSelector(context.job.trace()));
+        passes.applyDecision(input.decision(), this::broadcast, this::onRequestChanged);
+        targetOffset = input.endOffset();
+        context.endOffset = context.endOffset < 0 ? targetOffset : context.endOffset;
+        input.batches()
+                .forEach(batch ->
+                        PeerLinks.splitBatch(batch, partitions, message -> onBroadcast(batch.group(), message)));
+        input.results().forEach(tasks::onResult);
+        for (long work = 0; work < limits.roundWork() && isRunnable(); ) {
+            work += runPhase() + partitions.all.size();
+            checkLimits();
+        }
+        return createOutput(input.readyShards());
+    }
+
+    private boolean isRunnable() {
+        long oldestItem = Math.min(
+                tasks.findOldestTimestamp(),
+                partitions.findMin(partition ->
+                        Math.min(partition.scope.oldestItemTimestamp, partition.scope.store.getWaitingTimestamp())));
+        window.setOldestTimestamp(Math.min(findFirstTimestamp(), oldestItem));
+        return targetOffset >= 0
+                && (loader.isSearchingMarked()
+                        || context.endOffset < targetOffset
+                        || hasRoundWork()
+                        || canMoveWindow()
+                        || (isQuiescent() && (!orphansChecked || partitions.sum(Partition::getUnpublishedCount) > 0)));
+    }
+
+    private long runPhase() {
+        if (loader.isSearchingMarked()) {
+            return loader.searchMarked(this::mark);
+        } else if (context.endOffset < targetOffset) {
+            long work = loader.scanTail(targetOffset, this::mark);
+            if (context.endOffset == targetOffset && context.replays) {
+                broadcast(new EngineMessage.HistoryExtended());
+            }
+            return work + runRound();
+        } else if (hasRoundWork()) {
+            return runRound();
+        } else if (canMoveWindow()) {
+            window.addSlice(findFirstTimestamp());
+            return runRound();
+        } else if (!orphansChecked) {
+            orphansChecked = true;
+            long work = partitions.sum(Partition::evaluateOrphans);
+            deliverMessages();
+            return work;
+        }
+        return partitions.runAll(
+                partitions.sum(Partition::getUnpublishedCount),
+                index -> partitions.all.get(index).publishRevisions(limits.roundWork()));
+    }
+
+    private boolean hasRoundWork() {
+        return loader.hasLookups() || loader.getCandidateTimestamp() <= getFoldLimit() || estimateRoundWork() > 0;
+    }
+
+    private long estimateRoundWork() {
+        long maxTimestamp = getFoldLimit();
+        return partitions.sum(partition -> partition.estimateWork(maxTimestamp));
+    }
+
+    /** Folds find new work, so they wait for the executors, and until all known removals have been applied. */
+    private long getFoldLimit() {
+        return isSaturated() || loader.hasLookups() ? -1 : window.getEnd();
+    }
+
+    private boolean isSaturated() {
+        return countOutstandingItems() >= limits.maxOutstandingItems()
+                || tasks.getByteCount() >= Math.max(1, limits.cacheBytes() / 2);
+    }
+
+    private long countOutstandingItems() {
+        return tasks.getItemCount() + partitions.sum(partition -> partition.scope.items.size());
+    }
+
+    private boolean canMoveWindow() {
+        return !isSaturated() && window.canReach(findFirstTimestamp());
+    }
+
+    private long findFirstTimestamp() {
+        return Math.min(
+                loader.getCandidateTimestamp(),
+                partitions.findMin(partition -> partition.scope.fields.getFirstTimestamp()));
+    }
+
+    /** Requires that no phase but the last has work. */
+    private boolean isQuiescent() {
+        return findFirstTimestamp() == Long.MAX_VALUE && countOutstandingItems() == 0;
+    }
+
+    private long runRound() {
+        loader.takeCandidates(getFoldLimit(), this::onRequestChanged);
+        long[] changedIds = loader.hasLookups() ? loader.runLookups() : new long[0];
+        deliverMessages();
+        long maxTimestamp = getFoldLimit();
+        long work = changedIds.length
+                + partitions.runAll(
+                        estimateRoundWork() + changedIds.length,
+                        index -> partitions.all.get(index).run(changedIds, maxTimestamp, window, limits.roundWork()));
+        deliverMessages();
+        orphansChecked = false;
+        window.addWork(work, findFirstTimestamp());
+        window.adaptLead(getExecutionCount(), partitions.sum(partition -> partition.calls.getRepetitionCount()));
+        return work;
+    }
+
+    private void deliverMessages() {
+        for (Partition partition : partitions.all) {
+            for (EngineMessage message : partition.localOutbox) {
+                if (message instanceof EngineMessage.Addressed addressed) {
+                    partitions
+                            .getByKey(addressed.to().service(), addressed.to().key())
+                            .inbox
+                            .add(addressed);
+                } else {
+                    onBroadcast(context.job.group(), (EngineMessage.Broadcast) message);
+                }
+            }
+            partition.remoteOutbox.forEach(peers::send);
+            partition.localOutbox.clear();
+            partition.remoteOutbox.clear();
+        }
+    }
+
+    private void mark(long requestId) {
+        broadcast(new EngineMessage.Join(requestId, Removal.MARKED));
+    }
+
+    private void broadcast(EngineMessage.Broadcast message) {
+        peers.broadcast(message);
+        onBroadcast(context.job.group(), message);
+    }
+
+    private void onBroadcast(int senderGroup, EngineMessage.Broadcast message) {
+        switch (message) {
+            case EngineMessage.RequestUpdate update -> {
+                if (requests.applyUpdate(update)) {
+                    onRequestChanged(update.requestId());
+                }
+            }
+            case EngineMessage.FindCaller(CallAddress callee) -> loader.addCallerSearch(callee);
+            case EngineMessage.HistoryExtended _ ->
+                partitions.all.forEach(partition -> partition.calls.repeatCallerSearches());
+            case EngineMessage.WindowLimit limit -> window.setPeerLimit(senderGroup, limit);
+            case EngineMessage.StartTimes(MemberBatch batch) -> loader.retention.addReceived(batch);
+        }
+    }
+
+    private void onRequestChanged(long requestId) {
+        loader.addChangedRequest(requestId);
+        members.onChange(requestId);
+    }
+
+    long getAllocatedBytes() {
+        return partitions.sum(Partition::getAllocatedBytes)
+                + requests.getAllocatedBytes()
+                + context.getAllocatedBytes()
+                + 2 * tasks.getByteCount();
+    }
+
+    long getExecutionCount() {
+        return partitions.sum(partition -> partition.calls.getExecutionCount());
+    }
+
+    private void checkLimits() {
+        long byteCount = getAllocatedBytes();
+        memory.resize(byteCount);
+        long otherBytes = memory.getOtherBytes();
+        context.allocator.setHeapAllowance(memory.getMaxBytes() / SPILL_THRESHOLD_DIVISOR - byteCount - otherBytes);
+        if (byteCount + otherBytes > memory.getMaxBytes()) {
+            refuseUnlessEmpty("the corrected history exceeds the tracer's memory budget of "
+                    + (memory.getMaxBytes() >> 20) + " MiB after "
+                    + members.getMemberCount() + " removed requests and " + getExecutionCount() + " replayed calls"
+                    + Refusals.describeRemedy(byteCount, otherBytes, memory.getMaxBytes()));
+        }
+        refuseUnlessEmpty(Refusals.checkClosureSize(context.job.trace(), members.getMemberCount()));
+    }
+
+    private static void refuseUnlessEmpty(String refusal) {
+        if (!refusal.isEmpty()) {
+            throw new ReplayRefusedException(refusal);
+        }
+    }
+
+    private ReplayOutput createOutput(List<Integer> readyShards) {
+        List<ExecutorPayload> newTasks = tasks.createTasks(partitions);
+        boolean runnable = isRunnable();
+        boolean idle = targetOffset >= 0 && !runnable && isQuiescent();
+        EngineMessage.WindowLimit limit = window.updateLimit(findFirstTimestamp(), isSaturated());
+        if (limit != null) {
+            peers.broadcast(limit);
+        }
+        loader.retention.drainFound().forEach(batch -> peers.broadcast(new EngineMessage.StartTimes(batch)));
+        List<EncodedRevision> revisions = partitions.drainRevisions(readyShards);
+        BitSet shardsWithWork = new BitSet();
+        partitions.all.forEach(partition -> shardsWithWork.or(partition.queue.shardsWithWork));
+        return new ReplayOutput(
+                peers.drainBatches(),
+                newTasks,
+                revisions,
+                idle ? members.drainBatches() : List.of(),
+                runnable,
+                idle,
+                List.copyOf(partitions.countQueuedBytes().keySet()),
+                shardsWithWork.stream().boxed().toList(),
+                findFirstOffset(),
+                idle ? listBases() : null,
+                idle ? passes.createState() : PassState.NO_STOPS,
+                createCounts(),
+                "",
+                Refusals.checkRetention(context.job.trace(), loader.retention));
+    }
+
+    private @Nullable List<FieldBase> listBases() {
+        List<FieldBase> bases = new ArrayList<>();
+        partitions.all.forEach(partition -> bases.addAll(partition.fieldRevisions.getBases()));
+        return FieldBase.sumBytes(bases) > MAX_BASE_BYTES ? null : bases;
+    }
+
+    private long findFirstOffset() {
+        long offset = partitions.findMin(partition -> partition.queue.firstOffset);
+        long timestamp = partitions.findMin(partition -> partition.queue.firstTimestamp);
+        return timestamp == Long.MAX_VALUE
+                ? offset
+                : Math.min(offset, context.history.findFirstOffset(Timestamps.getTimeMillis(timestamp)));
+    }
+
+    /** Every engine knows all members, so only the first group's counts them in the sums. */
+    private TraceCounts createCounts() {
+        int weight = context.job.group() == 0 ? 1 : 0;
+        return new TraceCounts(
+                members.getMarkedCount(),
+                members.getMemberCount(),
+                partitions.sum(partition -> partition.fieldRevisions.getDirtyCount()),
+                partitions.sum(partition -> partition.queue.effectCount),
+                new ReplayCounts(
+                        partitions.sum(partition -> partition.queue.rerunRequests),
+                        partitions.sum(partition -> partition.queue.changedResponses),
+                        weight * members.getStoppedCount(),
+                        weight * members.getRestoredCount(),
+                        weight * members.getUnsentCount(),
+                        partitions.sum(partition -> partition.queue.deliveryCount))).plusFindings(Finding.Kind.MARKED_PINNED_WRITES, partitions.sum(partition -> partition.queue.markedPinnedWrites));
+    }
+}

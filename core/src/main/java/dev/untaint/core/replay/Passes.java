@@ -1,0 +1,101 @@
+package dev.untaint.core.replay;
+
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.replay.call.CallScope;
+import dev.untaint.core.replay.job.PassDecision;
+import dev.untaint.core.replay.job.PassState;
+import dev.untaint.core.replay.message.EngineMessage;
+import dev.untaint.core.replay.model.Removal;
+import dev.untaint.core.replay.model.StepOrder;
+import dev.untaint.core.replay.model.StopReason;
+import dev.untaint.core.replay.read.LoadedRecord;
+import dev.untaint.core.replay.read.ReplayContext;
+import dev.untaint.core.replay.request.RequestTable;
+import dev.untaint.core.replay.state.CallState;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** Ends and restarts the passes of one engine. The engine's thread calls it, unless a method says otherwise. */
+final class Passes {
+    private final ReplayContext context;
+    private final RequestTable requests;
+    private final Partitions partitions;
+
+    /** By pass, from 1: the end offset when it ended. */
+    private final Map<Integer, Long> endOffsets = new HashMap<>();
+
+    private int sequence;
+    private int invalidPass = Integer.MAX_VALUE;
+
+    Passes(ReplayContext context, RequestTable requests, Partitions partitions) {
+        this.context = context;
+        this.requests = requests;
+        this.partitions = partitions;
+    }
+
+    /** {@code onJoin} must tell all engines. Each engine finds the restored requests by itself. */
+    void applyDecision(PassDecision decision, Consumer<EngineMessage.Join> onJoin, LongConsumer onRestored) {
+        if (decision.sequence() <= sequence) {
+            return;
+        }
+        sequence = decision.sequence();
+        StepOrder horizon = decision.horizon();
+        if (horizon == null) {
+            invalidPass = invalidPass < decision.pass() ? invalidPass : Integer.MAX_VALUE;
+            requests.undoPasses(decision.pass(), onRestored);
+            return;
+        }
+        endOffsets.put(decision.pass(), context.endOffset);
+        for (Partition partition : partitions.all) {
+            partition.scope.stops.forEach((call, stop) -> {
+                if (!horizon.isBefore(stop.order())) {
+                    onJoin.accept(new EngineMessage.Join(
+                            call.requestId, new Removal(MemberBatch.STOPPED, stop.reason(), decision.pass())));
+                }
+            });
+        }
+    }
+
+    /** Notes if {@code record} may refute why its request was removed. Any thread of a phase may call. */
+    void checkRecord(LoadedRecord record) {
+        StreamRecord.Step step = record.getStep();
+        long id = step.request().id();
+        Removal join = requests.findJoin(id);
+        if (join != null
+                && join.pass() > 0
+                && Objects.requireNonNull(join.stopReason()).isProvisional()
+                && record.offset >= Objects.requireNonNull(endOffsets.get(join.pass()))
+                && step.details().callOutcome() != null
+                && (step.callPath().isEmpty() || !requests.hasObstacle(id, StopReason.STILL_RUNNING))) {
+            synchronized (this) {
+                invalidPass = Math.min(invalidPass, join.pass());
+            }
+        }
+    }
+
+    PassState createState() {
+        StepOrder firstStop = StepOrder.MAX;
+        StepOrder exactUntil = StepOrder.MAX;
+        for (Partition partition : partitions.all) {
+            for (Map.Entry<CallState, CallScope.Stop> entry : partition.scope.stops.entrySet()) {
+                CallScope.Stop stop = entry.getValue();
+                firstStop = StepOrder.min(firstStop, stop.order());
+                if (stop.order().isBefore(exactUntil) && (stop.isOrphan() || lacksRecords(entry.getKey().requestId))) {
+                    exactUntil = stop.order();
+                }
+            }
+        }
+        return new PassState(firstStop, exactUntil, invalidPass);
+    }
+
+    /** Returns whether the records may not show which of the request's steps follow its stop. */
+    private boolean lacksRecords(long requestId) {
+        return requests.hasObstacle(requestId, StopReason.STILL_RUNNING)
+                || requests.hasObstacle(requestId, StopReason.RECORD_INCOMPLETE)
+                || requests.hasObstacle(requestId, StopReason.CALL_INTERRUPTED);
+    }
+}

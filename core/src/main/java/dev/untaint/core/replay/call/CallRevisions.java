@@ -1,0 +1,283 @@
+package dev.untaint.core.replay.call;
+
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.RecordedOutput;
+import dev.untaint.core.record.Timestamps;
+import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.replay.field.PlacedStep;
+import dev.untaint.core.replay.message.CallBinding;
+import dev.untaint.core.replay.model.CallChanges;
+import dev.untaint.core.replay.model.CallExecution;
+import dev.untaint.core.replay.model.CallRevision;
+import dev.untaint.core.replay.model.ChildBinding;
+import dev.untaint.core.replay.model.DerivedIds;
+import dev.untaint.core.replay.model.ExecutedStep;
+import dev.untaint.core.replay.model.Removal;
+import dev.untaint.core.replay.model.StepOrder;
+import dev.untaint.core.replay.state.CallData;
+import dev.untaint.core.replay.state.CallLinks;
+import dev.untaint.core.step.OpComparison;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Describes what the repair changes about a settled call. */
+final class CallRevisions {
+    private final CallScope scope;
+    private final Children children;
+    private final DuplicateEmits duplicateEmits;
+
+    CallRevisions(CallScope scope, Children children) {
+        this.scope = scope;
+        this.children = children;
+        duplicateEmits = new DuplicateEmits(scope.fields.records);
+    }
+
+    /** Returns whether a call that runs to its end has other steps or orders than before the repair. */
+    @SuppressWarnings("ReferenceEquality")
+    static boolean hasChangedSteps(CallData data) {
+        if (data.getBaseKind() == CallRevision.Kind.REMOVED || data.chosen != data.findBaseExecution()) {
+            return true;
+        }
+        for (int index = 0; index < data.committedCount; index++) {
+            PlacedStep step = data.placed.get(index);
+            if (!step.getOps().isEmpty() && !step.site().order().equals(data.getBaseOrder(index))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns null if the repair does not change the call. A tentative stop is no change yet. */
+    @Nullable CallRevision createRevision(CallData data) {
+        long id = data.call.requestId;
+        boolean isRequestRemoved = scope.requests.isRemoved(id);
+        boolean isRemoved = data.committedCount == 0;
+        Removal removal = scope.requests.findRemoval(id);
+        List<FeedItem.Delivery> deliveries =
+                children.needsSelfDelivery(data) ? List.of(createSelfDelivery(data)) : listDeliveries(data);
+        if (data.stopped
+                || (!data.hasCaller() && data.original.records.isEmpty())
+                || !(isRemoved
+                        ? isRemovalRecorded(data, isRequestRemoved, removal)
+                        : !deliveries.isEmpty()
+                                || hasChangedSteps(data)
+                                || needsPairing(data)
+                                || (!data.hasCaller() && Callees.hasChangedCallee(data)))) {
+            return null;
+        }
+        List<StepOrder> orders = new ArrayList<>(data.committedCount);
+        data.placed.forEach(step ->
+                orders.add(step.getOps().isEmpty() ? StepOrder.MIN : step.site().order()));
+        List<Op> outputs = listOutputs(data.placed, PlacedStep::getOps);
+        List<Op> originalOutputs = listOutputs(data.original.steps, ExecutedStep::ops);
+        List<Op> baseOutputs = data.revision == null || data.wasRemoved
+                ? originalOutputs
+                : listOutputs(data.getBaseSteps(), ExecutedStep::ops);
+        boolean isRoot = data.call.path.isEmpty();
+        var changes = new CallChanges(
+                removal,
+                data.wasRemoved && !isRequestRemoved,
+                removal != null && removal.stopReason() == null ? null : data.difference,
+                !OpComparison.areSameActions(baseOutputs, outputs),
+                isRoot ? findOutput(data, data.findBaseExecution()) : null,
+                isRoot && !isRemoved ? findOutput(data, data.chosen) : null,
+                hasEmit(outputs) || hasEmit(originalOutputs) || hasEmit(baseOutputs) || hasAbortedEmit(data)
+                        ? createEmits(data, originalOutputs, isRequestRemoved)
+                        : null,
+                deliveries,
+                listPinnedFields(data, originalOutputs, outputs));
+        CallRevision.Kind kind = isRemoved
+                ? CallRevision.Kind.REMOVED
+                : data.chosen == null ? CallRevision.Kind.ORIGINAL : CallRevision.Kind.RERUN;
+        return new CallRevision(
+                data.origin.request(),
+                data.call.path,
+                data.origin.handler(),
+                kind,
+                data.chosen,
+                data.chosen == null ? null : data.outline,
+                orders,
+                findBinding(data),
+                data.original.records.isEmpty() ? data.origin.keyedRun() : null,
+                changes);
+    }
+
+    static CallRevision createWithdrawal(CallData data) {
+        return new CallRevision(
+                data.origin.request(),
+                data.call.path,
+                data.origin.handler(),
+                CallRevision.Kind.UNCHANGED,
+                null,
+                null,
+                List.of(),
+                null,
+                null,
+                CallChanges.NONE);
+    }
+
+    /** Returns whether the pairing needs the emits of an unchanged callee of a request that runs again. */
+    private boolean needsPairing(CallData data) {
+        CallBinding binding = data.links.binding;
+        return binding != null
+                && binding.permitted()
+                && hasEmit(listOutputs(data.original.steps, ExecutedStep::ops))
+                && duplicateEmits.hasDuplicate(data.call.requestId, data.call.path);
+    }
+
+    private boolean isRemovalRecorded(CallData data, boolean isRequestRemoved, @Nullable Removal removal) {
+        if (!isRequestRemoved) {
+            // A restored request's call would otherwise count as its original.
+            return data.getBaseKind() != CallRevision.Kind.REMOVED || (data.wasRemoved && data.original.exists);
+        } else if (hasAbortedEmit(data)) {
+            // The new run of an aborted ancestor needs the effects of callees that an earlier repair has removed.
+            return true;
+        } else if (removal == null) {
+            return data.links.sendBinding != null;
+        }
+        return !data.hasCaller()
+                || (data.revision != null && data.revision.kind() != CallRevision.Kind.REMOVED)
+                || (removal.stopReason() != null && data.difference != null && data.original.exists)
+                || !listOutputs(data.original.steps, ExecutedStep::ops).isEmpty();
+    }
+
+    /** A callee without a record keeps its caller's address, since no index leads there. */
+    private static @Nullable ChildBinding findBinding(CallData data) {
+        CallBinding binding = data.links.binding;
+        if (binding != null && data.original.records.isEmpty()) {
+            return new ChildBinding(binding.caller(), null, StepOrder.MIN);
+        }
+        return data.hasCaller() && data.revision != null ? data.revision.binding() : data.findChildBinding();
+    }
+
+    private static @Nullable RecordedOutput findOutput(CallData data, @Nullable CallExecution execution) {
+        return execution == null ? data.original.findOutput() : execution.output();
+    }
+
+    private static <T> List<Op> listOutputs(List<T> steps, Function<T, List<Op>> getOps) {
+        List<Op> outputs = new ArrayList<>();
+        for (T step : steps) {
+            for (Op op : getOps.apply(step)) {
+                if (op instanceof Op.Write || op instanceof Op.Send || op instanceof Op.Emit) {
+                    outputs.add(op);
+                }
+            }
+        }
+        return outputs;
+    }
+
+    private boolean hasAbortedEmit(CallData data) {
+        return hasEmit(listOutputs(children.listAbortedSteps(data), ExecutedStep::ops));
+    }
+
+    private static boolean hasEmit(List<Op> outputs) {
+        for (Op op : outputs) {
+            if (op instanceof Op.Emit) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private FeedItem.CallEmits createEmits(CallData data, List<Op> originalOutputs, boolean isRequestRemoved) {
+        List<Op.Emit> originals = new ArrayList<>(1);
+        for (Op op : originalOutputs) {
+            if (op instanceof Op.Emit emit) {
+                originals.add(emit);
+            }
+        }
+        List<FeedItem.CorrectedEmit> emits = new ArrayList<>(1);
+        for (PlacedStep step : data.placed) {
+            StepOrder order = step.site().order();
+            for (Op op : step.getOps()) {
+                if (op instanceof Op.Emit emit) {
+                    emits.add(new FeedItem.CorrectedEmit(
+                            emit.type(),
+                            emit.payload(), emit.delayMillis(),
+                            Timestamps.getTimeMillis(order.timestamp()) + emit.delayMillis(),
+                            order.timestamp(),
+                            encodeTiePath(order.tiePath())));
+                }
+            }
+        }
+        return new FeedItem.CallEmits(
+                data.fields.name.key(),
+                data.origin.request(),
+                data.call.path,
+                originals,
+                emits,
+                isRequestRemoved);
+    }
+
+    /** No element is below -1. */
+    private static byte[] encodeTiePath(long[] path) {
+        ByteBuffer bytes = ByteBuffer.allocate(path.length * Integer.BYTES);
+        for (long element : path) {
+            bytes.putInt((int) element + 1);
+        }
+        return bytes.array();
+    }
+
+    /** Rebuilds the send of an aborted child from the child's first record. */
+    private FeedItem.Delivery createSelfDelivery(CallData data) {
+        byte[] changedInput = data.findChangedInput();
+        var send = new Op.Send(
+                data.origin.request().getSentId(),
+                data.fields.name.service(),
+                data.fields.name.key(),
+                data.origin.handler(),
+                changedInput != null ? changedInput : Objects.requireNonNull(data.original.findInput()),
+                0);
+        return new FeedItem.Delivery(
+                send.key(),
+                data.origin.request(),
+                send,
+                data.original.records.getFirst().getStep().childDueMillis(),
+                data.origin.keyedRun());
+    }
+
+    private static List<FeedItem.Delivery> listDeliveries(CallData data) {
+        List<FeedItem.Delivery> deliveries = new ArrayList<>(0);
+        Children.listPlacedSends(data).forEach((id, placed) -> {
+            CallLinks.Child link = data.links.children.get(id);
+            if (link == null ? data.call.key.findRequestId(id) == Ids.NONE : link.needsDelivery()) {
+                long sentMillis = DerivedIds.isDerived(id)
+                        ? Timestamps.getTimeMillis(placed.order().timestamp())
+                        : Ids.getTimeMillis(id);
+                deliveries.add(new FeedItem.Delivery(
+                        data.fields.name.key(),
+                        data.origin.request(),
+                        placed.send(),
+                        sentMillis + placed.send().delayMillis(),
+                        data.origin.keyedRun()));
+            }
+        });
+        return deliveries;
+    }
+
+    private List<String> listPinnedFields(CallData data, List<Op> originalOutputs, List<Op> outputs) {
+        if (scope.context.job.pins().isEmpty()) {
+            return List.of();
+        }
+        Map<String, Integer> missingCounts = new LinkedHashMap<>();
+        countPinnedWrites(data, originalOutputs, 1, missingCounts);
+        countPinnedWrites(data, outputs, -1, missingCounts);
+        missingCounts.values().removeIf(count -> count == 0);
+        return List.copyOf(missingCounts.keySet());
+    }
+
+    private void countPinnedWrites(CallData data, List<Op> ops, int sign, Map<String, Integer> counts) {
+        for (Op op : ops) {
+            if (op instanceof Op.Write write && scope.context.isPinned(data.fields.name.service(), write.field())) {
+                counts.merge(write.field(), sign, Integer::sum);
+            }
+        }
+    }
+}

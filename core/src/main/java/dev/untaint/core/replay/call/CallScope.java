@@ -1,0 +1,109 @@
+package dev.untaint.core.replay.call;
+
+import dev.untaint.core.record.ByteSlice;
+import dev.untaint.core.replay.field.FieldScope;
+import dev.untaint.core.replay.message.EngineMessage;
+import dev.untaint.core.replay.model.StepOrder;
+import dev.untaint.core.replay.model.StopReason;
+import dev.untaint.core.replay.read.ReplayContext;
+import dev.untaint.core.replay.request.RequestTable;
+import dev.untaint.core.replay.state.CallState;
+import dev.untaint.core.replay.state.CallStore;
+import dev.untaint.core.replay.task.ItemResult;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What the calls of one partition share, and what they have produced. One thread uses it at a time. */
+public final class CallScope {
+    /** An encoded {@link TaskItem}. {@code onResult} must run on the partition's thread. */
+    public record PendingItem(int shardId, byte[] content, Consumer<ItemResult> onResult) {}
+
+    /**
+     * A tentative stop.
+     *
+     * @param isOrphan the call has not found its caller, so it has not lost its later steps
+     */
+    public record Stop(StepOrder order, StopReason reason, boolean isOrphan) {}
+
+    private record QueuedCall(long timestamp, CallState call) implements Comparable<QueuedCall> {
+        @Override
+        public int compareTo(QueuedCall other) {
+            return Long.compare(timestamp, other.timestamp);
+        }
+    }
+
+    public final ReplayContext context;
+    public final RequestTable requests;
+    public final FieldScope fields;
+    public final CallStore store;
+    public final List<EngineMessage> outbox = new ArrayList<>();
+    public final List<PendingItem> items = new ArrayList<>();
+    public final Map<CallState, Stop> stops = new LinkedHashMap<>();
+
+    /** Of the calls among {@link #items}. */
+    public long oldestItemTimestamp = Long.MAX_VALUE;
+
+    /** A call counts as repeated if it runs again twice without a change of this. */
+    public int generation;
+
+    /** The active calls whose caller has not responded. */
+    final Set<CallState> unbound = new LinkedHashSet<>();
+
+    private final PriorityQueue<QueuedCall> queue = new PriorityQueue<>();
+
+    public CallScope(ReplayContext context, RequestTable requests, long maxExpandedBytes) {
+        this.context = context;
+        this.requests = requests;
+        fields = new FieldScope(context, requests::isRemoved);
+        store = new CallStore(fields, maxExpandedBytes);
+    }
+
+    /**
+     * Queues an evaluation. Removed calls go first, so that no step sees only a part of a removed request on
+     * its key.
+     */
+    public void schedule(CallState call) {
+        boolean isRemoved = requests.isRemoved(call.requestId);
+        if (!call.queued || isRemoved) {
+            call.queued = true;
+            queue.add(new QueuedCall(isRemoved ? Long.MIN_VALUE + call.timestamp : call.timestamp, call));
+        }
+    }
+
+    public @Nullable CallState pollCall() {
+        for (QueuedCall first; (first = queue.poll()) != null; ) {
+            if (first.call.queued) {
+                first.call.queued = false;
+                return first.call;
+            }
+        }
+        return null;
+    }
+
+    /** The links of a chain must leave in one task, so a round does not end before such a call. */
+    public boolean hasSpeculativeCall() {
+        return !queue.isEmpty() && queue.element().call.isSpeculative();
+    }
+
+    public int getQueuedCount() {
+        return queue.size();
+    }
+
+    /** Combines the parts of a message into a hash other than 0, which tells whether it must be sent again. */
+    static long hashMessage(long flags, StepOrder order, byte @Nullable [] content) {
+        long hash = HashCommon.murmurHash3(HashCommon.murmurHash3(flags + 1) + order.timestamp()) + order.epoch();
+        for (long element : order.tiePath()) {
+            hash = HashCommon.murmurHash3(hash) + element;
+        }
+        hash = HashCommon.murmurHash3(hash);
+        return (content == null ? hash : ByteSlice.computeHash(hash, content)) | 1;
+    }
+}

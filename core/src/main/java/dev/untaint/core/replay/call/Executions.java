@@ -1,0 +1,234 @@
+package dev.untaint.core.replay.call;
+
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.ResumePoint;
+import dev.untaint.core.record.StepDetails;
+import dev.untaint.core.record.Value;
+import dev.untaint.core.replay.access.Access;
+import dev.untaint.core.replay.access.StepAccesses;
+import dev.untaint.core.replay.field.StepSite;
+import dev.untaint.core.replay.message.CallBinding;
+import dev.untaint.core.replay.message.CallReport;
+import dev.untaint.core.replay.model.ExecutedStep;
+import dev.untaint.core.replay.model.Observations;
+import dev.untaint.core.replay.model.StepOrder;
+import dev.untaint.core.replay.model.StopReason;
+import dev.untaint.core.replay.read.KeyName;
+import dev.untaint.core.replay.read.LoadedRecord;
+import dev.untaint.core.replay.state.CallData;
+import dev.untaint.core.replay.state.CallLinks;
+import dev.untaint.core.replay.state.CallState;
+import dev.untaint.core.replay.state.Original;
+import dev.untaint.core.replay.state.SiteView;
+import dev.untaint.core.replay.task.ItemResult;
+import dev.untaint.core.replay.task.TaskItem;
+import dev.untaint.core.step.Limits;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Requests the runs of handlers from the executors, and takes their results. */
+final class Executions {
+    /** After this many results that were not valid, a call gets exactly the values that the engine has. */
+    private static final int MAX_CARRIED_MISSES = 2;
+
+    /** Every at_least on it is false. */
+    private static final Value NO_NUMBER = new Value.Bytes(new byte[0]);
+
+    private record HandlerId(String service, String handler) {}
+
+    long executionCount;
+
+    /** The executions that replace an earlier rerun. */
+    long repetitionCount;
+
+    private final CallScope scope;
+    private final Map<HandlerId, Boolean> resubmittableByHandler = new HashMap<>();
+    private final Map<HandlerId, Set<CallState>> waitingRoots = new HashMap<>();
+
+    Executions(CallScope scope) {
+        this.scope = scope;
+    }
+
+    /** Returns null until an executor has responded. The root is then evaluated again. */
+    @Nullable Boolean findResubmittable(CallData root) {
+        var id = new HandlerId(root.fields.name.service(), root.origin.handler());
+        Boolean known = resubmittableByHandler.get(id);
+        if (known == null) {
+            waitingRoots
+                    .computeIfAbsent(id, _ -> {
+                        byte[] item = TaskItem.CODEC.encode(new TaskItem.CheckHandler(id.handler));
+                        scope.items.add(new CallScope.PendingItem(
+                                root.fields.name.shardId(), item, result -> onHandlerChecked(id, result)));
+                        return new LinkedHashSet<>();
+                    })
+                    .add(root.call);
+        }
+        return known;
+    }
+
+    private void onHandlerChecked(HandlerId id, ItemResult result) {
+        if (result instanceof ItemResult.HandlerChecked(boolean resubmittable)) {
+            resubmittableByHandler.put(id, resubmittable);
+        }
+        Objects.requireNonNull(waitingRoots.remove(id)).forEach(scope::schedule);
+    }
+
+    /** Has the call's original checked, and the call run again if {@code reruns}. */
+    void requestRun(CallData data, boolean reruns) {
+        CallBinding binding = data.links.binding;
+        KeyName key = data.fields.name;
+        byte[] item = scope.fields.encode(
+                TaskItem.CODEC,
+                new TaskItem.RunCall(
+                        data.origin.request(),
+                        data.call.path,
+                        key.service(),
+                        key.key(),
+                        data.origin.handler(),
+                        binding != null && binding.queryExpected(),
+                        data.original.exists ? describeOriginal(data) : null,
+                        reruns ? createPredictions(data) : null));
+        Original original = data.original;
+        data.executing = true;
+        executionCount++;
+        repetitionCount +=
+                data.rerun != null && data.rerun.output() != null && data.generation == scope.generation ? 1 : 0;
+        data.generation = scope.generation;
+        scope.oldestItemTimestamp =
+                Math.min(scope.oldestItemTimestamp, data.call.timestamp == 0 ? Long.MAX_VALUE : data.call.timestamp);
+        if (item.length > TaskItem.MAX_BYTES) {
+            onResult(data, original, new ItemResult.NotReplayable(StopReason.LIMIT_EXCEEDED));
+        } else {
+            scope.items.add(new CallScope.PendingItem(key.shardId(), item, result -> onResult(data, original, result)));
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void onResult(CallData data, Original original, ItemResult result) {
+        data.executing = false;
+        scope.schedule(data.call);
+        if (original == data.original && result instanceof ItemResult.NotReplayable(StopReason reason)) {
+            data.executorObstacle = reason;
+        } else if (original == data.original && result instanceof ItemResult.CallRun run) {
+            data.verified = true;
+            data.outline = run.outline();
+            data.originalOutputDigest = run.originalOutputDigest();
+            data.rerun = run.execution() == null ? data.rerun : run.execution();
+            data.missCount++;
+        }
+    }
+
+    private TaskItem.RecordedCall describeOriginal(CallData data) {
+        Original original = data.original;
+        List<TaskItem.OriginalStep> steps = new ArrayList<>(original.steps.size());
+        for (ExecutedStep step : original.steps) {
+            int index = steps.size();
+            LoadedRecord record = original.findRecord(index);
+            steps.add(
+                    record == null
+                            ? new TaskItem.OriginalStep(
+                                    step.replies(), step.ops(), List.of(), original.getEndDigest(index), 0, 0)
+                            : new TaskItem.OriginalStep(
+                                    step.replies(),
+                                    step.ops(),
+                                    listObservedFields(data, index, record),
+                                    original.getEndDigest(index),
+                                    record.getStep().timeMillis(),
+                                    record.getStep().timestamp()));
+        }
+        byte[] input = original.records.isEmpty()
+                ? Objects.requireNonNull(data.links.binding).originalInput()
+                : original.findInput();
+        StepDetails last = original.records.isEmpty()
+                ? StepDetails.NONE
+                : original.records.getLast().getStep().details();
+        return new TaskItem.RecordedCall(Objects.requireNonNull(input), steps, last.callOutcome(), last.output());
+    }
+
+    /** A field that only at_leasts have read gets any value with their results, which saves its lookup. */
+    private List<ResumePoint.ObservedField> listObservedFields(CallData data, int stepIndex, LoadedRecord record) {
+        StepAccesses accesses = record.getAccesses();
+        if (accesses.writtenBeforeScan() != null) {
+            return Observations.listFields(
+                    new SiteView(data.fields, data.getRecordedSite(stepIndex), false).getAll(Limits.DEFAULTS));
+        }
+        Map<String, Value> values = new LinkedHashMap<>(4);
+        for (Op op : record.ops) {
+            if (op instanceof Op.AtLeast check
+                    && !values.getOrDefault(check.field(), NO_NUMBER).isAtLeast(check.threshold())) {
+                values.put(
+                        check.field(),
+                        check.result()
+                                ? new Value.Int(check.threshold())
+                                : values.getOrDefault(check.field(), NO_NUMBER));
+            }
+        }
+        for (Op op : record.ops) {
+            if (op instanceof Op.Get get && !Access.hasWrite(accesses.findAccess(get.field()))) {
+                values.put(get.field(), scope.fields.values.getValueBefore(data.fields.name, get, record));
+            } else if (op instanceof Op.DerivedRead read) {
+values.put(read.field(), scope.fields.values.getValueBefore(data.fields.name, read.field(), record));
+} else if (op instanceof Op.Write write) {
+                values.remove(write.field());
+            }
+        }
+        return Observations.listFields(values);
+    }
+
+    /** Predicts the fields that the call's last execution and its original have used, at the orders of their steps. */
+    private TaskItem.Predictions createPredictions(CallData data) {
+        List<ExecutedStep> steps = data.getSteps(data.rerun != null ? data.rerun : data.findBaseExecution());
+        List<StepOrder> orders = StepWalk.computeOrders(data, steps);
+        List<TaskItem.PredictedValue> values = new ArrayList<>();
+        long[] timestamps = new long[steps.size()];
+        for (int index = 0; index < steps.size(); index++) {
+            timestamps[index] = orders.get(index).timestamp();
+            LoadedRecord record = data.original.findRecord(index);
+            StepSite site = data.getSite(index, orders.get(index));
+            Map<String, Value> before = new LinkedHashMap<>(4);
+            predictValues(data, site, steps.get(index).ops(), before);
+            predictValues(data, site, record == null ? List.of() : record.ops, before);
+            for (Map.Entry<String, Value> field : before.entrySet()) {
+                values.add(new TaskItem.PredictedValue(
+                        index,
+                        field.getKey(),
+                        field.getValue(),
+                        data.missCount >= MAX_CARRIED_MISSES
+                                ? null
+                                : data.fields.predictValueAfter(
+                                        field.getKey(), field.getValue(), data.findPlaced(index))));
+            }
+        }
+        List<TaskItem.PredictedReply> replies = new ArrayList<>();
+        for (CallLinks.Callee callee : data.links.callees.values()) {
+            CallReport report = callee.report();
+            if (report != null && report.state() == CallReport.State.REPLIED) {
+                replies.add(new TaskItem.PredictedReply(
+                        callee.calleeId(), report.output(), report.end().timestamp(), report.callCount()));
+            }
+        }
+        return new TaskItem.Predictions(
+                data.findChangedInput(), data.getStart().timestamp(), timestamps, values, replies);
+    }
+
+    private static void predictValues(CallData data, StepSite site, List<Op> ops, Map<String, Value> values) {
+        boolean scans = Observations.findWrittenBeforeScan(ops) != null;
+        if (scans) {
+            values.putAll(new SiteView(data.fields, site, true).getAll(Limits.DEFAULTS));
+        }
+        for (Op op : ops) {
+            if (op instanceof Op.FieldOp used
+                    && !(op instanceof Op.Put)
+                    && (scans || !(op instanceof Op.Add) || !data.fields.isCounted(used.field(), site))) {
+                values.computeIfAbsent(used.field(), field -> data.fields.getValue(field, site));
+            }
+        }
+    }
+}

@@ -1,0 +1,150 @@
+package dev.untaint.core.replay.executor;
+
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.RecordedOutput;
+import dev.untaint.core.record.Timestamps;
+import dev.untaint.core.record.Value;
+import dev.untaint.core.replay.model.Observations;
+import dev.untaint.core.replay.model.OriginalOutline;
+import dev.untaint.core.replay.model.OutgoingCall;
+import dev.untaint.core.replay.model.StopReason;
+import dev.untaint.core.replay.task.TaskItem;
+import dev.untaint.core.step.CallTarget;
+import dev.untaint.core.step.Digests;
+import dev.untaint.core.step.HandlerInfo;
+import dev.untaint.core.step.KeyView;
+import dev.untaint.core.step.Limits;
+import dev.untaint.core.step.RecordedStep;
+import dev.untaint.core.step.StepExecutor;
+import dev.untaint.core.step.StepResult;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a handler on what its original saw. It stops unless the handler repeats the original's ops, calls and
+ * output.
+ */
+final class OriginalRun extends HandlerRun {
+    /** The key of a step that may have failed on the number of its fields, and has therefore observed all of them. */
+    private record WholeKey(KeyView key) implements KeyView {
+        @Override
+        public Value getValue(String field) {
+            return key.getValue(field);
+        }
+
+        @Override
+        public long getVersion(String field) {
+            return key.getVersion(field);
+        }
+
+        @Override
+        public NavigableMap<String, Value> getAll(Limits limits) {
+            return key.getAll(limits);
+        }
+
+        @Override
+        public int countFields(long limit) {
+            return key.getAll(Limits.DEFAULTS).size();
+        }
+    }
+
+    final TaskItem.RecordedCall recorded;
+
+    /** By callee id. */
+    final List<OutgoingCall> calls = new ArrayList<>();
+
+    final List<RecordedOutput> calleeReplies = new ArrayList<>();
+    final BitSet timedSteps = new BitSet();
+
+    private RecordedStep view = new RecordedStep(List.of(), List.of());
+
+    OriginalRun(ExecutorContext context, TaskItem.RunCall call, HandlerInfo info, TaskItem.RecordedCall recorded) {
+        super(context, call, info, recorded.input());
+        this.recorded = recorded;
+    }
+
+    OriginalOutline createOutline() {
+        long[] indexes = new long[timedSteps.cardinality()];
+        for (int count = 0, index = -1; count < indexes.length; count++) {
+            index = timedSteps.nextSetBit(index + 1);
+            indexes[count] = index;
+        }
+        return new OriginalOutline(calls, indexes);
+    }
+
+    private TaskItem.OriginalStep getRecord() {
+        return recorded.steps().get(steps.size());
+    }
+
+    @Override
+    KeyView openStep() {
+        view = new RecordedStep(getRecord().ops(), getRecord().observedFields());
+        return recorded.outcome() == Outcome.INVALID_REQUEST
+                        && getRecord().ops().contains(new Op.GetAll())
+                ? new WholeKey(view)
+                : view;
+    }
+
+    @Override
+    long getTimeMillis() {
+        return getRecord().timeMillis();
+    }
+
+    @Override
+    public long createId() {
+        return view.takeId();
+    }
+
+    @Override
+    void closeStep(StepExecutor ended, List<Op> ops, @Nullable StepResult result) {
+        TaskItem.OriginalStep record = getRecord();
+        boolean hasRecord = record.timestamp() != Timestamps.NONE;
+        if (stopReason != null || result == null) {
+            return;
+        } else if (view.findMismatch(ops) >= 0 || (ended.hasReadTime() && !hasRecord) || !hasRecordedEnd(result)) {
+            stopReason = recorded.outcome() == null ? StopReason.RECORD_INCOMPLETE : StopReason.NOT_REPRODUCIBLE;
+            return;
+        }
+        timedSteps.set(
+                steps.size(),
+                hasRecord && (ended.hasReadTime() || !ended.getOps().isEmpty()));
+        List<RecordedOutput> nextReplies = output != null
+                ? List.of()
+                : recorded.steps().get(steps.size() + 1).replies();
+        List<OutgoingCall> stepCalls = new ArrayList<>();
+        if (output == null && result instanceof StepResult.Call(List<CallTarget> targets)) {
+            for (CallTarget target : targets) {
+                RecordedOutput reply = nextReplies.get(stepCalls.size());
+                boolean rejected = reply.outcome() == Outcome.INVALID_REQUEST && findRejection(target, 0) != null;
+                stepCalls.add(new OutgoingCall(calls.size(), null, rejected));
+                calls.add(new OutgoingCall(calls.size(), target, rejected));
+                calleeReplies.add(reply);
+            }
+        }
+        steps.add(Observations.createStep(replies, ops, view, 0, stepCalls));
+        replies = nextReplies;
+    }
+
+    private boolean hasRecordedEnd(StepResult result) {
+        if (steps.size() + 1 < recorded.steps().size()) {
+            return output == null
+                    && Digests.digestResult(result) == getRecord().endDigest()
+                    && (!(result instanceof StepResult.Call(List<CallTarget> targets))
+                            || targets.size()
+                                    == recorded.steps()
+                                            .get(steps.size() + 1)
+                                            .replies()
+                                            .size());
+        }
+        return output != null
+                && (recorded.outcome() == null || recorded.outcome() == output.outcome())
+                && (recorded.output() == null
+                        || output.outcome() != Outcome.OK
+                        || Arrays.equals(recorded.output(), output.body()));
+    }
+}

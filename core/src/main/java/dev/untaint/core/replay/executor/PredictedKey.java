@@ -1,0 +1,112 @@
+package dev.untaint.core.replay.executor;
+
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.Value;
+import dev.untaint.core.replay.task.TaskItem;
+import dev.untaint.core.step.KeyView;
+import dev.untaint.core.step.Limits;
+import dev.untaint.core.step.RecordedStep;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The key that the steps of a rerun see. Where the engine has predicted no value, it guesses one. */
+final class PredictedKey implements KeyView {
+    private final String key;
+    private final CarriedWrites carried;
+    private final List<TaskItem.PredictedValue> predictions;
+    private final Map<String, TaskItem.PredictedValue> stepPredictions = new HashMap<>();
+    private final Map<String, CarriedWrites.Write> ownWrites = new HashMap<>();
+
+    /** What the call's earlier steps were given. */
+    private final Map<String, Value> earlierValues = new HashMap<>();
+
+    private @Nullable RecordedStep recorded;
+    private int predictionIndex;
+    private long timestamp;
+
+    /** {@code predictions} are in the order of their steps. */
+    PredictedKey(String key, List<TaskItem.PredictedValue> predictions, CarriedWrites carried) {
+        this.key = key;
+        this.predictions = predictions;
+        this.carried = carried;
+    }
+
+    void openStep(int stepIndex, long stepTimestamp, TaskItem.@Nullable OriginalStep original) {
+        timestamp = stepTimestamp;
+        recorded = original == null || original.ops().isEmpty()
+                ? null
+                : new RecordedStep(original.ops(), original.observedFields());
+        stepPredictions.forEach((field, prediction) -> earlierValues.put(field, prediction.before()));
+        stepPredictions.clear();
+        while (predictionIndex < predictions.size()
+                && predictions.get(predictionIndex).stepIndex() <= stepIndex) {
+            TaskItem.PredictedValue prediction = predictions.get(predictionIndex++);
+            stepPredictions.put(prediction.field(), prediction);
+        }
+    }
+
+    void closeStep(List<Op> ops) {
+        for (Op op : ops) {
+            if (op instanceof Op.Write write) {
+                TaskItem.PredictedValue prediction = stepPredictions.get(write.field());
+                ownWrites.put(
+                        write.field(),
+                        new CarriedWrites.Write(
+                                timestamp,
+                                prediction == null ? null : prediction.after(),
+                                write.after(),
+                                op instanceof Op.Add));
+            }
+        }
+    }
+
+    /** Lets the task's later calls see this call's writes. */
+    void publishWrites() {
+        ownWrites.forEach((field, write) -> {
+            if (write.predicted() != null) {
+                carried.putWrite(key, field, write);
+            }
+        });
+    }
+
+    @Override
+    public Value getValue(String field) {
+        TaskItem.PredictedValue prediction = stepPredictions.get(field);
+        CarriedWrites.Write own = ownWrites.get(field);
+        if (prediction != null) {
+            CarriedWrites.Write other = carried.findWrite(key, field);
+            boolean isOtherLast = other != null
+                    && other.timestamp() < timestamp
+                    && (own == null || own.timestamp() < other.timestamp());
+            CarriedWrites.Write last = isOtherLast ? other : own;
+            return last == null || prediction.after() == null ? prediction.before() : last.adjust(prediction.before());
+        } else if (own != null) {
+            return own.actual();
+        }
+        return earlierValues.getOrDefault(field, recorded == null ? Value.ABSENT : recorded.getValue(field));
+    }
+
+    @Override
+    public long getVersion(String field) {
+        return 0;
+    }
+
+    /** For a step that is known to scan its key, the engine predicts every present field. */
+    @Override
+    public NavigableMap<String, Value> getAll(Limits limits) {
+        NavigableMap<String, Value> values = new TreeMap<>();
+        stepPredictions.keySet().forEach(field -> values.put(field, getValue(field)));
+        values.values().removeIf(Value.Absent.class::isInstance);
+        return values;
+    }
+
+    /** Like any repair, a replay may leave a key with more fields than its limit. */
+    @Override
+    public int countFields(long limit) {
+        return 0;
+    }
+}

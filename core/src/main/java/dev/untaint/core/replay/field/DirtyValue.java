@@ -1,0 +1,14 @@
+package dev.untaint.core.replay.field;
+
+import dev.untaint.core.record.Value;
+
+/**
+ * A field at a point where the corrected history may differ from the recorded one.
+ *
+ * @param sourceId the last request whose writes this repair has changed, or 0
+ * @param uncertain {@code corrected} is a guess, until an executor has evaluated an operation
+ * @param lostOperation a removal has taken an operation away, so every observation counts as different
+ * @param inChain the source has read the field, and then replaced it
+ */
+record DirtyValue(
+        Value recorded, Value corrected, long sourceId, boolean uncertain, boolean lostOperation, boolean inChain) {}

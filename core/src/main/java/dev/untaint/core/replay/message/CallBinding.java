@@ -1,0 +1,27 @@
+package dev.untaint.core.replay.message;
+
+import dev.untaint.core.replay.model.CallAddress;
+import dev.untaint.core.replay.model.StepOrder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a caller does about one callee in the corrected history.
+ *
+ * @param invoked false if it does not make the call
+ * @param permitted the request's root allows handlers to run again
+ * @param input null if it is the original's
+ * @param originalInput for a callee that has no record
+ * @param start no step of the callee precedes it, and its tie path is the callee's position
+ */
+public record CallBinding(
+        CallAddress caller,
+        boolean invoked,
+        boolean permitted,
+        boolean queryExpected,
+        byte @Nullable [] input,
+        byte @Nullable [] originalInput,
+        StepOrder start) {
+    public CallBinding withoutOriginalInput() {
+        return new CallBinding(caller, invoked, permitted, queryExpected, input, null, start);
+    }
+}

@@ -1,0 +1,29 @@
+package dev.untaint.core.replay.message;
+
+import dev.untaint.core.record.RecordedOutput;
+import dev.untaint.core.replay.model.StepOrder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a callee ends in the corrected history.
+ *
+ * @param output null if it is the original's
+ * @param end has the timestamp of the callee's last step
+ * @param originalOutputDigest of what the present code returns on the original's record, or 0 if it has not run
+ * @param callCount the calls below the callee
+ * @param changed the repair changes the callee, or a call below it
+ */
+public record CallReport(
+        State state,
+        @Nullable RecordedOutput output,
+        StepOrder end,
+        int originalOutputDigest,
+        int callCount,
+        boolean changed) {
+    public enum State {
+        REPLIED,
+        /** The callee, or a call below it, has stopped. So it does not reply in this pass. */
+        STOPPED,
+        NOT_INVOKED
+    }
+}

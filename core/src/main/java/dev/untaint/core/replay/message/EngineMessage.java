@@ -1,0 +1,94 @@
+package dev.untaint.core.replay.message;
+
+import dev.untaint.core.codec.Codec;
+import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.codec.Tag;
+import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.replay.model.CallAddress;
+import dev.untaint.core.replay.model.Removal;
+import dev.untaint.core.replay.model.StopReason;
+
+/**
+ * Messages from one partition to another arrive once, and in order. Each replaces the earlier one about its
+ * subject.
+ */
+public sealed interface EngineMessage {
+    Codec<EngineMessage> CODEC = Codecs.get(EngineMessage.class);
+
+    /** A message for the partition of one call. */
+    sealed interface Addressed extends EngineMessage {
+        CallAddress to();
+    }
+
+    /** A message for every engine. */
+    sealed interface Broadcast extends EngineMessage {}
+
+    /** A change of what all engines know about a request. */
+    sealed interface RequestUpdate extends Broadcast {
+        long requestId();
+    }
+
+    @Tag(0)
+    record Bind(CallAddress to, CallOrigin origin, CallBinding binding) implements Addressed {}
+
+    @Tag(1)
+    record Report(CallAddress to, long calleeId, CallReport report) implements Addressed {}
+
+    /** A callee requests a {@link Bind}. */
+    @Tag(2)
+    record Register(CallAddress to, CallAddress callee) implements Addressed {}
+
+    @Tag(3)
+    record BindChild(CallAddress to, CallOrigin origin, SendBinding binding) implements Addressed {}
+
+    /** Whether the sender must deliver the child after the commit. */
+    @Tag(4)
+    record ChildReport(CallAddress to, long childId, boolean needsDelivery, long abortedRunId) implements Addressed {}
+
+    /** The call must be evaluated. It has a record of {@code epoch} or later, or else may have a revision. */
+    @Tag(5)
+    record Load(CallAddress to, int epoch) implements Addressed {}
+
+    /**
+     * No record names a caller's key, so the group that has the caller's records turns this into a {@link
+     * Register}.
+     */
+    @Tag(6)
+    record FindCaller(CallAddress callee) implements Broadcast {}
+
+    /** The sender has further records, so a {@link FindCaller} may succeed now. */
+    @Tag(7)
+    record HistoryExtended() implements Broadcast {}
+
+    /**
+     * The receivers should not fold beyond {@code timestamp}. The sender has no work before {@code
+     * oldestTimestamp}.
+     */
+    @Tag(8)
+    record WindowLimit(long timestamp, long oldestTimestamp) implements Broadcast {}
+
+    /** See {@code RetentionCheck}. */
+    @Tag(9)
+    record StartTimes(MemberBatch batch) implements Broadcast {}
+
+    /** The request joins the removed ones. */
+    @Tag(10)
+    record Join(long requestId, Removal removal) implements RequestUpdate {}
+
+    /**
+     * Whether the corrected history has the child request.
+     *
+     * @param replaced it is sent, but is delivered under another id
+     */
+    @Tag(11)
+    record Sent(long requestId, long senderId, boolean sent, boolean replaced, long abortedRunId)
+            implements RequestUpdate {}
+
+    /** One call has found a reason why its request cannot run again, or takes it back. */
+    @Tag(12)
+    record Obstacle(long requestId, StopReason reason, boolean present) implements RequestUpdate {}
+
+    /** All calls of the request must be evaluated, because a child that an earlier replay has sent needs its sender. */
+    @Tag(13)
+    record LoadRequest(long requestId) implements RequestUpdate {}
+}

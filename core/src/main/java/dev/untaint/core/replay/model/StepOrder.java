@@ -1,0 +1,57 @@
+package dev.untaint.core.replay.model;
+
+import dev.untaint.core.record.Timestamps;
+import java.util.Arrays;
+
+/**
+ * The position of a step in a corrected history. Each step has another.
+ *
+ * @param timestamp see {@link Timestamps}. A step of format version 1 has its stream position here, and a compensation
+ *     record has 0.
+ * @param tiePath empty if the step has its original's timestamp. Otherwise the step has inherited the timestamp, and
+ *     this is its position in depth-first program order, with children last.
+ */
+public record StepOrder(int epoch, long timestamp, long[] tiePath) implements Comparable<StepOrder> {
+    private static final long[] NO_TIE = new long[0];
+
+    public static final StepOrder MIN = create(0, 0);
+    public static final StepOrder MAX = create(Integer.MAX_VALUE, Long.MAX_VALUE);
+
+    /** Returns the order of a step that has its original's timestamp. */
+    public static StepOrder create(int epoch, long timestamp) {
+        return new StepOrder(epoch, timestamp, NO_TIE);
+    }
+
+    public static StepOrder min(StepOrder left, StepOrder right) {
+        return right.isBefore(left) ? right : left;
+    }
+
+    public static StepOrder max(StepOrder left, StepOrder right) {
+        return left.isBefore(right) ? right : left;
+    }
+
+    public boolean isBefore(StepOrder other) {
+        return compareTo(other) < 0;
+    }
+
+    @Override
+    public int compareTo(StepOrder other) {
+        int result = Timestamps.compare(epoch, timestamp, other.epoch, other.timestamp);
+        return result != 0 ? result : Arrays.compare(tiePath, other.tiePath);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof StepOrder order && compareTo(order) == 0;
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * Long.hashCode(timestamp) + Arrays.hashCode(tiePath);
+    }
+
+    @Override
+    public String toString() {
+        return epoch + ":" + timestamp + (tiePath.length == 0 ? "" : Arrays.toString(tiePath));
+    }
+}

@@ -1,0 +1,98 @@
+package dev.untaint.core.replay.read;
+
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.Timestamps;
+import dev.untaint.core.replay.access.StepAccesses;
+import dev.untaint.core.replay.model.CallAddress;
+import dev.untaint.core.replay.model.StepOrder;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A decoded step or compensation record. Thread-safe. */
+public final class LoadedRecord {
+    private static final int OVERHEAD_BYTES = 600;
+    private static final int OP_BYTES = 200;
+
+    public final long offset;
+    public final long position;
+    public final String service;
+    public final String key;
+    public final StepOrder order;
+
+    /** Null for a compensation record. */
+    public final StreamRecord.@Nullable Step step;
+
+    /** A compensation record has a put for each change. */
+    public final List<Op> ops;
+
+    /** An estimate of the heap that this uses. */
+    public final long byteCount;
+
+    final int shardId;
+    private volatile @Nullable StepAccesses accesses;
+
+    LoadedRecord(long offset, long position, ShardInfo shard, StreamRecord record, int encodedBytes) {
+        this.offset = offset;
+        this.position = position;
+        service = shard.service();
+        shardId = shard.id();
+        if (record instanceof StreamRecord.Compensated compensated) {
+            step = null;
+            key = compensated.key();
+            order = StepOrder.create(compensated.epoch(), 0);
+            ops = compensated.changes().stream()
+                    .<Op>map(change -> new Op.Put(change.field(), change.before(), change.after()))
+                    .toList();
+        } else {
+            step = (StreamRecord.Step) record;
+            key = step.key();
+            order = StepOrder.create(step.epoch(), step.timestamp() == Timestamps.NONE ? position : step.timestamp());
+            ops = step.ops();
+        }
+        byteCount = OVERHEAD_BYTES + (long) OP_BYTES * ops.size() + encodedBytes;
+    }
+
+    public StreamRecord.Step getStep() {
+        return Objects.requireNonNull(step);
+    }
+
+    /** Returns whether the step belongs to no call tree: it has no details, or no handler ran for it. */
+    public boolean isStandalone() {
+        return getStep().timestamp() == Timestamps.NONE || lacksHandler();
+    }
+
+    /** Returns whether the shard itself made the step. Only such a step has a negative call path in a record. */
+    public boolean lacksHandler() {
+        return getStep().callPath().startsWith("-");
+    }
+
+    /** Returns the path of the step's call. A standalone step is a call of its own, named by shard and position. */
+    public String getCallPath() {
+        return isStandalone() ? "@" + shardId + ":" + position : getStep().callPath();
+    }
+
+    public StepAccesses getAccesses() {
+        StepAccesses known = accesses;
+        if (known == null) {
+            known = StepAccesses.ofRecord(ops);
+            accesses = known;
+        }
+        return known;
+    }
+
+    public CallAddress getCallAddress() {
+        return new CallAddress(service, key, getStep().request().id(), getCallPath());
+    }
+
+    public boolean hasOutputs() {
+        for (Op op : ops) {
+            if (op instanceof Op.Write || op instanceof Op.Send || op instanceof Op.Emit) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,77 @@
+package dev.untaint.core.replay.read;
+
+import dev.untaint.core.cluster.MemoryBudget;
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.history.History;
+import dev.untaint.core.history.Index;
+import dev.untaint.core.history.Terms;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.Pin;
+import dev.untaint.core.repair.Selector;
+import dev.untaint.core.replay.job.ReplayJob;
+import dev.untaint.core.trace.collection.PageAllocator;
+import java.util.Objects;
+import java.util.Set;
+
+/** What all partitions of an engine share. Only the engine's thread changes it, between parallel phases. */
+public final class ReplayContext {
+    public final ReplayJob job;
+    public final History history;
+    public final Topology topology;
+    public final EarlierRepairs earlier;
+    public final PageAllocator allocator;
+
+    /** False in a removal. */
+    public final boolean replays;
+
+    /** The engine knows the records before this offset. */
+    public long endOffset = -1;
+
+    final long budgetBytes;
+    final RecordCache cache;
+    final ExpiredFields expiredFields;
+
+    private final Set<Pin> pins;
+
+    public ReplayContext(ReplayJob job, History history, Topology topology, MemoryBudget budget, long cacheBytes) {
+        budgetBytes = budget.getMaxBytes();
+        allocator = new PageAllocator(budget.createSpillFile());
+        this.job = job;
+        this.history = history;
+        this.topology = topology;
+        earlier = new EarlierRepairs(job.trace().earlierClosures());
+        replays = job.setup().kind().replays();
+        cache = new RecordCache(cacheBytes);
+        expiredFields = new ExpiredFields(history);
+        pins = Set.copyOf(job.pins());
+    }
+
+    public boolean isPinned(String service, String field) {
+        return !pins.isEmpty() && pins.contains(new Pin(service, field));
+    }
+
+    public ShardInfo getOwner(String service, String key) {
+        return Objects.requireNonNull(topology.findOwner(service, key), "the layout lacks a service that a call names");
+    }
+
+    boolean mayHaveExpired() {
+        return job.trace().coveredFromMillis() > 0 || history.getStartOffset() > 0;
+    }
+
+    /** Returns whether the selector of another repair keeps {@code request} removed. */
+    public boolean isRetained(RequestInfo request) {
+        for (Selector selector : job.setup().standingSelectors()) {
+            if (selector.matches(request)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public long getAllocatedBytes() {
+        return earlier.getAllocatedBytes() + cache.getAllocatedBytes();
+    }
+}

@@ -1,0 +1,193 @@
+package dev.untaint.core.replay.result;
+
+import dev.untaint.core.record.ByteSlice;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.replay.job.EncodedRevision;
+import dev.untaint.core.replay.model.CallChanges;
+import dev.untaint.core.replay.model.CallRevision;
+import dev.untaint.core.replay.model.KeyRevision;
+import dev.untaint.core.replay.model.Removal;
+import dev.untaint.core.replay.model.StepOrder;
+import dev.untaint.core.replay.read.KeyName;
+import dev.untaint.core.replay.read.ReplayRefusedException;
+import dev.untaint.core.replay.state.CallData;
+import dev.untaint.core.replay.state.PublishedRevision;
+import dev.untaint.core.step.OpComparison;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
+/** The revisions of one partition that wait for their shards, and the counts of all. One thread uses it at a time. */
+public final class RevisionQueue {
+    private static final int ENTRY_BYTES = 64;
+
+    /** A key's revision takes no further entry beyond this size. */
+    private static final int FULL_REVISION_BYTES = 256 << 10;
+
+    /** {@code withdrawals} must follow all earlier entries of the key. */
+    private record Entry(String key, byte[] content, boolean isCall, List<FeedItem> withdrawals) {}
+
+    private static final class ShardQueue {
+        final ArrayDeque<Entry> entries = new ArrayDeque<>();
+        long byteCount;
+    }
+
+    private static final class KeyParts {
+        final List<byte[]> calls = new ArrayList<>(1);
+        final List<byte[]> fields = new ArrayList<>(0);
+        List<FeedItem> withdrawals = List.of();
+        long byteCount;
+    }
+
+    public final BitSet shardsWithWork = new BitSet();
+
+    public long rerunRequests;
+    public long changedResponses;
+    public long deliveryCount;
+    public long effectCount;
+    public long markedPinnedWrites;
+
+    /** Of the records of the revised calls. */
+    public long firstOffset = Long.MAX_VALUE;
+
+    /** Of the revised steps that have no record. */
+    public long firstTimestamp = Long.MAX_VALUE;
+
+    private final Map<Integer, ShardQueue> queuesByShard = new HashMap<>();
+    private long byteCount;
+
+    public long getQueuedBytes() {
+        return byteCount;
+    }
+
+    /** Adds the size of each shard's queue to its value in {@code bytesByShard}. */
+    public void collectQueuedBytes(Map<Integer, Long> bytesByShard) {
+        queuesByShard.forEach((shardId, queue) -> bytesByShard.merge(shardId, queue.byteCount, Long::sum));
+    }
+
+    public void addField(KeyName key, byte[] encoded) {
+        shardsWithWork.set(key.shardId());
+        addEntry(key, new Entry(key.key(), encoded, false, List.of()));
+    }
+
+    /** Replaces the call's last revision, unless that is equal. */
+    public void addCall(CallData data, CallRevision revision) {
+        byte[] encoded = CallRevision.CODEC.encode(revision);
+        if (encoded.length > KeyRevision.MAX_BYTES - 2 * FULL_REVISION_BYTES) {
+            throw new ReplayRefusedException("a call of request " + Ids.formatRequestId(data.call.requestId)
+                    + " has a revision of " + (encoded.length >> 20) + " MiB, which no record can hold");
+        }
+        PublishedRevision before = data.published;
+        PublishedRevision after = revision.kind() == CallRevision.Kind.UNCHANGED
+                ? PublishedRevision.NONE
+                : summarize(revision, ByteSlice.computeHash(0, encoded) | 1);
+        if (after.hash() == before.hash()) {
+            return;
+        }
+        data.published = after;
+        count(before, -1);
+        count(after, 1);
+        KeyName key = data.fields.name;
+        List<FeedItem> withdrawals = new ArrayList<>(0);
+        if (before.hasEmits() && !after.hasEmits()) {
+            withdrawals.add(new FeedItem.CallEmitsWithdrawal(key.key(), data.call.requestId, data.call.path));
+        }
+        for (long childId : before.deliveryIds()) {
+            if (Arrays.binarySearch(after.deliveryIds(), childId) < 0) {
+                withdrawals.add(new FeedItem.DeliveryWithdrawal(childId));
+            }
+        }
+        if (after.hasEmits() || after.deliveryIds().length > 0) {
+            shardsWithWork.set(key.shardId());
+        }
+        firstOffset = data.original.records.isEmpty()
+                ? firstOffset
+                : Math.min(firstOffset, data.original.records.getFirst().offset);
+        for (StepOrder order : revision.orders()) {
+            firstTimestamp = order.tiePath().length == 0 ? firstTimestamp : Math.min(firstTimestamp, order.timestamp());
+        }
+        for (StepOrder order : data.revision == null ? List.<StepOrder>of() : data.revision.orders()) {
+            firstTimestamp = order.tiePath().length == 0 ? firstTimestamp : Math.min(firstTimestamp, order.timestamp());
+        }
+        addEntry(key, new Entry(key.key(), encoded, true, withdrawals));
+    }
+
+    private static PublishedRevision summarize(CallRevision revision, long hash) {
+        CallChanges changes = revision.changes();
+        FeedItem.CallEmits emits = changes.emits();
+        long[] deliveryIds = new long[changes.deliveries().size()];
+        Arrays.setAll(deliveryIds, index -> changes.deliveries().get(index).getItemId());
+        Arrays.sort(deliveryIds);
+        boolean isRerunRoot = revision.path().isEmpty() && revision.kind() != CallRevision.Kind.REMOVED;
+        boolean hasChangedResponse = isRerunRoot
+                && changes.outputBefore() != null
+                && changes.outputAfter() != null
+                && !OpComparison.isSameOutput(changes.outputBefore(), changes.outputAfter());
+        return new PublishedRevision(
+                hash,
+                emits != null,
+                deliveryIds,
+                isRerunRoot,
+                hasChangedResponse,
+                emits == null
+                        ? 0
+                        : Math.max(emits.originals().size(), emits.emits().size()),
+                Removal.MARKED.equals(changes.removal())
+                        ? changes.pinnedFields().size()
+                        : 0);
+    }
+
+    private void count(PublishedRevision revision, long sign) {
+        rerunRequests += revision.rerunRoot() ? sign : 0;
+        changedResponses += revision.changedResponse() ? sign : 0;
+        deliveryCount += sign * revision.deliveryIds().length;
+        effectCount += sign * revision.effectCount();
+        markedPinnedWrites += sign * revision.markedPinnedWrites();
+    }
+
+    private void addEntry(KeyName key, Entry entry) {
+        ShardQueue queue = queuesByShard.computeIfAbsent(key.shardId(), _ -> new ShardQueue());
+        queue.entries.add(entry);
+        queue.byteCount += ENTRY_BYTES + entry.content.length;
+        byteCount += ENTRY_BYTES + entry.content.length;
+    }
+
+    /** Moves the oldest {@code share} of a shard's queue to {@code revisions}, where 1 is all of it. */
+    public void drain(int shardId, double share, List<EncodedRevision> revisions) {
+        ShardQueue queue = queuesByShard.get(shardId);
+        if (queue == null) {
+            return;
+        }
+        Map<String, KeyParts> partsByKey = new LinkedHashMap<>();
+        BiConsumer<String, KeyParts> encode = (key, parts) -> revisions.add(new EncodedRevision(
+                shardId, key, KeyRevision.encodeParts(parts.calls, parts.fields, parts.withdrawals)));
+        for (double keptBytes = queue.byteCount * (1 - share);
+                !queue.entries.isEmpty() && queue.byteCount > keptBytes; ) {
+            Entry entry = queue.entries.remove();
+            queue.byteCount -= ENTRY_BYTES + entry.content.length;
+            byteCount -= ENTRY_BYTES + entry.content.length;
+            KeyParts parts = partsByKey.get(entry.key);
+            if (parts == null || !entry.withdrawals.isEmpty() || parts.byteCount > FULL_REVISION_BYTES) {
+                if (parts != null) {
+                    encode.accept(entry.key, parts);
+                }
+                parts = new KeyParts();
+                parts.withdrawals = entry.withdrawals;
+                partsByKey.put(entry.key, parts);
+            }
+            (entry.isCall ? parts.calls : parts.fields).add(entry.content);
+            parts.byteCount += entry.content.length;
+        }
+        partsByKey.forEach(encode);
+        if (queue.entries.isEmpty()) {
+            queuesByShard.remove(shardId);
+        }
+    }
+}

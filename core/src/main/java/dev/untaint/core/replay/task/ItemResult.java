@@ -1,0 +1,52 @@
+package dev.untaint.core.replay.task;
+
+import dev.untaint.core.codec.Codec;
+import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.codec.Tag;
+import dev.untaint.core.record.ByteSlice;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.RecordedOutput;
+import dev.untaint.core.replay.model.CallExecution;
+import dev.untaint.core.replay.model.OriginalOutline;
+import dev.untaint.core.replay.model.StopReason;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The response to a {@link TaskItem}. */
+public sealed interface ItemResult {
+    Codec<ItemResult> CODEC = Codecs.get(ItemResult.class);
+
+    /** The task's result has no capacity for this item, which must be requested again. */
+    @Tag(0)
+    record Skipped() implements ItemResult {}
+
+    @Tag(1)
+    record HandlerChecked(boolean resubmittable) implements ItemResult {}
+
+    /**
+     * Each apply with its values, up to the first that has failed or that exceeds the size of a result.
+     *
+     * @param error why the last of {@code applies} has failed, or empty
+     */
+    @Tag(2)
+    record WritesEvaluated(List<Op> applies, String error) implements ItemResult {}
+
+    /** The call's request cannot run again, whatever it sees. */
+    @Tag(3)
+    record NotReplayable(StopReason reason) implements ItemResult {}
+
+    /** The handler has repeated its original, if it has one. {@code execution} is present if a rerun was requested. */
+    @Tag(4)
+    record CallRun(
+            OriginalOutline outline,
+            int originalOutputDigest,
+            @Nullable CallExecution execution) implements ItemResult {}
+
+    /** Returns a hash other than 0. A failure's message may hold what is not recorded, so it does not count. */
+    static int digestOutput(RecordedOutput output) {
+        return (int) ByteSlice.computeHash(
+                        output.outcome().ordinal(), output.outcome() == Outcome.OK ? output.body() : new byte[0])
+                | 1;
+    }
+}

@@ -1,0 +1,102 @@
+package dev.untaint.core.replay.task;
+
+import dev.untaint.core.codec.Codec;
+import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.codec.Tag;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.RecordedOutput;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.ResumePoint;
+import dev.untaint.core.record.Value;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One part of a task. A task is a list of encoded items, and its result has an encoded {@link ItemResult} for each. */
+public sealed interface TaskItem {
+    Codec<TaskItem> CODEC = Codecs.get(TaskItem.class);
+
+    /** The encoding of a task, and of its result. */
+    Codec<List<byte[]>> LIST_CODEC = Codecs.createListCodec(Codecs.get(byte[].class));
+
+    /** For one encoded item, and for one encoded result. */
+    int MAX_BYTES = 12 << 20;
+
+    /** Asks whether requests of a handler may run again. */
+    @Tag(0)
+    record CheckHandler(String handler) implements TaskItem {}
+
+    /**
+     * Applies {@code writes} to {@code value}. Of each write, only what a handler passes is used.
+     */
+    @Tag(1)
+    record EvaluateWrites(Value value, List<Op> writes) implements TaskItem {}
+
+    /**
+     * Checks that the handler repeats {@code original}, and then runs it on what the engine predicts.
+     *
+     * @param queryExpected the caller expects a query handler
+     * @param original null for a call that has none
+     * @param rerun null if the original is only to be checked
+     */
+    @Tag(2)
+    record RunCall(
+            RequestInfo request,
+            String path,
+            String service,
+            String key,
+            String handler,
+            boolean queryExpected,
+            @Nullable RecordedCall original,
+            @Nullable Predictions rerun)
+            implements TaskItem {}
+
+    /** A complete original. A callee without a record has one empty step, and no {@code outcome}. */
+    record RecordedCall(
+            byte[] input,
+            List<OriginalStep> steps,
+            @Nullable Outcome outcome,
+            byte @Nullable [] output) {}
+
+    /**
+     * A step of an original.
+     *
+     * @param observedFields values with which the step's reads have their recorded results
+     * @param endDigest see {@link dev.untaint.core.record.Suspension#digest}
+     * @param timestamp 0 if the step has no record
+     */
+    record OriginalStep(
+            List<RecordedOutput> replies,
+            List<Op> ops,
+            List<ResumePoint.ObservedField> observedFields,
+            int endDigest,
+            long timeMillis,
+            long timestamp) {}
+
+    /**
+     * What the engine expects a call to see. It validates the result, so a wrong or missing prediction costs only time.
+     *
+     * @param input null if it is the original's
+     * @param timestamps of the steps that the call has so far
+     */
+    record Predictions(
+            byte @Nullable [] input,
+            long startTimestamp,
+            long[] timestamps,
+            List<PredictedValue> values,
+            List<PredictedReply> replies) {}
+
+    /**
+     * A field before and after the step that has {@code stepIndex} so far.
+     *
+     * @param after null if the executor must not correct {@code before} by the writes of its earlier steps
+     */
+    record PredictedValue(
+            int stepIndex,
+            String field,
+            Value before,
+            @Nullable Value after) {}
+
+    /** A callee's last reply. {@code output} is null if it is the original's. */
+    record PredictedReply(long calleeId, @Nullable RecordedOutput output, long endTimestamp, int callCount) {}
+}
