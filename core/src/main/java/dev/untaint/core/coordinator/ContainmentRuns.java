@@ -4,6 +4,7 @@ import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.repair.Clearance;
 import dev.untaint.core.repair.Containment;
 import dev.untaint.core.repair.ContainmentScope;
+import dev.untaint.core.repair.EngineSetup;
 import dev.untaint.core.repair.TraceCounts;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -13,6 +14,8 @@ import java.util.Objects;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a run for each set of containments that must be traced, for one term of the coordinator. Owner thread only.
@@ -36,6 +39,9 @@ final class ContainmentRuns {
         long startMillis;
 
         final RefusalBackoff backoff = new RefusalBackoff();
+
+        /** The tracer has found that the closure reaches into a corrected history. */
+        boolean needsEngine;
 
         @Nullable TraceCounts findCounts() {
             return run == null ? null : run.getCompleteCounts();
@@ -150,7 +156,7 @@ final class ContainmentRuns {
             if (trace.run != null) {
                 advanceRun(trace, trace.run);
             } else if (mayStart && term.node.getMonotonicMillis() >= trace.backoff.retryMillis) {
-                trace.run = startRun(set);
+                trace.run = startRun(set, trace.needsEngine);
                 trace.startMillis = term.getClusterMillis();
             }
         }
@@ -168,7 +174,10 @@ final class ContainmentRuns {
 
     private void advanceRun(Trace trace, RunControl run) {
         long nowMillis = term.node.getMonotonicMillis();
-        if (!run.getRefusal().isEmpty()) {
+        if (run.getRefusal().equals(EngineSetup.NEEDED_TEXT)) {
+            trace.run = null;
+            trace.needsEngine = true;
+        } else if (!run.getRefusal().isEmpty()) {
             trace.run = null;
             trace.backoff.recordRefusal(run.getRefusal(), nowMillis);
         } else if (term.getClusterMillis() - trace.startMillis > MAX_RUN_MILLIS) {
@@ -181,7 +190,7 @@ final class ContainmentRuns {
         }
     }
 
-    private RunControl startRun(List<Containment> containments) {
+    private RunControl startRun(List<Containment> containments, boolean needsEngine) {
         long[] excludedIds = state.getRepairs().stream()
                 .filter(repair -> repair.findCommit() != null)
                 .map(repair -> repair.selector().excludedIds())
@@ -194,9 +203,18 @@ final class ContainmentRuns {
                 .reduce(0, Math::max);
         var scope = new ContainmentScope(
                 containments, excludedIds, term.node.retentionMillis(), expiredBeforeMillis, groups.getLossMillis());
+        EarlierRepairs earlier = state.getEarlierRepairs();
         var setup = new ControlMessage.RunSetup(
-                NO_REPAIR_ID, state.getEpoch() + 1, scope.createSelector(), 0, groups.getLeaders(), scope);
-        var run = new RunControl(term.createStamp(), setup, groups, false, term.node.getMonotonicMillis());
+                NO_REPAIR_ID,
+                state.getEpoch() + 1,
+                scope.createSelector(),
+                0,
+                groups.getLeaders(),
+                scope,
+                earlier.listPins(null),
+                needsEngine ? earlier.createEngineSetup(null) : null);
+        var run = new RunControl(
+                term.createStamp(), setup, groups, false, term.node.getMonotonicMillis(), term::getClusterMillis);
         run.setRefreshMillis(REFRESH_MILLIS);
         return run;
     }

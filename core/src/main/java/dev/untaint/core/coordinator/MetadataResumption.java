@@ -8,6 +8,9 @@ import dev.untaint.core.message.LineageMessage.CommittedRepair;
 import dev.untaint.core.message.LineageMessage.StateReply;
 import dev.untaint.core.message.LineageMessage.StateRequest;
 import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.EngineRun;
+import dev.untaint.core.repair.RepairKind;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.repair.TraceCounts;
 import java.util.Collection;
@@ -110,18 +113,21 @@ final class MetadataResumption {
     private static Repair createRepair(CommittedRepair found) {
         StreamMessage.Commit commit = found.commit();
         var counts = new TraceCounts(found.markedCount(), found.memberCount(), 0, 0);
+        Closure closure = found.part() == null ? null : found.part().closure();
+        EngineRun run = closure == null ? null : closure.engineRun();
         return new Repair(
                 commit.repairId(),
-                found.part() != null
-                        ? found.part().closure().selector()
+                closure != null
+                        ? closure.selector()
                         : new Selector(null, 0, commit.selectorEndMillis(), new long[0], null),
                 "",
                 "",
                 0,
                 commit.selectorEndMillis(),
                 new Repair.Plan(counts, 0, null),
-                new Repair.Committed(commit.epoch(), found.attempt(), counts, true),
-                0,
-                null);
+                new Repair.Committed(commit.epoch(), found.attempt(), counts, true), 0, null,
+                run == null ? RepairKind.REMOVE : run.kind(),
+                run == null ? 0 : run.targetRepairId(),
+                closure == null ? List.of() : closure.pins());
     }
 }

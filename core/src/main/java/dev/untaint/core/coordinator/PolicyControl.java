@@ -86,7 +86,7 @@ public final class PolicyControl {
         return new ControlMessage.PolicyDirective(
                 getPolicy(),
                 List.copyOf(watches.subList(Math.max(0, watches.size() - MAX_WATCHES), watches.size())),
-                containmentRuns.findClearance());
+                containmentRuns.findClearance(), new PinControl(state, groups).createCheck());
     }
 
     public ContainmentStatus getContainmentStatus() {
@@ -183,6 +183,11 @@ public final class PolicyControl {
                         .filter(repair -> repair.state() instanceof Repair.Done)
                         .count(),
                 streamReports().mapToLong(PolicyReport::worklistDigest).sum());
+    }
+
+    /** Returns a warning for each pin of a service that repairs ignore. */
+    public List<String> listPinWarnings() {
+        return new PinControl(state, groups).listWarnings();
     }
 
     public boolean isContained(String principal) {

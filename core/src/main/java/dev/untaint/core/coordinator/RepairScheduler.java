@@ -2,16 +2,19 @@ package dev.untaint.core.coordinator;
 
 import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.cluster.Stamp;
-import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.ControlMessage.FinishReport;
+import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.repair.Confirmation;
+import dev.untaint.core.repair.EngineSetup;
 import dev.untaint.core.repair.TraceCounts;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -30,11 +33,15 @@ final class RepairScheduler {
     private final CoordinatorTerm term;
     private final MetadataState state;
     private final GroupReports groups;
+    private final PinControl pins;
     private final ContainmentRuns containmentRuns;
     private final Map<Long, RunControl> runs = new TreeMap<>();
 
     /** When plans were last looked at, by id, the most recent last. */
     private final LinkedHashMap<Long, Long> planAccessMillis = new LinkedHashMap<>();
+
+    /** The removals whose tracer has found that they reach into a corrected history. */
+    private final Set<Long> engineRemovalIds = new HashSet<>();
 
     private List<Long> selectedIds = List.of();
     private boolean proposing;
@@ -47,6 +54,7 @@ final class RepairScheduler {
         this.term = term;
         state = term.state;
         groups = term.groups;
+        pins = new PinControl(state, groups);
     }
 
     Collection<RunControl> getRuns() {
@@ -103,6 +111,11 @@ final class RepairScheduler {
             finishRepair(current, commit);
             return;
         }
+        MetadataCommand pinCommand = pins.findCommand();
+        if (pinCommand != null) {
+            proposeCommand(pinCommand);
+            return;
+        }
         selectRuns(current);
         for (Repair repair : state.getRepairs()) {
             RunControl run = runs.get(repair.id());
@@ -149,7 +162,13 @@ final class RepairScheduler {
         List<ControlMessage.Leader> leaders = groups.getLeaders();
         int epoch = state.getEpoch();
         selectedIds = selected.stream().map(Repair::id).toList();
-        runs.keySet().retainAll(selectedIds);
+        selected.removeIf(repair -> !pins.arePinsDecided(repair));
+        runs.keySet()
+                .retainAll(selected.stream()
+                        .filter(this::hasRunWithCurrentPins)
+                        .map(Repair::id)
+                        .toList());
+        engineRemovalIds.retainAll(selectedIds);
         runs.values()
                 .removeIf(run -> !run.getSetup().leaders().equals(leaders)
                         || run.getSetup().epoch() != epoch + 1
@@ -159,6 +178,7 @@ final class RepairScheduler {
         if (!groups.allMatch(report -> report.finish().epoch() == epoch)) {
             return;
         }
+        EarlierRepairs earlier = state.getEarlierRepairs();
         for (Repair repair : selected) {
             runs.computeIfAbsent(
                     repair.id(),
@@ -170,16 +190,30 @@ final class RepairScheduler {
                                     repair.selector(),
                                     repair.getRetainedFromMillis(term.node.retentionMillis()),
                                     leaders,
-                                    null),
+                                    null,
+                                    earlier.listPins(repair),
+                                    repair.kind().replays() || engineRemovalIds.contains(repair.id())
+                                            ? earlier.createEngineSetup(repair)
+                                            : null),
                             groups,
                             current != null && repair.id() == current.id(),
-                            term.node.getMonotonicMillis()));
+                            term.node.getMonotonicMillis(),
+                            term::getClusterMillis));
         }
+    }
+
+    private boolean hasRunWithCurrentPins(Repair repair) {
+        RunControl run = runs.get(repair.id());
+        return run != null
+                && run.getSetup().pins().equals(state.getEarlierRepairs().listPins(repair));
     }
 
     private void advanceRun(Repair repair, RunControl run, boolean applying) {
         if (!run.getRefusal().isEmpty()) {
-            if (run.getRefusal().contains(MemoryBudget.CONTENTION_TEXT) && containmentRuns.yieldMemory(repair.id())) {
+            if (run.getRefusal().equals(EngineSetup.NEEDED_TEXT) && engineRemovalIds.add(repair.id())) {
+                runs.remove(repair.id());
+            } else if (run.getRefusal().contains(MemoryBudget.CONTENTION_TEXT)
+                    && containmentRuns.yieldMemory(repair.id())) {
                 runs.remove(repair.id());
             } else {
                 proposeCommand(new MetadataCommand.Cancel(repair.id(), run.getRefusal()));

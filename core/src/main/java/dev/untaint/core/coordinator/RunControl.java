@@ -1,13 +1,16 @@
 package dev.untaint.core.coordinator;
 
 import dev.untaint.core.cluster.Stamp;
-import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.ControlMessage.RunPhase;
 import dev.untaint.core.message.ControlMessage.RunReport;
+import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.repair.TraceCounts;
+import dev.untaint.core.replay.job.PassDecision;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +24,8 @@ import org.slf4j.LoggerFactory;
  * TRACE -> STAGE -> FENCE -> PREPARE -> (commit record)
  *            ^--------+---------+       (timeout)
  * </pre>
+ *
+ * <p>A replay's attempt starts with a DRAIN before its FENCE.
  */
 final class RunControl {
     private static final Logger LOG = LoggerFactory.getLogger(RunControl.class);
@@ -49,12 +54,25 @@ final class RunControl {
      */
     private static final long FIRST_RESPONSE_TIMEOUT_MILLIS = 200;
 
+    /** A drain ends after this part of the attempt's timeout, since a request can run for any time. */
+    private static final double DRAIN_TIMEOUT_FRACTION = 0.4;
+
+    private static final long MAX_DRAIN_MILLIS = 1_000;
+
+    /** How often an attempt is given up for one with a longer drain, rather than abort a request. */
+    private static final int MAX_DRAIN_RETRIES = 2;
+
+    private final LongSupplier clusterMillis;
+    private final @Nullable ReplayControl replay;
     private final Stamp id;
     private final ControlMessage.RunSetup setup;
     private final GroupReports groups;
     private RunPhase phase;
     private @Nullable Stamp attempt;
     private long round = 1;
+    private long completeRound;
+    private boolean drainComplete;
+    private int drainRetryCount;
     private long roundStartMillis;
     private long completeRoundStartMillis = Long.MIN_VALUE;
 
@@ -70,7 +88,15 @@ final class RunControl {
     private boolean countedAfterApply;
     private List<String> lastAbortCauses = List.of();
 
-    RunControl(Stamp id, ControlMessage.RunSetup setup, GroupReports groups, boolean applying, long nowMillis) {
+    RunControl(
+            Stamp id,
+            ControlMessage.RunSetup setup,
+            GroupReports groups,
+            boolean applying,
+            long nowMillis,
+            LongSupplier clusterMillis) {
+        this.clusterMillis = clusterMillis;
+        this.replay = setup.engine() == null ? null : new ReplayControl(setup.epoch() - 1, clusterMillis.getAsLong());
         this.phase = applying ? RunPhase.TRACE_AND_STAGE : RunPhase.TRACE;
         this.id = id;
         this.setup = setup;
@@ -105,6 +131,14 @@ final class RunControl {
     /** Returns whether the last complete round began after the apply. The counts of a plan's round can be stale. */
     boolean isCountedAfterApply() {
         return countedAfterApply;
+    }
+
+    /** Until the fence, a replay counts the children of running requests as unsent, although most will be kept. */
+    long countCertainMembers(TraceCounts counts) {
+        return counts.taintedRequests()
+                - (counts.replay() == null || phase == RunPhase.PREPARE
+                        ? 0
+                        : counts.replay().unsentChildren());
     }
 
     TraceCounts getCounts() {
@@ -143,11 +177,14 @@ final class RunControl {
                     elapsedMillis,
                     lastAbortCauses);
             if (elapsedMillis > attemptTimeoutMillis) {
-                attemptTimeoutMillis = Math.min(2 * attemptTimeoutMillis, MAX_ATTEMPT_TIMEOUT_MILLIS);
+                doubleAttemptTimeout();
             } else {
                 responseTimeoutMillis += responseTimeoutMillis / 4;
             }
             startRound(RunPhase.STAGE, null, nowMillis);
+            return;
+        }
+        if (replay != null && advanceReplay(replay, nowMillis)) {
             return;
         }
         if (phase == RunPhase.PREPARE || !isRoundComplete() || !getRefusal().isEmpty()) {
@@ -155,6 +192,7 @@ final class RunControl {
         }
         completeCounts = getCounts();
         completeRoundStartMillis = roundStartMillis;
+        completeRound = round;
         countedAfterApply = phase != RunPhase.TRACE;
         if (applying) {
             LOG.info(
@@ -168,15 +206,76 @@ final class RunControl {
         if (phase == RunPhase.FENCE) {
             phase = RunPhase.PREPARE;
         } else if (phase == RunPhase.STAGE) {
-            convergenceMillis += previousRoundMillis == Long.MAX_VALUE ? 0 : elapsedMillis;
-            boolean converged = elapsedMillis <= SHORT_ROUND_MILLIS
-                    || (elapsedMillis >= previousRoundMillis / 4 * 3 && elapsedMillis <= ACCEPTABLE_ROUND_MILLIS)
-                    || convergenceMillis >= MAX_CONVERGENCE_MILLIS;
-            previousRoundMillis = elapsedMillis;
-            startRound(converged ? RunPhase.FENCE : RunPhase.STAGE, converged ? createStamp.get() : null, nowMillis);
+            finishStagingRound(nowMillis, createStamp);
         } else if (applying || elapsedMillis >= refreshMillis || roundStartMillis <= requestedMillis) {
             startRound(applying ? RunPhase.STAGE : RunPhase.TRACE, null, nowMillis);
         }
+    }
+
+    private void finishStagingRound(long nowMillis, Supplier<Stamp> createStamp) {
+        long elapsedMillis = nowMillis - roundStartMillis;
+        boolean isShorter = elapsedMillis < previousRoundMillis / 4 * 3;
+        boolean isShort = elapsedMillis <= (isShorter ? SHORT_ROUND_MILLIS : ACCEPTABLE_ROUND_MILLIS);
+        boolean mayGetShorter = true;
+        if (replay != null && !ReplayControl.hasShardFailed(streamReports().toList())) {
+            mayGetShorter = replay.tryConverge(elapsedMillis, !isShort && !isShorter);
+        } else if (previousRoundMillis != Long.MAX_VALUE) {
+            convergenceMillis += elapsedMillis;
+        }
+        previousRoundMillis = elapsedMillis;
+        if (isShort || !mayGetShorter || convergenceMillis >= MAX_CONVERGENCE_MILLIS) {
+            boolean drains = setup.engine() != null && setup.engine().kind().replays();
+            startRound(drains ? RunPhase.DRAIN : RunPhase.FENCE, createStamp.get(), nowMillis);
+        } else {
+            startRound(RunPhase.STAGE, null, nowMillis);
+        }
+    }
+
+    /** Ends a drain or a pass, if that is due. Returns whether no further step is possible now. */
+    private boolean advanceReplay(ReplayControl control, long nowMillis) {
+        List<RunReport> reports = streamReports().toList();
+        if (phase == RunPhase.DRAIN) {
+            drainComplete = reports.stream().allMatch(report -> report.settledRound() == round);
+            if (drainComplete
+                    || nowMillis - roundStartMillis
+                            >= Math.min((long) (DRAIN_TIMEOUT_FRACTION * attemptTimeoutMillis), MAX_DRAIN_MILLIS)) {
+                LOG.info(
+                        "Repair {}: round {} ({}) took {} ms",
+                        setup.repairId(),
+                        round,
+                        phase,
+                        nowMillis - roundStartMillis);
+                startRound(RunPhase.FENCE, attempt, nowMillis);
+            }
+            return true;
+        }
+        if (phase != RunPhase.PREPARE
+                && reports.size() == setup.leaders().size()
+                && control.isQuiescent(reports, round)) {
+            if (attempt != null
+                    && !drainComplete
+                    && drainRetryCount < MAX_DRAIN_RETRIES
+                    && control.stopsRunningRequest(reports)) {
+                LOG.info(
+                        "Repair {}: {} aborted, because a tainted request has outlasted the drain",
+                        setup.repairId(),
+                        phase);
+                drainRetryCount++;
+                doubleAttemptTimeout();
+                startRound(RunPhase.STAGE, null, nowMillis);
+                return true;
+            }
+            PassDecision decision = control.findNextDecision(reports, attempt != null);
+            if (decision != null) {
+                control.setDecision(decision);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void doubleAttemptTimeout() {
+        attemptTimeoutMillis = Math.min(2 * attemptTimeoutMillis, MAX_ATTEMPT_TIMEOUT_MILLIS);
     }
 
     private long getUnresponsiveMillis() {
@@ -190,6 +289,9 @@ final class RunControl {
         attempt = nextAttempt;
         round++;
         roundStartMillis = nowMillis;
+        if (replay != null && nextAttempt == null) {
+            replay.moveCut(clusterMillis.getAsLong(), streamReports().toList());
+        }
     }
 
     /**
@@ -202,16 +304,27 @@ final class RunControl {
                 && reports.stream()
                         .allMatch(report -> report.settledRound() == round
                                 && report.batchCounts()
-                                        .equals(reports.getFirst().batchCounts()));
+                                        .equals(reports.getFirst().batchCounts()))
+                && (replay == null
+                        || (phase != RunPhase.DRAIN
+                                && replay.isQuiescent(reports, round)
+                                && replay.findNextDecision(reports, attempt != null) == null));
     }
 
     ControlMessage.RunDirective createDirective(int group) {
-        return new ControlMessage.RunDirective(id, findReport(group) == null ? setup : null, round, phase, attempt);
+        return new ControlMessage.RunDirective(
+                id,
+                findReport(group) == null ? setup : null,
+                round,
+                phase,
+                attempt,
+                replay == null ? null : replay.createDirective(completeRound));
     }
 
     /** Returns a value that changes with each step that the groups must hear of at once. */
     List<Object> getVersion() {
-        return List.of(id, round, phase);
+        return List.of(
+                id, round, phase, Optional.ofNullable(replay).map(control -> control.createDirective(completeRound)));
     }
 
     /** Returns a number that changes with progress. Rounds that only lead to another abort are none. */

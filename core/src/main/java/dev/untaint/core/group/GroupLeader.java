@@ -15,6 +15,7 @@ import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.LineageMessage;
 import dev.untaint.core.message.StreamMessage;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -161,6 +162,13 @@ final class GroupLeader {
             case StreamMessage.Evaluated response ->
                 term.tracerDrivers.forEach(driver -> driver.evaluations.onResponse(shardId, response));
             case StreamMessage.Lookup lookup -> session.getStream().onLookup(lookup);
+            case StreamMessage.RunMessage forRun -> {
+                TraceRun run = participant.findRun(forRun.runId());
+                if (run != null) {
+                    run.onShardMessage(shardId, forRun);
+                }
+            }
+            case StreamMessage.OutputLookup lookup -> session.outputLookups.onLookup(lookup);
             case StreamMessage.KeysDrained drained -> copySource.onKeysDrained(shardId, drained);
             case StreamMessage.PolicyRequest request -> policy.onRequest(shardId, request);
             case StreamMessage.ShardStatus status -> {
@@ -349,6 +357,15 @@ final class GroupLeader {
             if (run.settledRound() > 0) {
                 decisiveState.add(List.of(run.id(), run.settledRound(), run.batchCounts()));
             }
+            ControlMessage.EngineReport engine = run.engine();
+            if (engine != null && engine.idleRound() > 0) {
+                decisiveState.add(List.of(
+                        run.id(),
+                        engine.idleRound(),
+                        engine.decisionSequence(),
+                        Arrays.stream(engine.receivedCounts()).sum()));
+            }
+            decisiveState.add(run.refusal());
         }
         long intervalMillis = participant.getWorkShare().isIdle() ? REPORT_MILLIS : LOAD_REPORT_MILLIS;
         if (decisiveState.equals(reportedState) && now - reportMillis < intervalMillis) {

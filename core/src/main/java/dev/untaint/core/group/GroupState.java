@@ -128,7 +128,7 @@ final class GroupState {
             }
             case GroupCommand.SaveMembers(Stamp runId, MemberBatch batch) -> {
                 selectSavedRun(runId);
-                savedMembers.add(batch);
+                batch.applyTo(savedMembers);
             }
             case GroupCommand.Prepare(PreparedRepair repair) -> {
                 selectSavedRun(repair.runId());

@@ -24,7 +24,7 @@ final class GroupTerm {
     final ReconcileLoop loop;
 
     /** The drivers that have a reservation of the memory budget. */
-    final List<TracerDriver> tracerDrivers = new ArrayList<>();
+    final List<RunDriver> tracerDrivers = new ArrayList<>();
 
     /** One entry for each unapplied proposal. The log applies them in order. */
     private final ArrayDeque<Runnable> continuations = new ArrayDeque<>();
@@ -52,8 +52,8 @@ final class GroupTerm {
         continuations.remove().run();
     }
 
-    void releaseTracers(Predicate<TracerDriver> isDropped) {
-        tracerDrivers.stream().filter(isDropped).forEach(TracerDriver::releaseMemory);
+    void releaseTracers(Predicate<RunDriver> isDropped) {
+        tracerDrivers.stream().filter(isDropped).forEach(RunDriver::releaseMemory);
         tracerDrivers.removeIf(isDropped);
     }
 

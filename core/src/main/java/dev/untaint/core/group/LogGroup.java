@@ -16,6 +16,7 @@ import dev.untaint.core.message.CutoverCodecs;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.repair.Closure;
+import dev.untaint.core.trace.Tracer;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -278,7 +279,7 @@ public final class LogGroup implements ReplicatedStateMachine {
                 ? Stream.of()
                 : leader.getRuns().stream()
                         .filter(run -> run.getRepairId() == repairId)
-                        .map(run -> run.createClosure(run.getMembers()));
+                        .map(TraceRun::createPlanClosure);
         return Stream.concat(
                         state.getSavedClosures().stream()
                                 .filter(closure -> closure.repairId() == repairId)

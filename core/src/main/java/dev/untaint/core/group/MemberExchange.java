@@ -2,12 +2,13 @@ package dev.untaint.core.group;
 
 import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.cluster.Stamp;
-import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.ControlMessage.BatchCount;
 import dev.untaint.core.message.ControlMessage.MemberInventory;
 import dev.untaint.core.message.ControlMessage.MemberSource;
+import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.repair.MemberBatch;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -91,6 +92,8 @@ final class MemberExchange {
                 peer.window.acknowledge(ack.batchCount(), node.getMonotonicMillis());
                 sendOwnBatches(peer, node.getMonotonicMillis());
             }
+            case ControlMessage.ReplayBatch _ ->
+                throw new IllegalStateException("run " + runId + " has no replay engine");
             case MemberInventory inventory -> onInventory(peer, inventory);
             case ControlMessage.MembersRequest request -> {
                 int toIndex = Math.min(request.toIndex(), logs.getEntryCount(request.source()));

@@ -17,6 +17,7 @@ final class PolicyParticipant {
     private final Collection<ShardSession> sessions;
     private final HoldChecks holdChecks;
     private final ActivityWatcher activity;
+    private final PinChecks pinChecks;
     private ControlMessage.PolicyDirective directive = ControlMessage.PolicyDirective.EMPTY;
     private long proposedVersion;
 
@@ -25,6 +26,7 @@ final class PolicyParticipant {
         this.sessions = sessions;
         holdChecks = new HoldChecks(term, sessions, runs);
         activity = new ActivityWatcher(term);
+        pinChecks = new PinChecks(term);
     }
 
     /** Call it before the directive's layout is proposed, so that no stream arrives before the policy. */
@@ -57,6 +59,7 @@ final class PolicyParticipant {
         }
         holdChecks.reconcile();
         activity.reconcile(directive.watches());
+        pinChecks.reconcile(directive.pinCheck());
     }
 
     private ControlMessage.HoldReport createHoldReport() {
@@ -70,7 +73,7 @@ final class PolicyParticipant {
             if (held != null && status.version() == policy.version() && !session.isDown()) {
                 effectCount += held.effectCount();
                 childCount += held.childCount();
-            } else if (session.getStream().getState().endPosition() > 0) {
+            } else if (session.getStream().getState().endPosition() > 0 && !session.isDormant()) {
                 uncounted.add(session.describe());
             }
         }
@@ -104,6 +107,11 @@ final class PolicyParticipant {
             }
         }
         return new ControlMessage.PolicyReport(
-                policy.version(), lagging, createHoldReport(), worklistDigest, activity.listActiveRepairIds());
+                policy.version(),
+                lagging,
+                createHoldReport(),
+                worklistDigest,
+                activity.listActiveRepairIds(),
+                pinChecks.createReport(sessions));
     }
 }

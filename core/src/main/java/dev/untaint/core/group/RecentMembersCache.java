@@ -43,7 +43,9 @@ final class RecentMembersCache implements Supplier<RecentMembers> {
             for (int index = batch.size() - 1;
                     index >= 0 && Ids.getTimeMillis(batch.getId(index)) >= fromMillis;
                     index--) {
-                ids.add(batch.getId(index));
+                if (batch.getCause(index) != MemberBatch.RESTORED) {
+                    ids.add(batch.getId(index));
+                }
             }
         }
         long[] sortedIds = ids.toLongArray();
@@ -55,6 +57,10 @@ final class RecentMembersCache implements Supplier<RecentMembers> {
                 start++;
             }
         }
-        return new RecentMembers(closure.epoch(), fromMillis, Arrays.copyOfRange(sortedIds, start, sortedIds.length));
+        return new RecentMembers(
+                closure.epoch(),
+                fromMillis,
+                Arrays.copyOfRange(sortedIds, start, sortedIds.length),
+                closure.isReplay());
     }
 }

@@ -2,9 +2,10 @@ package dev.untaint.core.group;
 
 import dev.untaint.core.cluster.LayoutState;
 import dev.untaint.core.cluster.Stamp;
-import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.ControlMessage.GroupDirective;
 import dev.untaint.core.message.ControlMessage.RunDirective;
+import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.message.StreamSummary;
 import dev.untaint.core.repair.LiveLoad;
 import dev.untaint.core.repair.WorkShare;
@@ -44,7 +45,7 @@ final class RepairParticipant {
     /** The run whose tracer fills the feeds. It outlives its entry in {@link #runs} once it is prepared. */
     private Stamp feedRunId = Stamp.ZERO;
 
-    private @Nullable TracerDriver feedDriver;
+    private @Nullable RunDriver feedDriver;
     private long feedRetryMillis = FIRST_RETRY_MILLIS;
 
     /** The repair of a Prepare command that is proposed and not yet applied. */
@@ -91,7 +92,7 @@ final class RepairParticipant {
         List<Stamp> runIds = next.runs().stream().map(RunDirective::id).toList();
         runs.values()
                 .removeIf(run -> !runIds.contains(run.getDirective().id())
-                        && !next.tracedRepairIds().contains(run.getRepairId()));
+                        && (run instanceof ReplayRun || !next.tracedRepairIds().contains(run.getRepairId())));
         runs.values().stream()
                 .filter(run -> !runIds.contains(run.getDirective().id()))
                 .forEach(TraceRun::awaitNextRun);
@@ -102,7 +103,8 @@ final class RepairParticipant {
                 run.setDirective(runDirective);
             } else if (setup != null
                     && setup.leaders().get(term.node.getGroup()).term() == term.number
-                    && setup.epoch() == term.state.getEpoch() + 1) {
+                    && setup.epoch() == term.state.getEpoch() + 1
+                    && (setup.engine() == null || hasLayout(next.layout()))) {
                 runs.put(runDirective.id(), startRun(runDirective, setup));
             }
         }
@@ -115,6 +117,12 @@ final class RepairParticipant {
         return true;
     }
 
+    /** Engines send to the group that holds a key, so all must have the same layout. */
+    private boolean hasLayout(LayoutState layout) {
+        return term.state.getLayout().getFollowed().changes().size()
+                == layout.changes().size();
+    }
+
     /** Continues or replaces the previous run of the same repair. */
     private TraceRun startRun(RunDirective runDirective, ControlMessage.RunSetup setup) {
         long layoutSequence = directive.layout().sequence();
@@ -124,14 +132,15 @@ final class RepairParticipant {
                 .orElse(null);
         if (previous != null) {
             runs.remove(previous.getDirective().id());
-            if (previous.canContinue(runDirective, setup, layoutSequence)) {
-                previous.continueIn(runDirective, setup);
+            if (previous.tryContinue(runDirective, setup, layoutSequence)) {
                 return previous;
             }
         }
         // A containment traces whatever history is left, and then keeps it from expiring.
         long coveredFromMillis = setup.scope() != null ? 0 : expiry.getCoveredFromMillis(setup.retainedFromMillis());
-        return new TraceRun(term, runDirective, setup, coveredFromMillis, layoutSequence);
+        return setup.engine() != null
+                ? new ReplayRun(term, runDirective, setup, coveredFromMillis, sessions)
+                : new TracerRun(term, runDirective, setup, coveredFromMillis, layoutSequence);
     }
 
     private @Nullable TraceRun findByFirstRunId(Stamp firstRunId) {
@@ -151,7 +160,7 @@ final class RepairParticipant {
         PreparedRepair fixed = undecided != null ? undecided : term.state.findUnfinished();
         Stamp fence = undecided != null
                 ? undecided.attempt()
-                : staging != null ? staging.getDirective().attempt() : null;
+                : staging != null ? staging.getDirective().findFence() : null;
         if (term.state.getLineage().isResuming()) {
             fence = Stamp.createResumptionFence(term.number); // No call may precede the repairs that the group lacks.
         }
@@ -159,8 +168,8 @@ final class RepairParticipant {
         active = staging != null || fixed != null || (commit != null && !commit.done());
 
         selectFeedDriver(fixed, staging);
-        term.releaseTracers(
-                driver -> driver != feedDriver && runs.values().stream().noneMatch(run -> run.getDriver() == driver));
+        term.releaseTracers(driver -> !driver.equals(feedDriver)
+                && runs.values().stream().noneMatch(run -> run.getDriver().equals(driver)));
         int feedEpoch = feedDriver == null ? 0 : feedDriver.getEpoch();
         for (ShardSession session : sessions) {
             session.updateFeed(
@@ -170,11 +179,12 @@ final class RepairParticipant {
             if (active) {
                 session.closeIfUnresponsive(fence);
             }
-            session.sendDirective(fence, feedEpoch, active, getWorkShare(), recentMembers);
+            session.sendDirective(
+                    fence, feedEpoch, active, getWorkShare(), recentMembers, createReplayDirective(session.getId()));
         }
         for (TraceRun run : runs.values()) {
             run.reconcile(sessions);
-            if (run.getDriver() != feedDriver) {
+            if (!run.getDriver().equals(feedDriver)) {
                 run.getDriver().advance(List.of(), false, run.selectShare(getWorkShare()));
             }
         }
@@ -186,6 +196,14 @@ final class RepairParticipant {
                     fixed == null && staging != null ? staging.selectShare(getWorkShare()) : WorkShare.FULL);
         }
         expiry.reconcile(directive, sessions, runs.values());
+    }
+
+    private StreamMessage.ReplayDirective createReplayDirective(int shardId) {
+        StreamMessage.ReplayDirective replay = StreamMessage.ReplayDirective.NONE;
+        for (TraceRun run : runs.values()) {
+            replay = run instanceof ReplayRun replayRun ? replayRun.extendDirective(shardId, replay) : replay;
+        }
+        return replay;
     }
 
     /** Proposes the next step of the two-phase commit, one at a time. */
@@ -233,7 +251,7 @@ final class RepairParticipant {
             TraceRun run = findByFirstRunId(runId);
             feedDriver = run != null
                     ? run.getDriver()
-                    : fixed != null ? TracerDriver.createFrozen(term, fixed.closure()) : null;
+                    : fixed != null ? RevisionFeeds.createFrozen(term, fixed.closure()) : null;
             feedRetryMillis = FIRST_RETRY_MILLIS;
             sessions.forEach(ShardSession::discardFeed);
         } else if (fixed != null
@@ -241,7 +259,7 @@ final class RepairParticipant {
                 && feedDriver != null
                 && feedDriver.hasBeenStoppedFor(feedRetryMillis)) {
             // The repair cannot be cancelled any more, and the cause, such as a full disk, may have ended.
-            feedDriver = TracerDriver.createFrozen(term, fixed.closure());
+            feedDriver = RevisionFeeds.createFrozen(term, fixed.closure());
             feedRetryMillis = Math.min(2 * feedRetryMillis, MAX_RETRY_MILLIS);
             sessions.forEach(ShardSession::discardFeed);
         }

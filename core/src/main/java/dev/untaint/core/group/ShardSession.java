@@ -2,13 +2,15 @@ package dev.untaint.core.group;
 
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Stamp;
-import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.message.StreamMessage.ShardDirective;
 import dev.untaint.core.message.StreamMessage.ShardStatus;
+import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.repair.LiveLoad;
+import dev.untaint.core.repair.Pin;
 import dev.untaint.core.repair.WorkShare;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's side of one shard's part in repairs: its directives, its status and its feed. It lasts for one term. */
@@ -20,6 +22,7 @@ final class ShardSession {
     /** A shard that keeps its lease but ignores a repair for this long is closed. */
     private static final long RESPONSE_TIMEOUT_MILLIS = 5_000;
 
+    final OutputLookups outputLookups;
     private final GroupTerm term;
     private final ShardInfo shard;
     private final StreamSession stream;
@@ -37,6 +40,7 @@ final class ShardSession {
     ShardSession(GroupTerm term, ShardInfo shard, Runnable onAppended) {
         this.term = term;
         this.shard = shard;
+        this.outputLookups = new OutputLookups(term, shard);
         this.stream = new StreamSession(term, shard, onAppended);
     }
 
@@ -54,6 +58,13 @@ final class ShardSession {
 
     StreamMessage.PolicyStatus getPolicyStatus() {
         return status == null ? StreamMessage.PolicyStatus.EMPTY : status.policy();
+    }
+
+    /** Returns the pins that the shard's code declares. */
+    Stream<Pin> streamPins() {
+        return status == null
+                ? Stream.empty()
+                : status.pinnedFields().stream().map(field -> new Pin(shard.service(), field));
     }
 
     LiveLoad getLoad() {
@@ -107,7 +118,8 @@ final class ShardSession {
             int feedEpoch,
             boolean repairActive,
             WorkShare workShare,
-            Supplier<StreamMessage.RecentMembers> recentMembers) {
+            Supplier<StreamMessage.RecentMembers> recentMembers,
+            StreamMessage.ReplayDirective replay) {
         StreamState state = stream.getState();
         if (!state.open()) {
             return;
@@ -132,6 +144,8 @@ final class ShardSession {
                 || layout.drain() != null
                 || status == null
                 || status.fence() != null
+                || status.replay().cutTimestamp() < replay.cutTimestamp()
+                || status.replay().isRestricted()
                 || status.loadedEpoch() < epoch
                 || status.policy().version() < term.state.getPolicy().version();
         if (directive != null && directive.epoch() != epoch) {
@@ -145,6 +159,7 @@ final class ShardSession {
                 || !layout.equals(directive.layout())
                 || (fence != null && !isFenced(fence) && now - directiveMillis >= FENCE_RESEND_MILLIS)
                 || !Objects.equals(feedState, directive.feed())
+                || !replay.equals(directive.replay())
                 || now - directiveMillis
                         >= (repairActive || lagging || !workShare.isIdle()
                                 ? ACTIVE_RESEND_MILLIS
@@ -159,8 +174,7 @@ final class ShardSession {
                     layout,
                     term.state.getPolicy(),
                     workShare,
-                    term.state.getStreamLineages().getLossMillis(shard.id()),
-                    term.state.listExpiredScopes(state.summary().finishedEpoch()));
+term.state.getStreamLineages().getLossMillis(shard.id()), term.state.listExpiredScopes(state.summary().finishedEpoch()), replay);
             directiveMillis = now;
             term.node.send(shard.id(), directive);
         }
@@ -191,6 +205,22 @@ final class ShardSession {
         if (stream.hasOwnerFailed()) {
             stream.close();
         }
+    }
+
+    /** Returns whether the history has all of the shard's steps up to {@code timestamp}, unless a clock is wrong. */
+    boolean hasCut(long timestamp) {
+        return isDown()
+                || (status != null
+                        && status.replay().cutTimestamp() >= timestamp
+                        && stream.getState().endPosition() >= status.replay().cutPosition());
+    }
+
+    long getTimestamp() {
+        return status == null ? 0 : status.replay().timestamp();
+    }
+
+    boolean isDrained(Stamp attempt) {
+        return isDown() || (status != null && attempt.equals(status.replay().drained()));
     }
 
     private boolean hasAcknowledged(Stamp fence) {

@@ -296,13 +296,14 @@ final class StreamSession {
             List<Closure> laterClosures = closures.stream()
                     .filter(closure -> closure.epoch() > item.epoch())
                     .toList();
-            if (laterClosures.stream().anyMatch(closure -> isUndone(closure, item))) {
+            if (isUndone(laterClosures, item)) {
                 undoneIds.add(item.request().id());
             } else if (laterClosures.stream().anyMatch(closure -> isDropped(closure, item))) {
                 undoneIds.add(item.request().id());
                 droppedIds.add(item.request().id());
             }
         }
+        int replayEpoch = closures.stream().filter(Closure::isReplay).mapToInt(Closure::epoch).max().orElse(0);
         int expiredEpoch = lookup.epoch();
         for (Closure closure : closures.reversed()) {
             expiredEpoch -= closure.epoch() == expiredEpoch ? 1 : 0;
@@ -310,12 +311,18 @@ final class StreamSession {
         term.node.send(
                 shard.id(),
                 new StreamMessage.LookupResult(
-                        lookup.lookupId(), undoneIds.toLongArray(), expiredEpoch, droppedIds.toLongArray()));
+                        lookup.lookupId(), undoneIds.toLongArray(), expiredEpoch, droppedIds.toLongArray(), replayEpoch));
     }
 
-    private static boolean isUndone(Closure closure, StreamMessage.LookupItem item) {
-        return closure.selector().matches(item.request())
-                || closure.contains(item.request().id());
+    /** The newest of {@code closures}, which are in epoch order, that has or matches the request decides. */
+    private static boolean isUndone(List<Closure> closures, StreamMessage.LookupItem item) {
+        for (Closure closure : closures.reversed()) {
+            long cause = closure.findCause(item.request().id());
+            if (cause != Closure.NO_CAUSE || closure.selector().matches(item.request())) {
+                return cause != MemberBatch.RESTORED;
+            }
+        }
+        return false;
     }
 
     /**

@@ -2,24 +2,23 @@ package dev.untaint.core.group;
 
 import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.cluster.Stamp;
-import dev.untaint.core.codec.Codec;
-import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.message.ControlMessage.BatchCount;
 import dev.untaint.core.message.ControlMessage.RunDirective;
 import dev.untaint.core.message.ControlMessage.RunPhase;
 import dev.untaint.core.message.ControlMessage.RunSetup;
+import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.ContainmentScope;
 import dev.untaint.core.repair.FieldBase;
 import dev.untaint.core.repair.FoldBases;
 import dev.untaint.core.repair.MemberBatch;
-import dev.untaint.core.repair.Selector;
 import dev.untaint.core.repair.TraceCounts;
 import dev.untaint.core.repair.WorkShare;
 import dev.untaint.core.trace.closure.TraceJob;
+import dev.untaint.core.trace.closure.TraceOutput;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -28,18 +27,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * This group's part of the runs of one repair or containment, round by round. When another leader or the coordinator
- * changes, a repair's next run continues it, with its tracer, feeds and saved members. It ends with the term.
+ * This group's part of a run of one repair or containment, round by round: it starts each round, saves the members, and
+ * reports when the round is settled. A subclass computes the closure. It ends with the term.
  *
  * <pre>
  * TRACE -> STAGE -> FENCE -> PREPARE
  *            ^--------+---------+      (abort)
  * </pre>
- *
- * <p>New members are <b>flushed</b> before they are saved, their compensations are fed, or the round counts as settled.
- * The first round does that at intervals, or each link of a chain would cost a log entry, a chunk and two reports.
  */
-final class TraceRun {
+abstract class TraceRun {
     private static final Logger LOG = LoggerFactory.getLogger(TraceRun.class);
     private static final int MAX_SAVES_IN_FLIGHT = 4;
 
@@ -49,62 +45,74 @@ final class TraceRun {
     /** A handover carries a shard's bases of all closures in one log entry. */
     private static final long MAX_RETAINED_BASE_BYTES = 16 << 20;
 
-    private static final long FIRST_ROUND_FLUSH_MILLIS = 10;
 
-    /** Fewer new members are flushed only after an interval without any. */
-    private static final int MIN_FLUSHED_MEMBERS = 2_048;
+    final GroupTerm term;
+    final RunSetup setup;
 
-    private final GroupTerm term;
+    /** The batches of new members and the withdrawals, in the order in which they are saved. */
+    final List<MemberBatch> memberChanges = new ArrayList<>();
+
     private final Stamp firstRunId;
-    private final long layoutSequence;
-    private final RunSetup setup;
-    private final TracerDriver driver;
-    private final MemberExchange exchange;
-    private final List<MemberBatch> members = new ArrayList<>();
     private RunDirective directive;
     private long oldestMemberMillis = Long.MAX_VALUE;
     private long startedRound;
     private long roundStartMillis;
     private long attemptStartMillis;
     private long abortMillis = Long.MIN_VALUE;
+
     private int stagingRoundCount;
-    private int flushedBatchCount;
-    private long flushedMemberCount;
-    private int checkedBatchCount;
-    private boolean flushTimerPending;
     private int savedBatchCount;
     private int savesInFlight;
 
-    TraceRun(GroupTerm term, RunDirective directive, RunSetup setup, long coveredFromMillis, long layoutSequence) {
+    TraceRun(GroupTerm term, RunDirective directive, RunSetup setup) {
         this.term = term;
         this.setup = setup;
         this.directive = directive;
-        this.layoutSequence = layoutSequence;
         firstRunId = directive.id();
-        exchange =
-                new MemberExchange(term.node, firstRunId, batch -> getDriver().addMembers(batch));
-        exchange.startRun(firstRunId, setup.leaders());
-        var job = new TraceJob(
-                setup.selector(),
-                setup.epoch(),
-                term.state.getClosures(),
-                coveredFromMillis,
-                setup.retainedFromMillis(),
-                term.node.maxClosureSize(),
-                false,
-                setup.scope(),
-                setup.scope() == null); // A containment must not wait for a shard, and may hold too much.
-        driver = new TracerDriver(term, job, output -> {
-            members.addAll(output.added());
-            for (MemberBatch batch : output.added()) {
-                oldestMemberMillis = Math.min(oldestMemberMillis, Ids.getTimeMillis(batch.getId(0)));
-            }
-            exchange.addFound(output.found());
-            if (!skipsReconciliation() || !getDriver().isIdle()) {
-                term.loop.requestRun();
-            }
-        });
+        directiveMillis = term.node.getMonotonicMillis();
     }
+
+    abstract RunDriver getDriver();
+
+    /** Returns the last result of the computation. */
+    abstract TraceOutput getOutput();
+
+    abstract long getEndOffset();
+
+    /** It is true at least once in each round. */
+    abstract boolean canLookUpMembers();
+
+    /** Requires {@link #canLookUpMembers}. */
+    abstract boolean isMember(long requestId);
+
+    /** Returns what the run has found so far, for the reports of a plan. */
+    abstract Closure createPlanClosure();
+
+    abstract List<BatchCount> listBatchCounts();
+
+    /** Returns, for the process log, where the time since the last call of this method went. */
+    abstract Object drainTimes();
+
+    /** Returns whether the computation has nothing left to do in the started round. */
+    abstract boolean isSettled();
+
+    abstract void onExchangeMessage(int group, ControlMessage.ExchangeMessage message);
+
+    /** Starts the current round if it can, and sends and saves what the computation has found. */
+    abstract void reconcile(Collection<ShardSession> sessions);
+
+    /** Makes this object the group's part of the next run of its repair, if its state is valid there. */
+    abstract boolean tryContinue(RunDirective next, RunSetup nextSetup, long nextLayoutSequence);
+
+    /** Adds requests to the closure that the selector does not match. Call it before the run's first report. */
+    abstract void addMarkedRequests(List<MemberBatch> batches);
+
+    /** Returns null unless the computation waits for the shard to evaluate operations. */
+    @Nullable String describeEvaluationWait(ShardSession session) {
+        return null;
+    }
+
+    void onShardMessage(int shardId, StreamMessage.RunMessage message) {}
 
     RunDirective getDirective() {
         return directive;
@@ -127,41 +135,27 @@ final class TraceRun {
         directive = next;
     }
 
+    /** {@code next} belongs to another run, which numbers its rounds from 1. */
+    void restartRounds(RunDirective next) {
+        setDirective(next);
+        startedRound = 0;
+    }
+
     /** The coordinator has dropped the run, which aborts its attempt. Tracing goes on until the next run. */
     void awaitNextRun() {
         if (directive.attempt() != null) {
-            setDirective(new RunDirective(directive.id(), null, directive.round(), RunPhase.STAGE, null));
+            setDirective(new RunDirective(
+                    directive.id(), null, directive.round(), RunPhase.STAGE, null, directive.engine()));
         }
     }
 
-    boolean canContinue(RunDirective next, RunSetup nextSetup, long nextLayoutSequence) {
-        Codec<Selector> codec = Codecs.get(Selector.class);
-        return nextSetup.repairId() == setup.repairId()
-                && nextSetup.epoch() == setup.epoch()
-                && nextSetup.retainedFromMillis() == setup.retainedFromMillis()
-                && Arrays.equals(codec.encode(nextSetup.selector()), codec.encode(setup.selector()))
-                && nextLayoutSequence == layoutSequence
-                && driver.getRefusal().isEmpty()
-                && (!isStaging() || next.phase() != RunPhase.TRACE);
-    }
-
-    void continueIn(RunDirective next, RunSetup nextSetup) {
-        LOG.info(
-                "Repair {}: log group {} continues with {} members",
-                setup.repairId(),
-                term.node.getGroup(),
-                driver.getOutput().counts().taintedRequests());
-        setDirective(next);
-        startedRound = 0;
-        exchange.startRun(next.id(), nextSetup.leaders());
-    }
 
     private void logRound() {
-        TracerTimes times = driver.drainTimes();
+        Object times = drainTimes();
         if (setup.scope() == null && directive.phase() != RunPhase.PREPARE && (isStaging() || directive.round() == 1)) {
             // The text is built off the owner thread, since commands may be held now.
             RunDirective ended = directive;
-            TraceCounts counts = driver.getOutput().counts();
+            TraceCounts counts = getOutput().counts();
             term.runInBackground(() -> LOG.info(
                     "Repair {}: round {} ({}) in log group {}, in ms: {}; {}",
                     setup.repairId(),
@@ -186,23 +180,13 @@ final class TraceRun {
         return oldestMemberMillis;
     }
 
-    /** Adds requests to the closure that the selector does not match. Call it before the run's first report. */
-    void addMarkedRequests(List<MemberBatch> batches) {
-        batches.forEach(driver::addMembers);
-        exchange.addFound(batches);
-    }
-
-    TracerDriver getDriver() {
-        return driver;
-    }
-
     boolean isStaging() {
         return directive.phase() != RunPhase.TRACE;
     }
 
     /**
      * Returns this run's share, given the coordinator's. Commands wait for a fenced round, and effects for a
-     * containment's. Each further staging round doubles the share, so that the tracer catches up with any traffic.
+     * containment's. Each further staging round doubles the share, so that the run catches up with any traffic.
      */
     WorkShare selectShare(WorkShare share) {
         return directive.attempt() != null || setup.repairId() < 0
@@ -210,63 +194,61 @@ final class TraceRun {
                 : share.multiply(Math.pow(2, Math.max(0, stagingRoundCount - 1)));
     }
 
-    void onExchangeMessage(int group, ControlMessage.ExchangeMessage message) {
-        exchange.onMessage(group, message);
-        if (!skipsReconciliation() || !(message instanceof ControlMessage.Members)) {
-            term.loop.requestRun();
-        } else {
-            driver.advanceAgain();
-        }
+    boolean isRoundStarted() {
+        return startedRound == directive.round();
     }
 
-    /** Until the flush timer requests a reconciliation, none would save, feed or settle anything. */
-    private boolean skipsReconciliation() {
-        return flushTimerPending && !isFlushed() && directive.round() == 1;
-    }
-
-    /** Starts the current round if it can, and sends and saves what the tracer has found. */
-    void reconcile(Collection<ShardSession> sessions) {
+    /** Returns whether the history has all records of the shard that the current round must cover. */
+    boolean isReadyForRound(ShardSession session) {
         Stamp attempt = directive.attempt();
-        if (startedRound != directive.round()
-                && (attempt == null || sessions.stream().allMatch(session -> session.isFenced(attempt)))) {
-            startedRound = directive.round();
-            stagingRoundCount += directive.phase() == RunPhase.STAGE ? 1 : 0;
-            roundStartMillis = term.node.getMonotonicMillis();
-            driver.setEndOffset(term.state.getHistory().getEndOffset());
-        } else if (startedRound != directive.round() && driver.isIdle()) {
-            // The tracer catches up while the shards reach the fence, which leaves less for the round itself.
-            driver.setEndOffset(term.state.getHistory().getEndOffset());
-        }
-        exchange.sendMessages();
-        flushIfDue();
-        driver.setFeedsPaused(!isFlushed());
-        while (isStaging() && savedBatchCount < flushedBatchCount && savesInFlight < MAX_SAVES_IN_FLIGHT) {
-            saveNextBatch();
-        }
+        return attempt == null || session.isFenced(attempt);
     }
 
-    private boolean isFlushed() {
-        return flushedBatchCount == members.size();
+    /** Returns whether the round waits for the shard, for anything but its feed. */
+    boolean awaitsShard(ShardSession session) {
+        return !isRoundStarted() && !isReadyForRound(session);
     }
 
-    private void flushIfDue() {
-        if (directive.round() > 1) {
-            flushedBatchCount = members.size();
-        } else if (!isFlushed() && !flushTimerPending && !driver.isRunning()) {
-            // Only between calls, so that the next call fills the feeds.
-            long memberCount = driver.getOutput().counts().taintedRequests();
-            if (members.size() == checkedBatchCount
-                    || flushedBatchCount == 0
-                    || memberCount - flushedMemberCount >= MIN_FLUSHED_MEMBERS) {
-                flushedBatchCount = members.size();
-                flushedMemberCount = memberCount;
+    ControlMessage.@Nullable EngineReport createEngineReport() {
+        return null;
+    }
+
+    final TraceJob createJob(List<Closure> earlierClosures, long coveredFromMillis) {
+        return new TraceJob(
+                setup.selector(),
+                setup.epoch(),
+                earlierClosures,
+                coveredFromMillis,
+                setup.retainedFromMillis(),
+                term.node.maxClosureSize(),
+                false,
+                setup.scope(),
+ setup.scope() == null, // A containment must not wait for a shard, and may hold too much.
+ setup.pins());
+    }
+
+    /** Starts the current round if all shards are ready for it. */
+    boolean tryStartRound(Collection<ShardSession> sessions) {
+        for (ShardSession session : sessions) {
+            if (!isReadyForRound(session)) {
+                return false;
             }
-            checkedBatchCount = members.size();
-            flushTimerPending = true;
-            term.node.environment().clock().schedule(FIRST_ROUND_FLUSH_MILLIS, () -> {
-                flushTimerPending = false;
-                term.loop.requestRun();
-            });
+        }
+        startedRound = directive.round();
+        stagingRoundCount += directive.phase() == RunPhase.STAGE ? 1 : 0;
+        roundStartMillis = term.node.getMonotonicMillis();
+        return true;
+    }
+
+    void addMemberChange(MemberBatch batch) {
+        memberChanges.add(batch);
+        oldestMemberMillis = Math.min(oldestMemberMillis, Ids.getTimeMillis(batch.getId(0)));
+    }
+
+    /** Proposes the next of the first {@code changeCount} member changes, if the run is staging. */
+    void saveMemberChanges(int changeCount) {
+        while (isStaging() && savedBatchCount < changeCount && savesInFlight < MAX_SAVES_IN_FLIGHT) {
+            saveNextBatch();
         }
     }
 
@@ -274,12 +256,15 @@ final class TraceRun {
         int first = savedBatchCount;
         int size = 0;
         do {
-            size += members.get(savedBatchCount++).size();
-        } while (savedBatchCount < members.size()
-                && size + members.get(savedBatchCount).size() <= MemberBatch.MAX_SIZE);
+            size += memberChanges.get(savedBatchCount++).size();
+        } while (savedBatchCount < memberChanges.size()
+                && memberChanges.get(savedBatchCount).isWithdrawal()
+                        == memberChanges.get(first).isWithdrawal()
+                && size + memberChanges.get(savedBatchCount).size() <= MemberBatch.MAX_SIZE);
         savesInFlight++;
         term.propose(
-                new GroupCommand.SaveMembers(firstRunId, MemberBatch.merge(members.subList(first, savedBatchCount))),
+                new GroupCommand.SaveMembers(
+                        firstRunId, MemberBatch.merge(memberChanges.subList(first, savedBatchCount))),
                 () -> {
                     savesInFlight--;
                     term.loop.requestRun();
@@ -292,14 +277,14 @@ final class TraceRun {
                 setup.epoch(),
                 setup.selector(),
                 List.copyOf(batches),
-                Math.min(driver.getOutput().firstOffset(), driver.getEndOffset()),
-                driver.getEndOffset(),
-                createBases(),
-                term.node.getClusterMillisOrUnknown());
+                Math.min(getOutput().firstOffset(), getEndOffset()),
+                getEndOffset(),
+                createBases(), term.node.getClusterMillisOrUnknown(), setup.pins(),
+                null);
     }
 
     private FoldBases createBases() {
-        List<FieldBase> fields = driver.getOutput().bases();
+        List<FieldBase> fields = getOutput().bases();
         if (fields == null) {
             return FoldBases.NONE;
         }
@@ -316,68 +301,67 @@ final class TraceRun {
                 : new FoldBases(true, shardIds, fields);
     }
 
-    List<MemberBatch> getMembers() {
-        return members;
-    }
-
     /** The coordinator asks for this only after the fenced round is complete, so every member is already proposed. */
     GroupCommand.Prepare createPrepare(Stamp attempt) {
-        if (startedRound != directive.round() || savedBatchCount != members.size()) {
+        if (!isRoundStarted() || savedBatchCount != memberChanges.size()) {
             throw new IllegalStateException("run " + directive.id() + " has not settled round " + directive.round());
         }
         return new GroupCommand.Prepare(new PreparedRepair(
-                firstRunId,
-                attempt,
-                createClosure(List.of()),
-                driver.getOutput().shardsWithWork()));
+                firstRunId, attempt, createClosure(List.of()), getOutput().shardsWithWork()));
     }
 
     ControlMessage.RunReport createReport(Collection<ShardSession> sessions) {
         Stamp attempt = directive.attempt();
-        boolean started = startedRound == directive.round();
+        boolean started = isRoundStarted();
         List<String> waitingFor = new ArrayList<>();
-        long progress = driver.getCallCount() + savedBatchCount;
-        String provisionalRefusal = driver.getOutput().provisionalRefusal();
+        long progress = getDriver().getCallCount() + savedBatchCount;
+        String provisionalRefusal = getOutput().provisionalRefusal();
         long unresponsiveMillis = 0;
-        boolean awaitsStaging = isStaging() && directive.phase() != RunPhase.TRACE_AND_STAGE;
-        if (awaitsStaging) {
-            Set<Integer> evaluatingShards = Set.copyOf(driver.getOutput().evaluatingShards());
-            long aliveSinceMillis = attempt == null ? roundStartMillis - ALIVE_MILLIS : Long.MIN_VALUE;
-            for (ShardSession session : sessions) {
+        boolean awaitsStaging =
+                isStaging() && directive.phase() != RunPhase.TRACE_AND_STAGE && directive.phase() != RunPhase.DRAIN;
+        Set<Integer> evaluatingShards = Set.copyOf(getOutput().evaluatingShards());
+        for (ShardSession session : sessions) {
+            if (awaitsStaging) {
                 progress += session.getProgress();
                 provisionalRefusal = provisionalRefusal.isEmpty() ? session.getRefusal() : provisionalRefusal;
-                if (attempt != null && !started) {
-                    if (!session.isFenced(attempt)) {
-                        waitingFor.add(session.describe());
-                        unresponsiveMillis =
-                                Math.max(unresponsiveMillis, session.getUnresponsiveMillis(attemptStartMillis));
-                    }
-                } else if (!session.isStaged(aliveSinceMillis, evaluatingShards.contains(session.getId()))
-                        || (attempt == null && session.mayHaveFailedBefore(abortMillis))) {
-                    waitingFor.add(session.describe());
-                }
+            }
+            if (awaitsShard(session)) {
+                waitingFor.add(session.describe());
+                unresponsiveMillis = Math.max(
+                        unresponsiveMillis, attempt == null ? 0 : session.getUnresponsiveMillis(attemptStartMillis));
+            } else if (awaitsStaging
+                    && (started || attempt == null)
+                    && !isStaged(session, evaluatingShards.contains(session.getId()))) {
+                waitingFor.add(session.describe());
             }
         }
         for (ShardSession session : sessions) {
-            String description = driver.evaluations.describeWait(session);
+            String description = describeEvaluationWait(session);
             if (description != null) {
                 waitingFor.remove(session.describe());
                 waitingFor.add(description);
             }
         }
         boolean settled = started
-                && driver.isIdle()
-                && isFlushed()
+                && isSettled()
                 && waitingFor.isEmpty()
-                && (!awaitsStaging || savedBatchCount == members.size());
+                && (!awaitsStaging || savedBatchCount == memberChanges.size());
         return new ControlMessage.RunReport(
                 directive.id(),
                 setup.repairId(),
                 settled ? startedRound : 0,
-                exchange.listBatchCounts(),
-                driver.getOutput().counts(),
-                settled ? provisionalRefusal : driver.getRefusal(),
+                listBatchCounts(),
+                getOutput().counts(),
+                settled ? provisionalRefusal : getDriver().getRefusal(),
                 unresponsiveMillis,
-                new ControlMessage.Activity(progress, waitingFor));
+                new ControlMessage.Activity(progress, waitingFor),
+                createEngineReport());
+    }
+
+    private boolean isStaged(ShardSession session, boolean mustEvaluate) {
+        return directive.attempt() == null
+                ? session.isStaged(roundStartMillis - ALIVE_MILLIS, mustEvaluate)
+                        && !session.mayHaveFailedBefore(abortMillis)
+                : session.isStaged(Long.MIN_VALUE, mustEvaluate);
     }
 }

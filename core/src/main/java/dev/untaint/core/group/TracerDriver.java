@@ -23,13 +23,14 @@ import org.jspecify.annotations.Nullable;
  * Runs one tracer on background threads, one bounded call at a time, and moves its output into the shards' feeds. All
  * methods run on the owner thread. Nothing here is durable.
  */
-final class TracerDriver {
+final class TracerDriver implements RunDriver {
 
     final EvaluationRequests evaluations;
 
     private final GroupTerm term;
     private final MemoryBudget.Reservation memory;
     private final int epoch;
+    private final CallPacer pacer;
     private final Consumer<TraceOutput> onOutput;
     /** Null once released, as after a refusal. */
     private @Nullable Tracer tracer;
@@ -40,12 +41,11 @@ final class TracerDriver {
     private long endOffset;
     private long tracedOffset = -1;
     private long callCount;
-    private long callStartMillis;
-    private long callEndMillis;
+
     private TracerTimes times = new TracerTimes();
     private long timedUntilMillis;
     private boolean wasPaused;
-    private boolean pauseTimerPending;
+
     private WorkShare lastShare = WorkShare.FULL;
     private Collection<ShardSession> lastSessions = List.of();
     private boolean lastClosureFinal;
@@ -58,6 +58,7 @@ final class TracerDriver {
         evaluations = new EvaluationRequests(term);
         this.epoch = job.epoch();
         this.onOutput = onOutput;
+        pacer = new CallPacer(term);
         memory = term.node.tracerBudget().createReservation();
         term.tracerDrivers.add(this);
         tracer = new Tracer(
@@ -79,14 +80,14 @@ final class TracerDriver {
                 0,
                 Long.MAX_VALUE,
                 true);
-        TracerDriver driver = new TracerDriver(term, job, _ -> term.loop.requestRun());
+        TracerDriver driver = new TracerDriver(term, job.withPins(closure.pins()), _ -> term.loop.requestRun());
         closure.batches().forEach(driver::addMembers);
         driver.setEndOffset(closure.endOffset());
         return driver;
     }
 
-    /** Returns the memory to the budget. The caller drops this driver. */
-    void releaseMemory() {
+    @Override
+    public void releaseMemory() {
         memory.close();
         if (tracer != null) {
             term.runInBackground(tracer::close);
@@ -112,7 +113,8 @@ final class TracerDriver {
         wasPaused = false;
     }
 
-    int getEpoch() {
+    @Override
+    public int getEpoch() {
         return epoch;
     }
 
@@ -132,18 +134,20 @@ final class TracerDriver {
         return output;
     }
 
-    long getCallCount() {
-        return callCount;
+    @Override
+    public long getCallCount() {
+        // On a slow disk, one call can take longer than a repair may be without progress.
+        return callCount + (tracer == null ? 0 : tracer.getProgress());
     }
 
-    /** Returns why the tracer has stopped for good, or an empty string. */
-    String getRefusal() {
+    @Override
+    public String getRefusal() {
         return failure.isEmpty() ? output.refusal() : failure;
     }
 
-    /** Returns whether the tracer refused the closure at least {@code durationMillis} ago. */
-    boolean hasBeenStoppedFor(long durationMillis) {
-        return !output.refusal().isEmpty() && term.node.getMonotonicMillis() - callEndMillis >= durationMillis;
+    @Override
+    public boolean hasBeenStoppedFor(long durationMillis) {
+        return !output.refusal().isEmpty() && pacer.getMillisSinceCall() >= durationMillis;
     }
 
     /** While feeds are paused, only a new one gets chunks. */
@@ -169,13 +173,8 @@ final class TracerDriver {
         return !running && output.idle() && pendingMembers.isEmpty() && tracedOffset == endOffset;
     }
 
-    /**
-     * Starts the next call if there is work, and the pause that {@code share} demands has passed.
-     *
-     * @param sessions the shards whose feeds this tracer fills
-     * @param closureFinal the repair is prepared or committed, so only incomplete feeds need the tracer
-     */
-    void advance(Collection<ShardSession> sessions, boolean closureFinal, WorkShare share) {
+    @Override
+    public void advance(Collection<ShardSession> sessions, boolean closureFinal, WorkShare share) {
         lastShare = share;
         lastSessions = sessions;
         lastClosureFinal = closureFinal;
@@ -211,7 +210,7 @@ final class TracerDriver {
         pendingMembers = new ArrayList<>();
         running = true;
         recordWait();
-        callStartMillis = term.node.getMonotonicMillis();
+        pacer.onCallStarted();
         term.submitRead(() -> activeTracer.advance(input), result -> onResult(input, result, feeds), error -> {
             failure = "the tracer of log group " + term.node.getGroup() + " failed: " + error;
             term.loop.requestRun();
@@ -225,30 +224,19 @@ final class TracerDriver {
     }
 
     private boolean isPausing(WorkShare share) {
-        long pauseMillis = share.getPauseMillis(callEndMillis - callStartMillis);
-        long remainingMillis = callEndMillis + pauseMillis - term.node.getMonotonicMillis();
-        if (pauseMillis == 0 || remainingMillis <= 0) {
-            return false;
-        }
-        wasPaused |= !isIdle();
-        if (!pauseTimerPending) {
-            pauseTimerPending = true;
-            term.node.environment().clock().schedule(remainingMillis, () -> {
-                pauseTimerPending = false;
-                term.loop.requestRun();
-            });
-        }
-        return true;
+        boolean pausing = pacer.isPausing(share);
+        wasPaused |= pausing && !isIdle();
+        return pausing;
     }
 
     private void onResult(TraceInput input, TraceOutput result, Map<Integer, ShardFeed> feeds) {
         running = false;
-        callEndMillis = term.node.getMonotonicMillis();
+
         tracedOffset = input.endOffset();
         output = result;
-        timedUntilMillis = callEndMillis;
+        timedUntilMillis = term.node.getMonotonicMillis();
         times.callCount++;
-        times.callMillis += callEndMillis - callStartMillis;
+        times.callMillis += pacer.onCallEnded();
         if (tracer != null) {
             times.phases.addAll(tracer.drainPhaseTimes());
         }

@@ -37,6 +37,7 @@ public sealed interface CallMessage extends ShardMessage {
      *     records no write before a {@link CallerConfirm}
      * @param callBudget how many further calls the callee's subtree may make
      * @param timestamp of the sender's hybrid logical clock, as in a reply and a delivery; 0 in a query
+     * @param replayable whether the request's root handler is resubmittable
      */
     @Tag(65)
     record Invoke(
@@ -50,7 +51,8 @@ public sealed interface CallMessage extends ShardMessage {
             boolean callerConfirmed,
             byte[] input,
             int callBudget,
-            long timestamp)
+            long timestamp,
+            boolean replayable)
             implements Request {}
 
     /**

@@ -7,12 +7,16 @@ import dev.untaint.core.codec.Since;
 import dev.untaint.core.codec.Tag;
 import dev.untaint.core.repair.Clearance;
 import dev.untaint.core.repair.ContainmentScope;
+import dev.untaint.core.repair.EngineSetup;
 import dev.untaint.core.repair.LiveLoad;
 import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.repair.Pin;
 import dev.untaint.core.repair.Policy;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.repair.TraceCounts;
 import dev.untaint.core.repair.WorkShare;
+import dev.untaint.core.replay.job.PassDecision;
+import dev.untaint.core.replay.job.PassState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +64,23 @@ public sealed interface ControlMessage extends Message {
             @Nullable RunSetup setup,
             long round,
             RunPhase phase,
-            @Nullable Stamp attempt) {}
+            @Nullable Stamp attempt,
+            @Nullable EngineDirective engine) {
+        /** Returns the attempt, unless its shards only drain so far. */
+        public @Nullable Stamp findFence() {
+            return phase == RunPhase.DRAIN ? null : attempt;
+        }
+    }
+
+    /**
+     * The part of a {@link RunDirective} for the replay engine.
+     *
+     * @param cutTimestamp a round without an attempt covers every step up to it
+     * @param decision the last one of the run
+     * @param throttleLevel each increase halves the commands on the keys with the most calls to run again
+     * @param completeRound the last round that all groups have completed, or 0
+     */
+    record EngineDirective(long cutTimestamp, PassDecision decision, int throttleLevel, long completeRound) {}
 
     /**
      * A run belongs to one leader of each group, and ends when any of them changes. The next run of the
@@ -69,6 +89,8 @@ public sealed interface ControlMessage extends Message {
      * @param epoch the epoch that the repair will have
      * @param retainedFromMillis history from this time on does not expire during the repair
      * @param scope present for a run of containments, whose {@code repairId} is negative
+     * @param pins all that are in force, including those of earlier repairs
+     * @param engine absent if the tracer computes the run
      */
     record RunSetup(
             long repairId,
@@ -76,9 +98,9 @@ public sealed interface ControlMessage extends Message {
             Selector selector,
             long retainedFromMillis,
             List<Leader> leaders,
-            @Nullable ContainmentScope scope) {
+@Nullable ContainmentScope scope, List<Pin> pins, @Nullable EngineSetup engine) {
         public RunSetup withRepairId(long otherRepairId) {
-            return new RunSetup(otherRepairId, epoch, selector, retainedFromMillis, leaders, scope);
+            return new RunSetup(otherRepairId, epoch, selector, retainedFromMillis, leaders, scope, pins, engine);
         }
     }
 
@@ -89,6 +111,8 @@ public sealed interface ControlMessage extends Message {
         /** The first round of a repair that is applied at once. It stages what it can, and waits for no shard. */
         TRACE_AND_STAGE,
         STAGE,
+        /** Only for a replay: the shards start no request, and let the running ones end. */
+        DRAIN,
         FENCE,
         PREPARE
     }
@@ -125,7 +149,27 @@ public sealed interface ControlMessage extends Message {
             TraceCounts counts,
             String refusal,
             long unresponsiveMillis,
-            Activity activity) {}
+            Activity activity,
+            @Nullable EngineReport engine) {}
+
+    /**
+     * The part of a {@link RunReport} for the replay engine.
+     *
+     * @param idleRound the round that the engine has processed with all its received batches, or 0
+     * @param decisionSequence that of the last {@link PassDecision} that the engine has
+     * @param sentCounts the batches that the engine has created, by receiving group
+     * @param receivedCounts the batches that it has taken, by sending group
+     * @param maxTimestamp the latest that a shard has reported
+     * @param hasShardFailed a shard has failed, or got another owner, during the round
+     */
+    record EngineReport(
+            long idleRound,
+            int decisionSequence,
+            long[] sentCounts,
+            long[] receivedCounts,
+            PassState pass,
+            long maxTimestamp,
+            boolean hasShardFailed) {}
 
     /**
      * The last repair that the group has committed. It is finished when {@code activity} waits for nothing.
@@ -175,6 +219,14 @@ public sealed interface ControlMessage extends Message {
     @Tag(38)
     record MembersRequest(Stamp runId, MemberSource source, int fromIndex, int toIndex) implements ExchangeMessage {}
 
+    /**
+     * Batch {@code index}, from 0, that the sender's replay engine has for the receiver's. A {@link MembersAck}
+     * acknowledges it.
+     */
+    @Tag(39)
+    record ReplayBatch(Stamp runId, long index, long round, int decisionSequence, byte[] content)
+            implements ExchangeMessage {}
+
     /** A message between the leaders of one run. */
     sealed interface ExchangeMessage extends ControlMessage {
         Stamp runId();
@@ -215,10 +267,22 @@ public sealed interface ControlMessage extends Message {
     @Tag(51)
     record CopyReply(long transferId, long pageIndex, long timeMillis, CopyPage page) implements ControlMessage {}
 
-    record PolicyDirective(
-            Policy policy, List<Watch> watches, @Nullable Clearance clearance) {
-        public static final PolicyDirective EMPTY = new PolicyDirective(Policy.EMPTY, List.of(), null);
+    record PolicyDirective(Policy policy, List<Watch> watches, @Nullable Clearance clearance, PinCheck pinCheck) {
+        public static final PolicyDirective EMPTY = new PolicyDirective(Policy.EMPTY, List.of(), null, PinCheck.NONE);
     }
+
+    /** Requests those of {@code pins} whose field's history a repair up to {@code epoch} has changed. */
+    record PinCheck(int epoch, long layoutVersion, List<Pin> pins) {
+        public static final PinCheck NONE = new PinCheck(0, 0, List.of());
+    }
+
+    /**
+     * What a group knows about pins.
+     *
+     * @param declaredPins those in the code of its shards
+     * @param changedPins the result of {@code completedCheck}
+     */
+    record PinReport(List<Pin> declaredPins, PinCheck completedCheck, List<Pin> changedPins) {}
 
     /** Asks whether {@code principal} has sent a command after {@code afterMillis}. */
     record Watch(long repairId, String principal, long afterMillis) {}
@@ -235,8 +299,7 @@ public sealed interface ControlMessage extends Message {
             long version,
             List<String> laggingShards,
             HoldReport holds,
-            @EncodedName("worklistEffects") long worklistDigest,
-            List<Long> activeRepairIds) {}
+@EncodedName("worklistEffects") long worklistDigest, List<Long> activeRepairIds, PinReport pins) {}
 
     /**
      * What the containments hold in a group's shards.

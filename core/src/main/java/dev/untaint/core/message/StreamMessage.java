@@ -8,6 +8,7 @@ import dev.untaint.core.codec.Tag;
 import dev.untaint.core.history.StreamPage;
 import dev.untaint.core.lineage.Lineage;
 import dev.untaint.core.lineage.StreamReceipt;
+import dev.untaint.core.record.RecordedOutput;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Clearance;
@@ -203,10 +204,8 @@ public sealed interface StreamMessage extends ShardMessage {
             ShardLayout layout,
             Policy policy,
             WorkShare workShare,
-            long lossMillis,
-            List<ExpiredScope> expiredScopes)
-            implements FromGroup {
-        /** Creates the directive of a group that has lost nothing. */
+long lossMillis, List<ExpiredScope> expiredScopes, ReplayDirective replay) implements FromGroup {
+        /** Creates the directive of a group that has lost nothing, and has no run of the replay engine. */
         public ShardDirective(
                 Stamp stamp,
                 long writerEpoch,
@@ -217,9 +216,73 @@ public sealed interface StreamMessage extends ShardMessage {
                 ShardLayout layout,
                 Policy policy,
                 WorkShare workShare) {
-            this(stamp, writerEpoch, epoch, commits, fence, feed, layout, policy, workShare, 0, List.of());
+            this(stamp, writerEpoch, epoch, commits, fence, feed, layout, policy, workShare, 0, List.of(), ReplayDirective.NONE);
         }
     }
+
+    /**
+     * What the runs of the replay engine need of a shard.
+     *
+     * @param cutTimestamp every further step must have a later timestamp
+     * @param drain the attempt for which the shard must start no command or child request
+     */
+    record ReplayDirective(long cutTimestamp, @Nullable Stamp drain, List<KeyThrottle> throttles) {
+        public static final ReplayDirective NONE = new ReplayDirective(0, null, List.of());
+    }
+
+    /** Limits the calls that commands make on a key. */
+    record KeyThrottle(String key, int callsPerSecond) {}
+
+    /**
+     * How far a shard follows a {@link ReplayDirective}.
+     *
+     * @param cutPosition every step after this position has a timestamp after {@code cutTimestamp}
+     * @param timestamp an upper bound of the timestamps so far
+     * @param drained the last attempt in whose drain all requests with their root call on this shard have ended
+     * @param isRestricted the shard drains or throttles
+     */
+    record ReplayStatus(
+            long cutTimestamp,
+            long cutPosition,
+            long timestamp,
+            @Nullable Stamp drained,
+            boolean isRestricted) {}
+
+    /**
+     * Chunk {@code index}, from 0, of the revisions that a run has for the shard's stream.
+     *
+     * @param acknowledgedCount the chunks that are known to be durable, also those of earlier owners
+     * @param records encoded by {@link StreamRecord.Revised#CHUNK_CODEC}
+     */
+    @Tag(130)
+    record RevisionChunk(Stamp runId, long writerEpoch, long index, long acknowledgedCount, byte[] records)
+            implements FromGroup {}
+
+    /** The first {@code chunkCount} chunks of the run are durable. */
+    @Tag(131)
+    record RevisionAck(Stamp runId, long writerEpoch, long chunkCount) implements RunMessage {}
+
+    /** A message for a run of the replay engine. */
+    sealed interface RunMessage extends FromShard {
+        Stamp runId();
+    }
+
+    /** A message for the shard's executor of replayed calls. */
+    sealed interface TaskRequest extends FromGroup {}
+
+    @Tag(132)
+    record RunTask(Stamp runId, long taskId, byte[] content) implements TaskRequest {}
+
+    @Tag(133)
+    record TaskResult(Stamp runId, long taskId, byte[] content) implements RunMessage {}
+
+    /** The tasks have no result yet. */
+    @Tag(134)
+    record PollTasks(Stamp runId, long[] taskIds) implements TaskRequest {}
+
+    /** The polled tasks that are not running. */
+    @Tag(135)
+    record MissingTasks(Stamp runId, long[] taskIds) implements RunMessage {}
 
     /** After it activates {@code epoch}, a shard creates only ids that are later than {@code selectorEndMillis}. */
     record Commit(int epoch, long repairId, long selectorEndMillis) {}
@@ -258,7 +321,9 @@ public sealed interface StreamMessage extends ShardMessage {
             String problem,
             boolean problemPermanent,
             PolicyStatus policy,
-            LiveLoad load)
+            LiveLoad load,
+            ReplayStatus replay,
+            List<String> pinnedFields)
             implements FromShard {}
 
     /** Asks which commands the repairs up to {@code epoch} undid. A group that lacks that epoch does not answer. */
@@ -278,17 +343,36 @@ public sealed interface StreamMessage extends ShardMessage {
     }
 
     /**
-     * The closures up to {@code expiredEpoch} may be past retention, so their members may be missing.
+     * The closures up to {@code expiredEpoch} may be past retention, so their members may be missing. The last
+     * replay has {@code replayEpoch}.
      *
      * @param droppedChildIds those of {@code undoneRequestIds} that are no members, because their senders have expired
      */
     @Tag(12)
-    record LookupResult(long lookupId, long[] undoneRequestIds, int expiredEpoch, long[] droppedChildIds)
-            implements FromGroup {
+    record LookupResult(long lookupId, long[] undoneRequestIds, int expiredEpoch, long[] droppedChildIds, int replayEpoch) implements FromGroup {
         public LookupResult(long lookupId, long[] undoneRequestIds, int expiredEpoch) {
-            this(lookupId, undoneRequestIds, expiredEpoch, new long[0]);
+            this(lookupId, undoneRequestIds, expiredEpoch, new long[0], 0);
         }
     }
+
+    /** Asks for the outputs that ended commands have in the corrected history. */
+    @Tag(40)
+    record OutputLookup(long lookupId, List<OutputItem> items) implements FromShard {}
+
+    /** The command has its root call on {@code key}. Only the repairs up to {@code epoch} count. */
+    record OutputItem(long requestId, String key, int epoch) {}
+
+    /** {@code outputs} has one element for each item. */
+    @Tag(41)
+    record OutputResult(long lookupId, List<CorrectedOutput> outputs) implements FromGroup {}
+
+    /**
+     * The output of one command.
+     *
+     * @param output null if the history has no revision of the command
+     * @param mayHaveExpired the history may have had one
+     */
+    record CorrectedOutput(@Nullable RecordedOutput output, boolean mayHaveExpired) {}
 
     /**
      * The result of every lookup of the committed {@code epoch} for an id from {@code fromMillis} on, which is after
@@ -297,7 +381,12 @@ public sealed interface StreamMessage extends ShardMessage {
      * @param memberIds sorted
      */
     @Tag(19)
-    record RecentMembers(int epoch, long fromMillis, long[] memberIds) implements FromGroup {}
+    record RecentMembers(int epoch, long fromMillis, long[] memberIds, boolean isReplay) implements FromGroup {
+        /** Creates the members of a removal. */
+        public RecentMembers(int epoch, long fromMillis, long[] memberIds) {
+            this(epoch, fromMillis, memberIds, false);
+        }
+    }
 
     /** Stamps order only the directives with equally many {@code changes}, since each group has its own terms. */
     record ShardLayout(List<LayoutChange> changes, @Nullable KeyDrain drain) {

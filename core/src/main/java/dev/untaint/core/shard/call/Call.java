@@ -95,6 +95,10 @@ public final class Call {
     long writePosition;
     /** Must be durable before the call counts as confirmed. */
     long readPosition;
+    /** Of a callee's last record, if only a replay needs it. It delays the confirmation, but not the reply. */
+    long endPosition;
+    /** The request's root handler is resubmittable, so the request is acknowledged only with all its records. */
+    boolean replayable;
     /** The last record that has changed a child request's marker, or 0. */
     long markerPosition;
 

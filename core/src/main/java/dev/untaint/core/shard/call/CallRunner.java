@@ -10,10 +10,12 @@ import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.step.CallOutput;
 import dev.untaint.core.step.CallTarget;
+import dev.untaint.core.step.Digests;
 import dev.untaint.core.step.Execution;
 import dev.untaint.core.step.HandlerInfo;
 import dev.untaint.core.step.Invocation;
 import dev.untaint.core.step.Limits;
+import dev.untaint.core.step.StepEnds;
 import dev.untaint.core.step.StepException;
 import dev.untaint.core.step.StepResult;
 import java.util.ArrayList;
@@ -62,6 +64,7 @@ public final class CallRunner {
 
     public void startRoot(Call call) {
         call.callBudget = context.options.limits().maxCallsPerRequest();
+        call.replayable = !call.query && isResubmittable(call.handler);
         start(call);
     }
 
@@ -208,11 +211,12 @@ public final class CallRunner {
     }
 
     /** A request that is recorded as successful may write when it is resubmitted, even if it has only read. */
-    private boolean canBeResubmitted(Call call, @Nullable CallOutput output) {
-        if (call.query || !call.isRoot() || output == null || output.outcome() != Outcome.OK) {
-            return false;
-        }
-        HandlerInfo handler = context.code.findHandler(call.handler);
+    private static boolean canBeResubmitted(Call call, @Nullable CallOutput output) {
+        return call.replayable && call.isRoot() && output != null && output.outcome() == Outcome.OK;
+    }
+
+    private boolean isResubmittable(String handlerName) {
+        HandlerInfo handler = context.code.findHandler(handlerName);
         return handler != null && handler.resubmittable();
     }
 
@@ -317,7 +321,8 @@ public final class CallRunner {
         call.deadlineMillis = Call.NO_DEADLINE;
         // A caller's next read can overlap with a leaf's commit. Above a leaf, an early reply mostly adds a message.
         boolean readOnlyLeaf = call.writePosition == 0 && call.callCount == 0;
-        if ((call.queryHandler || readOnlyLeaf) && call.origin instanceof IncomingCalls.Caller caller) {
+        if ((call.queryHandler || readOnlyLeaf || call.endPosition != 0)
+                && call.origin instanceof IncomingCalls.Caller caller) {
             parts.confirmations.awaitWrites(call, () -> replyEarly(call, caller, output));
         } else {
             parts.confirmations.awaitSubtree(call, () -> end(call, output));
@@ -325,6 +330,7 @@ public final class CallRunner {
     }
 
     private void replyEarly(Call call, IncomingCalls.Caller caller, CallOutput output) {
+        call.readPosition = Math.max(call.readPosition, call.endPosition);
         if (call.unconfirmedCalleeCount == 0 && session.stream.isDurable(call.readPosition)) {
             end(call, output);
         } else {

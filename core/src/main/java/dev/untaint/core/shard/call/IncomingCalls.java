@@ -117,6 +117,7 @@ public final class IncomingCalls {
                 invoke.input(),
                 queryHandler);
         call.callBudget = invoke.callBudget();
+        call.replayable = invoke.replayable();
         return call;
     }
 

@@ -61,7 +61,8 @@ public final class OutgoingCalls {
                     callerConfirmed,
                     target.input(),
                     callBudget,
-                    caller.query ? Timestamps.NONE : session.clock.getTimestamp());
+                    caller.query ? Timestamps.NONE : session.clock.getTimestamp(),
+                    caller.replayable);
         }
     }
 

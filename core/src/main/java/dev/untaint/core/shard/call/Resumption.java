@@ -1,11 +1,13 @@
 package dev.untaint.core.shard.call;
 
+import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.CallId;
 import dev.untaint.core.record.CallOwner;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RecordedOutput;
+import dev.untaint.core.shard.repair.CorrectedOutputs;
 import dev.untaint.core.shard.stream.Counter;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
@@ -180,13 +182,44 @@ public final class Resumption {
         if (stored.output() instanceof RecordedOutput(Outcome outcome, byte[] body)) {
             context.count(Counter.CALLS_DEDUPLICATED);
             call.enterState(Call.State.WAITING);
-            parts.runner.finish(call, new CallOutput(outcome, body));
+            if (attempt.owner instanceof CallOwner.Client
+                    && stored.epoch() < Math.min(call.epoch, parts.repair.lookups.getReplayEpoch())) {
+                finishAfterReplay(call, new CallOutput(outcome, body));
+            } else {
+                parts.runner.finish(call, new CallOutput(outcome, body));
+            }
         } else if (error != null) {
             parts.runner.abort(call, Outcome.UNAVAILABLE, error);
         } else {
             context.count(Counter.CALLS_RESUMED);
             new Reexecution(parts, call, attempt, stored.recordCount()).start();
         }
+    }
+
+    /** A repetition shows the repair, like any response of its epoch. */
+    private void finishAfterReplay(Call call, CallOutput original) {
+        parts.repair.lookups.outputs.add(
+                new StreamMessage.OutputItem(call.request.id(), call.key, call.epoch), new CorrectedOutputs.Listener() {
+                    @Override
+                    public boolean isWaiting() {
+                        return !call.hasEnded();
+                    }
+
+                    @Override
+                    public void onResult(StreamMessage.CorrectedOutput result) {
+                        if (result.mayHaveExpired()) {
+                            parts.runner.reject(
+                                    call,
+                                    Outcome.OUTCOME_UNKNOWN,
+                                    "the command with this Idempotency-Key is past retention,"
+                                            + " and a replay may have changed it");
+                            return;
+                        }
+                        RecordedOutput output = result.output();
+                        parts.runner.finish(
+                                call, output == null ? original : new CallOutput(output.outcome(), output.body()));
+                    }
+                });
     }
 
     /**

@@ -2,10 +2,11 @@ package dev.untaint.core.shard.outbox;
 
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.codec.MalformedDataException;
-import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.CallMessage.WaitCause;
+import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.MessagePolicy;
 import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.record.ChildSummary;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StreamRecord;
@@ -147,6 +148,8 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
     /** Adds a send of the step at {@code position}. */
     public void add(StoredSend stored, long position) {
         PendingSend entry = new PendingSend(stored);
+        entry.addedPosition = position;
+        entry.spillPosition = position;
         if (adoptEntry(entry)) {
             pendingCount++;
             session.stream.runWhenDurable(position, () -> {
@@ -309,7 +312,7 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
         host.lookUpRequest(item, (verdict, resultEpoch) -> {
             pendingLookupCount--;
             pendingLookupBytes -= entry.heapBytes;
-            entry.spillPosition = 0;
+entry.spillPosition = entry.addedPosition;
             if (verdict == OutboxHost.Verdict.SURVIVING) {
                 entry.epoch = resultEpoch;
             } else if (!entry.completed) {

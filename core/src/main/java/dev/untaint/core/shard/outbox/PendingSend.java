@@ -20,6 +20,9 @@ final class PendingSend extends DueQueue.Entry {
     final RequestInfo child;
     final Op.Send send;
     final @Nullable KeyedRun keyedRun;
+    /** The position of the record that added the entry, or 0 if the entry was read from the store. */
+    long addedPosition;
+
     int receiverId;
     int epoch;
     long redeliveryMillis;

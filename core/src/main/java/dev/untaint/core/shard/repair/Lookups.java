@@ -1,11 +1,11 @@
 package dev.untaint.core.shard.repair;
 
-import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.message.StreamMessage.RecentMembers;
+import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RequestInfo;
-import dev.untaint.core.shard.outbox.OutboxHost;
 import dev.untaint.core.shard.outbox.OutboxHost.Verdict;
+import dev.untaint.core.shard.outbox.OutboxHost;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -29,6 +29,7 @@ public final class Lookups {
 
     private record Batch(StreamMessage.Lookup message, List<Item> items) {}
 
+    public final CorrectedOutputs outputs;
     private final RepairFollower repair;
     private final SessionScope session;
     private final ShardContext context;
@@ -37,11 +38,13 @@ public final class Lookups {
     private RecentMembers recent = new RecentMembers(0, Long.MAX_VALUE, new long[0]);
     private long resendMillis;
     private int expiredEpoch;
+    private int replayEpoch;
 
     Lookups(RepairFollower repair) {
         this.repair = repair;
         session = repair.session;
         context = repair.context;
+        outputs = new CorrectedOutputs(context);
     }
 
     /** Returns the {@link StreamMessage.LookupResult#expiredEpoch} of the last result. */
@@ -49,9 +52,15 @@ public final class Lookups {
         return expiredEpoch;
     }
 
+    /** Returns the epoch of the last replay that a lookup has crossed, or 0. */
+    public int getReplayEpoch() {
+        return replayEpoch;
+    }
+
     public void onRecentMembers(RecentMembers members) {
         if (members.epoch() > recent.epoch()) {
             recent = members;
+            replayEpoch = members.isReplay() ? Math.max(replayEpoch, members.epoch()) : replayEpoch;
         }
     }
 
@@ -83,6 +92,7 @@ public final class Lookups {
         Batch batch = inFlight.remove(result.lookupId());
         if (batch != null) {
             expiredEpoch = result.expiredEpoch();
+            replayEpoch = Math.max(replayEpoch, result.replayEpoch());
             LongOpenHashSet undoneIds = new LongOpenHashSet(result.undoneRequestIds());
             LongOpenHashSet droppedIds = new LongOpenHashSet(result.droppedChildIds());
             for (Item item : batch.items()) {
@@ -97,6 +107,7 @@ public final class Lookups {
     }
 
     public void onTick(long nowMillis) {
+        outputs.onTick(nowMillis);
         if (nowMillis >= resendMillis) {
             resendMillis = nowMillis + RESEND_MILLIS;
             inFlight.values().forEach(batch -> context.group.send(batch.message()));

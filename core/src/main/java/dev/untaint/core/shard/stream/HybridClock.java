@@ -67,6 +67,17 @@ public final class HybridClock {
         return true;
     }
 
+    /**
+     * Returns the unused part of the reservation, before the stream is released. Otherwise the next owner would be
+     * ahead of all other shards, and a replay would order its requests' new calls after later requests.
+     */
+    public void releaseReservation() {
+        long endMillis = Timestamps.getTimeMillis(lastTimestamp) + 1;
+        if (endMillis < limitMillis) {
+            reserveUntil(endMillis);
+        }
+    }
+
     private void reserveUntil(long endMillis) {
         limitMillis = endMillis;
         stream.runWhenDurable(

@@ -1,0 +1,119 @@
+package dev.untaint.core.group;
+
+import dev.untaint.core.cluster.Background;
+import dev.untaint.core.cluster.MemoryBudget;
+import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.history.History;
+import dev.untaint.core.message.ControlMessage.RunSetup;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.EngineSetup;
+import dev.untaint.core.repair.RestoredRequests;
+import dev.untaint.core.replay.ReplayEngine;
+import dev.untaint.core.replay.job.EncodedRevision;
+import dev.untaint.core.replay.job.ReplayInput;
+import dev.untaint.core.replay.job.ReplayJob;
+import dev.untaint.core.replay.job.ReplayOutput;
+import dev.untaint.core.trace.closure.TraceJob;
+import dev.untaint.core.trace.closure.TraceOutput;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The background side of a {@link ReplayDriver}: creates the engine, and turns its output into what the group saves and
+ * sends. One background task at a time calls it.
+ */
+final class ReplayWorker {
+    private static final int CHUNK_BYTES = 64 << 10;
+
+    /** {@code revisionChunks} are encoded by {@link StreamRecord.Revised#CHUNK_CODEC}. */
+    record Result(ReplayOutput output, List<TraceOutput.Chunk> revisionChunks) {}
+
+    private final Stamp runId;
+    private final RunSetup setup;
+    private final TraceJob job;
+    private final int group;
+    private final History history;
+    private final Topology topology;
+    private final Background background;
+    private final MemoryBudget.Reservation memory;
+
+    private final List<Closure> closures;
+
+    private @Nullable ReplayEngine engine;
+    private boolean closed;
+
+    /** Runs on the owner thread. */
+    ReplayWorker(GroupTerm term, Stamp runId, RunSetup setup, TraceJob job, MemoryBudget.Reservation memory) {
+        this.runId = runId;
+        this.setup = setup;
+        this.job = job;
+        this.memory = memory;
+        group = term.node.getGroup();
+        history = term.state.getHistory();
+        topology = term.state.getLayout().getTopology();
+        background = term.node.environment().background();
+        closures = term.state.getSavedClosures();
+    }
+
+    synchronized Result advance(ReplayInput input) {
+        if (closed) {
+            return new Result(ReplayOutput.NONE, List.of());
+        } else if (engine == null) {
+            engine = new ReplayEngine(createJob(), history, topology, background, memory);
+        }
+        ReplayOutput output = engine.advance(input);
+        return new Result(output, encodeRevisions(output.revisions()));
+    }
+
+    /** Only between calls of {@link #advance}. */
+    boolean isMember(long requestId) {
+        return engine != null && engine.isMember(requestId);
+    }
+
+    /** Waits for a running call, and frees the memory. */
+    synchronized void close() {
+        closed = true;
+        if (engine != null) {
+            engine.close();
+            engine = null;
+        }
+    }
+
+    private ReplayJob createJob() {
+        EngineSetup engineSetup = Objects.requireNonNull(setup.engine());
+        return new ReplayJob(
+                job, engineSetup, group, RestoredRequests.listCandidates(closures, engineSetup), setup.pins());
+    }
+
+    private List<TraceOutput.Chunk> encodeRevisions(List<EncodedRevision> revisions) {
+        Map<Integer, List<StreamRecord.Revised>> recordsByShard = new TreeMap<>();
+        for (EncodedRevision revision : revisions) {
+            recordsByShard
+                    .computeIfAbsent(revision.shardId(), _ -> new ArrayList<>())
+                    .add(new StreamRecord.Revised(
+                            job.epoch(), runId, revision.shardId(), revision.key(), revision.content()));
+        }
+        List<TraceOutput.Chunk> chunks = new ArrayList<>();
+        recordsByShard.forEach((shardId, records) -> {
+            for (int first = 0, end = 0; first < records.size(); first = end) {
+                long byteCount = getBytes(records.get(end++));
+                while (end < records.size() && byteCount + getBytes(records.get(end)) <= CHUNK_BYTES) {
+                    byteCount += getBytes(records.get(end++));
+                }
+                chunks.add(new TraceOutput.Chunk(
+                        shardId, StreamRecord.Revised.CHUNK_CODEC.encode(records.subList(first, end))));
+            }
+        });
+        return chunks;
+    }
+
+    private static long getBytes(StreamRecord.Revised record) {
+        return (long) record.key().length() + record.revision().length;
+    }
+}

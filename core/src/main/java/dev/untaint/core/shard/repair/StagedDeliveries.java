@@ -1,0 +1,91 @@
+package dev.untaint.core.shard.repair;
+
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.shard.stream.ShardContext;
+import dev.untaint.core.store.StoredSend;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The child requests that a replay sends after its commit. If the feed is on disk, only their ids stay in memory. After
+ * a crash, the next feed has those without a {@link StreamRecord.SendAdded}. Only the owner thread changes them.
+ */
+final class StagedDeliveries {
+    private static final int OVERHEAD_BYTES = 64;
+    private static final byte[] ON_DISK = new byte[0];
+
+    /** The encoded items, by {@link FeedItem.Delivery#getItemId}. */
+    private final Long2ObjectLinkedOpenHashMap<byte[]> items = new Long2ObjectLinkedOpenHashMap<>();
+
+    private final LongArrayList unwrittenIds = new LongArrayList();
+    private @Nullable SpilledFeed disk;
+    private long allocatedBytes;
+
+    void apply(FeedItem.DeliveryChange change) {
+        switch (change) {
+            case FeedItem.DeliveryWithdrawal(long childId) -> items.remove(childId);
+            case FeedItem.Delivery delivery -> {
+                byte[] item = EncodedCompensations.ITEM_CODEC.encode(delivery);
+                items.put(delivery.getItemId(), item);
+                unwrittenIds.add(delivery.getItemId());
+                allocatedBytes += OVERHEAD_BYTES + item.length;
+            }
+        }
+    }
+
+    /** Only before the activation. */
+    long getAllocatedBytes() {
+        return allocatedBytes;
+    }
+
+    /** A background thread calls it, while nothing changes. */
+    void writeTo(SpilledFeed target, SpilledFeed.Writer writer) {
+        unwrittenIds
+                .longStream()
+                .filter(items::containsKey)
+                .forEach(id -> writer.put(target.createKey(SpilledFeed.Table.DELIVERY, id), items.get(id)));
+    }
+
+    /** Frees what {@link #writeTo} has written. */
+    void onWritten(SpilledFeed target) {
+        disk = target;
+        unwrittenIds.longStream().forEach(id -> items.replace(id, ON_DISK));
+        unwrittenIds.clear();
+        allocatedBytes = 0;
+    }
+
+    boolean isEmpty() {
+        return items.isEmpty();
+    }
+
+    /** Moves deliveries into the outbox, until {@code pacer} or the lack of a lease makes it wait. */
+    void addToOutbox(RepairFollower repair, int epoch, RepairPacer pacer) {
+        ShardContext context = repair.context;
+        while (!items.isEmpty() && repair.session.isDispatching(context.getMonotonicMillis()) && pacer.hasCapacity()) {
+            // An old id could be below the receiver's watermark, or belong to the shard that this one was split from.
+            long newId = context.ids.createId(context.getClusterMillis(), false);
+            if (newId == Ids.NONE) {
+                return;
+            }
+            StreamRecord.SendAdded added = takeDelivery().createRecord(epoch, newId);
+            repair.outbox.add(StoredSend.create(added), repair.session.stream.append(added));
+            repair.addProgress();
+            pacer.charge(2);
+        }
+    }
+
+    private FeedItem.Delivery takeDelivery() {
+        long childId = items.firstLongKey();
+        byte[] item = items.get(childId);
+        if (item.length == 0) {
+            SpilledFeed source = Objects.requireNonNull(disk);
+            item = source.readEntry(source.createKey(SpilledFeed.Table.DELIVERY, childId));
+        }
+        items.removeFirst();
+        return (FeedItem.Delivery) EncodedCompensations.ITEM_CODEC.decode(item);
+    }
+}
