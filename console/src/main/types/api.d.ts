@@ -201,6 +201,7 @@ declare namespace Api {
     repeated: boolean;
     undone_by_repair?: string | null;
     sign_off: SignOff | null;
+    later_status?: string;
     later_sign_offs?: SignOff[];
   }
   interface WorklistSummary extends Partial<Gaps> {

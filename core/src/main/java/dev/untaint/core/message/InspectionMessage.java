@@ -1,5 +1,7 @@
 package dev.untaint.core.message;
 
+import dev.untaint.core.record.EffectPairing;
+
 import dev.untaint.core.codec.Tag;
 import dev.untaint.core.record.ChildSummary;
 import dev.untaint.core.record.InterruptedRequest;
@@ -8,7 +10,7 @@ import dev.untaint.core.repair.FeedItem;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The questions that the admin API asks a shard. A lost one ends in a timeout. Tags 112-119. */
+/** The questions that the admin API asks a shard. A lost one ends in a timeout. Tags 112-119 and 150-153. */
 public sealed interface InspectionMessage extends ShardMessage {
     /** What a shard sends back. */
     sealed interface Answer extends InspectionMessage {
@@ -53,6 +55,24 @@ public sealed interface InspectionMessage extends ShardMessage {
     /** {@code count} leaves out the children that were not listed. */
     @Tag(119)
     record ChildrenDismissed(long inspectionId, int count) implements Answer {}
+
+    /** Requests the pairings that the next repair would make now. It should have all changed calls of their keys. */
+    @Tag(150)
+    record PreviewPairings(long inspectionId, List<FeedItem.CallEmits> calls) implements InspectionMessage {}
+
+    /** The pairings that a report would list. A held emit has no id yet. */
+    @Tag(151)
+    record PairingsPreviewed(long inspectionId, List<EffectPairing> pairings) implements Answer {}
+
+    /** Moves held effects into the outbox. A repetition changes nothing. */
+    @Tag(152)
+    record ReleaseEffects(long inspectionId, List<HeldEffect> effects) implements InspectionMessage {}
+
+    /** {@code effectIds} are durably released, now or earlier. The others are no longer held. */
+    @Tag(153)
+    record EffectsReleased(long inspectionId, long[] effectIds) implements Answer {}
+
+    record HeldEffect(String key, long effectId) {}
 
     record WaitingChild(ChildSummary child, CallMessage.WaitCause cause, String reason) {}
 

@@ -1,5 +1,8 @@
 package dev.untaint.core.repair;
 
+import dev.untaint.core.record.EffectPairing;
+import java.util.List;
+
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import dev.untaint.core.codec.ByteReader;
@@ -16,16 +19,17 @@ import java.util.function.Consumer;
  *
  * <pre>
  * one zstd frame of: format version, then for each effect:
- *                    request id - the previous request id, effect id - request id, type, payload
+ *                    request id - the previous request id, effect id - request id, type, payload,
+ *                    and since version 2 key and delay
  * </pre>
  */
 public final class EffectBatch {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final int COMPRESSION_LEVEL = 1;
     private static final int FULL_BYTES = 32 << 10;
     private static final int MAX_DECODED_BYTES = 64 << 10;
 
-    /** With up to 3 bytes per character of the type, an effect of this size never exceeds the decoded limit. */
+    /** With up to 3 bytes per character of the type and the key, this size never exceeds the decoded limit. */
     private static final int MAX_EFFECT_SIZE = 8 << 10;
 
     private final ByteWriter writer = new ByteWriter();
@@ -33,30 +37,38 @@ public final class EffectBatch {
 
     /** Returns whether {@code effect} is small enough for a batch. */
     public static boolean accepts(MemberEffect effect) {
-        return effect.type().length() + effect.payload().length <= MAX_EFFECT_SIZE;
+        return effect.type().length() + effect.key().length() + effect.payload().length <= MAX_EFFECT_SIZE;
     }
 
-    /** Passes each status that {@code record} holds to {@code action}. Most types of record hold none. */
+    /** Passes to {@code action} the status of each effect of {@code record} that has lost its emit. */
     public static void forEachStatus(StreamRecord record, Consumer<StreamRecord.EffectResolved> action) {
         if (record instanceof StreamRecord.EffectResolved resolved) {
             action.accept(resolved);
         } else if (record instanceof StreamRecord.IrreversibleEffects(int epoch, byte[] batch)) {
             forEachEffect(batch, effect -> action.accept(effect.resolve(epoch, EffectStatus.IRREVERSIBLE)));
-        }
+        } else if (record instanceof StreamRecord.EffectsPaired(int epoch, List<EffectPairing> pairings)) {
+for (EffectPairing pairing : pairings) { EffectPairing.Effect effect = pairing.effect();
+if (effect != null && pairing.isReported() && pairing.emit() == null && pairing.status() != EffectStatus.UNCHANGED) {
+action.accept(new StreamRecord.EffectResolved(epoch, effect.id(), effect.requestId(), pairing.type(), effect.payload(), pairing.status())); } } }
     }
 
     /** Throws {@link MalformedDataException} if {@code batch} is not a result of {@link #drain}. */
     public static void forEachEffect(byte[] batch, Consumer<MemberEffect> action) {
         ByteReader reader = new ByteReader(decompress(batch));
         int version = reader.readByte();
-        if (version != FORMAT_VERSION) {
+        if (version < 1 || version > FORMAT_VERSION) {
             throw new MalformedDataException("effect batch has format version " + version);
         }
         long requestId = 0;
         while (reader.hasRemaining()) {
             requestId += reader.readSigned();
             long effectId = requestId + reader.readSigned();
-            action.accept(new MemberEffect(effectId, requestId, reader.readString(), reader.readBytes()));
+            action.accept(new MemberEffect(
+                    effectId,
+                    requestId,
+                    reader.readString(),
+                    reader.readBytes(),
+                    version == 1 ? "" : reader.readString(), version == 1 ? 0 : reader.readUnsigned()));
         }
     }
 
@@ -78,6 +90,7 @@ public final class EffectBatch {
         writer.writeSigned(effect.effectId() - effect.requestId());
         writer.writeString(effect.type());
         writer.writeBytes(effect.payload());
+        writer.writeString(effect.key());
         previousRequestId = effect.requestId();
     }
 

@@ -127,7 +127,7 @@ public record Selector(
     }
 
     public boolean includes(RequestInfo request) {
-        return include != null && include.matches(request, defaultFromMillis);
+        return include != null && include.matches(request, defaultFromMillis) && !request.isReconciler();
     }
 
     /**
@@ -181,7 +181,7 @@ public record Selector(
 
     /** Evaluates all components but {@code include}. */
     public boolean matchesTerms(RequestInfo request) {
-        if ((principal != null && !principal.equals(request.principal()))
+        if ((principal != null && !principal.equals(request.principal())) || request.isReconciler()
                 || (traceIds != null && Collections.binarySearch(traceIds, request.traceId()) < 0)) {
             return false;
         }

@@ -1,5 +1,7 @@
 package dev.untaint.core.shard;
 
+import dev.untaint.core.record.RequestInfo;
+
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.TraceId;
@@ -45,6 +47,7 @@ public record IngressRequest(
         limits.checkName("handler name", handler);
         limits.checkInput("input", input);
         limits.checkName("principal", principal);
+if (principal.equals(RequestInfo.RECONCILER_PRINCIPAL)) { throw new StepException(Outcome.INVALID_REQUEST, "the principal " + principal + " is reserved"); }
         if (idempotencyKey != null) {
             checkIdempotencyKey(idempotencyKey, limits);
         }

@@ -97,7 +97,7 @@ final class Session extends SessionScope {
     @Override
     protected void onRecovered(RecoveredState state) {
         Runnable restoreEffects =
-                () -> effects.restore(() -> calls.deferredEffects.restore(() -> finishRecovery(state)));
+                () -> effects.restore(() -> calls.deferredEffects.restore(() -> calls.reconciliations.restore(() -> finishRecovery(state))));
         outbox.restore(
                 state,
                 () -> calls.inbox.markers.restore(state, () -> outbox.interruptedChildren.restore(restoreEffects)));

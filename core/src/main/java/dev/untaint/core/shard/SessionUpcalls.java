@@ -1,5 +1,7 @@
 package dev.untaint.core.shard;
 
+import dev.untaint.core.record.EffectPairing;
+
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.repair.LiveLoad;
 import dev.untaint.core.repair.Policy;
@@ -74,7 +76,13 @@ final class SessionUpcalls implements OutboxHost, RepairHost {
     }
 
     @Override
-    public void onActivation() {
+    public void addReconciliation(EffectPairing pairing) { session.calls.reconciliations.add(pairing); }
+
+@Override
+public int getDueReconciliationCount() { return session.calls.reconciliations.getRepairDueCount(); }
+
+@Override
+public void onActivation() {
         session.calls.holds.onActivation();
     }
 

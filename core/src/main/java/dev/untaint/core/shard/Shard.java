@@ -139,7 +139,9 @@ public final class Shard {
                 session.onCallMessage(senderNodeId, call);
             } else if (message instanceof InspectionMessage.Inspect question) {
                 session.inspector.onInspect(senderNodeId, question);
-            } else if (message instanceof InspectionMessage.ListChildren question) {
+            } else if (message instanceof InspectionMessage.PreviewPairings request) { session.repair.pairingRequests.onPreview(senderNodeId, request);
+} else if (message instanceof InspectionMessage.ReleaseEffects request) { session.repair.pairingRequests.onRelease(senderNodeId, request);
+} else if (message instanceof InspectionMessage.ListChildren question) {
                 session.outbox.interruptedChildren.onListChildren(senderNodeId, question);
             } else if (message instanceof InspectionMessage.DismissChildren order) {
                 session.outbox.interruptedChildren.onDismissChildren(senderNodeId, order);

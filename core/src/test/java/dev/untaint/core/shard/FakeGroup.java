@@ -31,12 +31,16 @@ import org.jspecify.annotations.Nullable;
 final class FakeGroup {
     final List<StreamRecord> records = new ArrayList<>();
     final List<StreamMessage.ShardStatus> statuses = new ArrayList<>();
+    final List<InspectionMessage.Answer> answers = new ArrayList<>();
     final List<Long> inspectionIds = new ArrayList<>();
     final List<StreamMessage.Lookup> lookups = new ArrayList<>();
     final Set<Long> undoneIds = new HashSet<>();
     StreamSummary summary = StreamSummary.EMPTY;
     int leaderReplica;
     int expiredEpoch;
+    /** The group stalls after this many further appends with records. */
+    int remainingAppendCount = Integer.MAX_VALUE;
+
     boolean released;
     /** Appends wait in {@link #stalledAppends}. */
     boolean stalled;
@@ -71,7 +75,7 @@ final class FakeGroup {
         if (message instanceof InspectionMessage.Inspected answer) {
             inspectionIds.add(answer.inspectionId());
             return;
-        }
+        } else if (message instanceof InspectionMessage.Answer answer) { answers.add(answer); return; }
         if (NodeIds.getReplica(nodeId) != leaderReplica) {
             shard.accept(nodeId, new StreamMessage.NotLeader(leaderReplica));
             return;
@@ -108,6 +112,7 @@ final class FakeGroup {
     }
 
     void loseStalledAppends() {
+        remainingAppendCount = Integer.MAX_VALUE;
         stalled = false;
         stalledAppends.clear();
     }
@@ -219,6 +224,7 @@ final class FakeGroup {
     private void append(Append append) {
         if (append.writerEpoch() == writerEpoch && append.sequence() == sequence + 1) {
             sequence++;
+            stalled |= append.recordCount() > 0 && --remainingAppendCount == 0;
             released = append.release();
             idLimitMillis = append.idLimitMillis();
             summary = Objects.requireNonNullElse(append.summary(), summary);

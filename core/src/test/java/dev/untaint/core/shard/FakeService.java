@@ -1,5 +1,9 @@
 package dev.untaint.core.shard;
 
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.step.ServiceCode.PayloadChange;
+import java.util.Set;
+
 import dev.untaint.core.record.Value;
 import dev.untaint.core.step.CallTarget;
 import dev.untaint.core.step.Execution;
@@ -32,6 +36,7 @@ public final class FakeService implements ServiceCode {
     record Attempt(long effectId, Consumer<Boolean> onCompletion) {}
 
     final List<Attempt> executions = new ArrayList<>();
+final List<String> executedPayloads = new ArrayList<>();
     final List<Attempt> compensations = new ArrayList<>();
     final List<Invocation> invocations = new ArrayList<>();
     boolean hasMaxOperation = true;
@@ -145,6 +150,7 @@ public final class FakeService implements ServiceCode {
 
     @Override
     public void executeEffect(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion) {
+executedPayloads.add(new String(payload, StandardCharsets.UTF_8));
         executions.add(new Attempt(effectId, onCompletion));
     }
 
@@ -154,7 +160,30 @@ public final class FakeService implements ServiceCode {
     }
 
     @Override
-    public boolean hasCompensator(String type) {
+    public Set<String> getReconciledTypes() {
+        return hasEffectTypes ? Set.of("payout") : Set.of();
+    }
+
+    /** Adds the difference to field "n". The payloads "fail" and "hang" make it do that instead. */
+    @Override
+    public Execution createReconciliation(Invocation invocation, PayloadChange change) {
+        String before = decodeAmount(change.before());
+        define(
+                invocation.handler(),
+                switch (before) {
+                    case "fail" -> createAdd(1, new StepResult.Fail(Outcome.HANDLER_FAILED, "invalid payload"));
+                    case "hang" -> _ -> null;
+                    default -> createAdd(Long.parseLong(decodeAmount(change.after())) - Long.parseLong(before), DONE);
+                });
+        return createExecution(invocation);
+    }
+
+    private static String decodeAmount(byte @Nullable [] payload) {
+        return payload == null ? "0" : new String(payload, StandardCharsets.UTF_8);
+    }
+
+@Override
+public boolean hasCompensator(String type) {
         return hasEffectTypes && type.equals("reservation");
     }
 

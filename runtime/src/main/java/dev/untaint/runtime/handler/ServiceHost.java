@@ -1,5 +1,9 @@
 package dev.untaint.runtime.handler;
 
+import java.util.stream.Collectors;
+import dev.untaint.core.step.ServiceCode.PayloadChange;
+import java.util.Set;
+
 import dev.untaint.api.EffectDefinition;
 import dev.untaint.api.HandlerDefinition;
 import dev.untaint.api.HandlerOption;
@@ -38,6 +42,7 @@ public final class ServiceHost implements ServiceCode {
     private final HandlerScheduler scheduler;
     private final ContextTickets tickets;
     private final EffectRunner effects;
+private final Set<String> reconciledTypes;
     private final SecureRandom seeds = new SecureRandom();
     private final HandlerInvoker invoker = new HandlerInvoker();
     private final CallMemory callMemory;
@@ -73,6 +78,7 @@ public final class ServiceHost implements ServiceCode {
         this.loop = loop;
         this.scheduler = scheduler;
         this.effects = new EffectRunner(service, loop, scheduler, EffectRunner.ATTEMPT_TIMEOUT_MILLIS);
+reconciledTypes = service.effects().values().stream().filter(definition -> definition.reconciler() != null).map(definition -> definition.type().name()).collect(Collectors.toUnmodifiableSet());
         service.handlers().forEach((name, definition) -> {
             JsonCodec.prepare(definition.ref().inputType());
             boolean exposed = definition.options().contains(HandlerOption.PUBLIC)
@@ -202,7 +208,16 @@ public final class ServiceHost implements ServiceCode {
     }
 
     @Override
-    public boolean hasEffectType(String type) {
+    public Set<String> getReconciledTypes() { return reconciledTypes; }
+
+@Override
+public Execution createReconciliation(Invocation invocation, PayloadChange change) {
+HandlerDefinition<?, ?> definition = ReconcilerStep.createDefinition(service, invocation.handler(), change);
+CallMemory.Account memory = callMemory.openChildAccount(invocation.handler(), invocation.callPath());
+return new HandlerThread(scheduler, loop, thread -> invoker.invoke(definition, invocation, memory, new HandlerContext(service, invocation, thread, tickets, memory)), memory::close); }
+
+@Override
+public boolean hasEffectType(String type) {
         return service.effects().containsKey(type);
     }
 

@@ -1,5 +1,7 @@
 package dev.untaint.runtime.store;
 
+import dev.untaint.core.store.Table;
+
 import dev.untaint.core.store.CorruptStoreException;
 import dev.untaint.core.store.FailedStoreException;
 import dev.untaint.core.store.Mutation;
@@ -43,6 +45,7 @@ public final class RocksStore implements Store, AutoCloseable {
 
     private final Path directory;
     private final byte[] identity;
+private final byte[] unpairedIdentity;
     private final ReceiptFile receiptFile;
     private final DatabaseFiles files;
     private final StoreFailures failures;
@@ -57,8 +60,10 @@ public final class RocksStore implements Store, AutoCloseable {
     /** Opens {@code directory}, which no other process may be using. */
     public RocksStore(Path directory, String clusterId, int shardId) {
         this.directory = directory;
-        this.identity = (StoreLayout.FORMAT_VERSION + "/" + shardId + "/" + clusterId).getBytes(StandardCharsets.UTF_8);
-        receiptFile = new ReceiptFile(directory, identity);
+        identity = createIdentity(StoreLayout.FORMAT_VERSION, shardId, clusterId);
+unpairedIdentity = createIdentity(StoreLayout.UNPAIRED_FORMAT_VERSION, shardId, clusterId);
+// A receipt does not depend on the layout, and must outlive the rebuild of an upgraded store.
+receiptFile = new ReceiptFile(directory, unpairedIdentity);
         files = new DatabaseFiles(directory, receiptFile.getPath());
         failures = new StoreFailures(directory);
         if (receiptFile.isForeign()) {
@@ -210,7 +215,7 @@ public final class RocksStore implements Store, AutoCloseable {
             byte[] metadata = opened.get(METADATA_KEY);
             if (metadata != null
                     && metadata.length >= Long.BYTES
-                    && Arrays.equals(metadata, Long.BYTES, metadata.length, identity, 0, identity.length)) {
+                    && isUsable(opened, Arrays.copyOfRange(metadata, Long.BYTES, metadata.length))) {
                 return;
             }
             if (metadata != null) {
@@ -225,7 +230,12 @@ public final class RocksStore implements Store, AutoCloseable {
         }
     }
 
-    private void removeDatabase(Runnable removal) {
+    private static byte[] createIdentity(int formatVersion, int shardId, String clusterId) { return (formatVersion + "/" + shardId + "/" + clusterId).getBytes(StandardCharsets.UTF_8); }
+
+private boolean isUsable(RocksDB opened, byte[] storedIdentity) throws RocksDBException {
+return Arrays.equals(storedIdentity, identity) || (Arrays.equals(storedIdentity, unpairedIdentity) && opened.get(Table.REPAIR.createKey(StoreLayout.REPAIR_EPOCH)) == null); }
+
+private void removeDatabase(Runnable removal) {
         lock.writeLock().lock();
         try {
             if (!closed) {

@@ -21,6 +21,9 @@ const MEANINGS_BY_STATUS = new Map([
   ["irreversible", "Executed, and cannot be reversed."],
   ["unknown", "May have been executed."],
   ["compensation_failed", "Executed, and its compensation failed."],
+  ["changed", "Attempted. The repaired history has another payload, which is not executed."],
+  ["held", "Not executed. Release it with `untaint repair release`, or sign it off to discard it."],
+  ["reconciliation_failed", "Attempted, and its reconciler failed: book the difference."],
   ["changed_effect", "Withheld, not executed: it differs from an effect that an earlier run may have executed."],
   ["compensated_effect", "Withheld, not executed again: the repair compensated it."],
   ["new_effect", "Withheld, not executed: the original request did not emit it."],
@@ -127,6 +130,7 @@ export function renderWorklistTab(context) {
   /** @param {Api.WorklistItem} item */
   function createItemButton(item) {
     const { effect_id: effectId, sign_off: signOff, open, repeated, undone_by_repair: undoingRepairId } = item;
+    if (!open && signOff === null && item.later_status) return renderMuted(`No action: it is now ${item.later_status}.`);
     if (!open && signOff === null)
       return renderMuted(
         undoingRepairId

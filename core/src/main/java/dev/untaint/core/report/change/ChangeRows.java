@@ -1,5 +1,7 @@
 package dev.untaint.core.report.change;
 
+import dev.untaint.core.record.EffectPairing;
+
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.message.InspectionMessage.KeyPreview;
 import dev.untaint.core.message.InspectionMessage.KeyResult;
@@ -87,7 +89,10 @@ final class ChangeRows {
             for (StreamRecord.FieldChange change : compensated.changes()) {
                 addChange(shard, compensated.key(), change.field(), change.before(), change.after());
             }
-        } else if (kinds.contains(Kind.EFFECT)) {
+        } else if (kinds.contains(Kind.EFFECT) && record instanceof StreamRecord.EffectsPaired paired) {
+paired.pairings().stream().filter(EffectPairing::isReported).map(pairing -> ReportRow.Pairing.createFinalRow(shard.service(), pairing))
+.forEach(row -> writer.addRow(Category.of(Kind.EFFECT, row.service(), row.pairing().type(), row.status()), row));
+} else if (kinds.contains(Kind.EFFECT)) {
             EffectBatch.forEachStatus(record, status -> {
                 var effect = new FeedItem.MemberEffect(
                         status.effectId(), status.requestId(), status.type(), status.payload());

@@ -23,7 +23,9 @@ public final class Repetitions {
     /** {@code epoch} is that of the repetition that the repair has undone. */
     private record UndoingRepair(int epoch, long repairId) {}
 
-    private final EffectIdStorage storage;
+    public final LaterStatuses laterStatuses;
+
+private final EffectIdStorage storage;
     private final IdSet effectIds;
     private final PagedLongs timesMillis;
 
@@ -45,6 +47,7 @@ public final class Repetitions {
     Repetitions(EffectIdStorage storage) {
         aliasAllocation = storage.createAllocation();
         this.storage = storage;
+laterStatuses = new LaterStatuses(storage);
         effectIds = storage.createSet(true);
         timesMillis = storage.createValues();
         undoneIds = storage.createSet(true);

@@ -31,10 +31,10 @@ public final class Worklist {
                                     Stream.of(
                                             EffectStatus.IRREVERSIBLE,
                                             EffectStatus.UNKNOWN,
-                                            EffectStatus.COMPENSATION_FAILED),
+                                            EffectStatus.COMPENSATION_FAILED, EffectStatus.CHANGED, EffectStatus.HELD),
                                     Stream.of(WithheldKind.values()).filter(WithheldKind::needsSignOff))
                             .map(ReportRow.Effect::formatStatus),
-                    Stream.of(UNDONE_STATUS))
+                    Stream.of(UNDONE_STATUS, ReportRow.Pairing.RECONCILIATION_FAILED))
             .toList();
 
     /**

@@ -1,5 +1,7 @@
 package dev.untaint.core.report.worklist;
 
+import java.util.stream.LongStream;
+
 import dev.untaint.core.coordinator.SignOff;
 import dev.untaint.core.coordinator.SignOff.Category;
 import dev.untaint.core.record.EffectStatus;
@@ -193,7 +195,9 @@ public final class WorklistView {
                 && (!isRepeated(effectId) || laterSignedIds.contains(effectId));
     }
 
-    private void reopenIfSignedBefore(long effectId, long timeMillis) {
+    private boolean isOutdated(long effectId, Category category) { return repetitions.laterStatuses.findStatus(effectId) != null || isSuperseded(effectId, category); }
+
+private void reopenIfSignedBefore(long effectId, long timeMillis) {
         idsByCategory.forEach((category, ids) -> {
             if (isReversalCategory(category, ids)
                     && ids.contains(effectId)
@@ -324,8 +328,7 @@ public final class WorklistView {
 
     public boolean isOpen(long effectId, Category category) {
         return reopenedIds.contains(effectId)
-                || (!suspendedIds.contains(effectId)
-                        && !isSuperseded(effectId, category)
+                || (!suspendedIds.contains(effectId) && !isOutdated(effectId, category)
                         && !hasSignOff(effectId, category));
     }
 
@@ -377,9 +380,8 @@ public final class WorklistView {
         }
         long signedCount =
                 entriesById.keySet().longStream().filter(ids::contains).count();
-        long supersededCount = repetitions
-                .streamUndoneIds()
-                .filter(id -> ids.contains(id) && !entriesById.containsKey(id) && isSuperseded(id, category))
+        long supersededCount = LongStream.concat(repetitions.streamUndoneIds().filter(id -> repetitions.laterStatuses.findStatus(id) == null), repetitions.laterStatuses.streamIds())
+                .filter(id -> ids.contains(id) && !entriesById.containsKey(id) && isOutdated(id, category))
                 .count();
         return (int) (ids.size() - signedCount - supersededCount) + reopenedCount;
     }

@@ -1,5 +1,7 @@
 package dev.untaint.core.shard.call;
 
+import dev.untaint.core.record.EffectPairing;
+
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.StepDetails;
@@ -73,7 +75,10 @@ final class ActiveStep implements StepSink {
     }
 
     /** Only after the step is closed. */
-    List<StreamRecord.DeferredEmit> getDeferredEmits() {
+    List<EffectPairing> getLatePairings() { return pairing == null ? List.of() : pairing.getLatePairings(); }
+
+/** Only after the step is closed. */
+List<StreamRecord.DeferredEmit> getDeferredEmits() {
         return pairing == null ? List.of() : pairing.getDeferredEmits();
     }
 
@@ -105,7 +110,7 @@ final class ActiveStep implements StepSink {
 
     @Override
     public long getWithholdingBytes(Op.Emit emit) {
-        return WITHHOLDING_OVERHEAD_BYTES + (call.key + emit.type()).getBytes(StandardCharsets.UTF_8).length;
+        return WITHHOLDING_OVERHEAD_BYTES + (pairing == null ? 0 : pairing.getLatePairingBytes(emit)) + (call.key + emit.type()).getBytes(StandardCharsets.UTF_8).length;
     }
 
     @Override

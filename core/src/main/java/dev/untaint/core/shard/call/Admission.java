@@ -172,13 +172,13 @@ public final class Admission {
                     call,
                     call.mayFollowEarlierAttempt() ? Outcome.OUTCOME_UNKNOWN : Outcome.INVALID_REQUEST,
                     "service " + context.info.service() + " is retired");
-        } else if (parts.policy.refusesCall(call)) {
+        } else if (parts.policy.refusesCall(call) && !call.request.isReconciler()) {
             context.count(Counter.REQUESTS_CONTAINED);
             parts.runner.abort(
                     call,
                     call.mayFollowEarlierAttempt() ? Outcome.OUTCOME_UNKNOWN : Outcome.PRINCIPAL_CONTAINED,
                     "an administrator has contained the principal");
-        } else if (call.requiredEpoch > epoch || (!call.query && parts.repair.isHoldingCommands())) {
+        } else if (call.requiredEpoch > epoch || (!call.query && parts.repair.isHoldingCommands() && !Reconciliations.isPartOfRepair(call))) {
             parts.holds.beginHold(call, nowMillis);
             parked.add(call);
         } else if (!call.query && session.isBacklogFull()) {
@@ -263,7 +263,7 @@ public final class Admission {
             contention.addLastWaiter(key, call);
         } else if (reservation != null && reservation.excludesCall(call)) {
             reservation.addWaiter(call);
-        } else if (!parts.repair.compensate(key) || !assignId(call, nowMillis)) {
+        } else if (!parts.repair.compensate(key) || parts.reconciliations.holdsCall(call) || !assignId(call, nowMillis)) {
             parked.add(call);
         } else {
             key.locked = true;

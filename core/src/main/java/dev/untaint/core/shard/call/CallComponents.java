@@ -26,6 +26,7 @@ public final class CallComponents {
     public final HoldStatistics holds;
     public final KeyHandover handover;
     public final PolicyFollower policy;
+public final Reconciliations reconciliations;
     public final Resumption resumption;
 
     final SessionScope session;
@@ -81,6 +82,7 @@ public final class CallComponents {
         holds = new HoldStatistics(this);
         handover = new KeyHandover(this);
         policy = new PolicyFollower(this);
+reconciliations = new Reconciliations(this);
     }
 
     public void restore(RecoveredState state) {

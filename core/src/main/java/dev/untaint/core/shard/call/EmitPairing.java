@@ -1,5 +1,11 @@
 package dev.untaint.core.shard.call;
 
+import dev.untaint.core.record.EffectPairing;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.store.PairingLayout;
+import dev.untaint.core.step.StepException;
+import dev.untaint.core.record.Timestamps;
+
 import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Ids;
@@ -34,7 +40,8 @@ final class EmitPairing {
     private final List<StreamRecord.DeferredEmit> deferredEmits = new ArrayList<>();
     private final Set<Long> storedDigests = new HashSet<>();
     private final Map<Long, Long> runIdsByCancelledId = new HashMap<>();
-    private @Nullable EffectRule rule;
+    private final List<EffectPairing> latePairings = new ArrayList<>();
+private @Nullable EffectRule rule;
 
     EmitPairing(ShardContext context, Call call, long timeMillis) {
         this.context = context;
@@ -46,7 +53,24 @@ final class EmitPairing {
         return pairedEmits;
     }
 
-    List<StreamRecord.Withheld> getRecords() {
+    List<EffectPairing> getLatePairings() { return latePairings; }
+
+/** Returns the size of the pairing of {@code emit}, which must be the last withheld one, or 0 without one. */
+long getLatePairingBytes(Op.Emit emit) {
+EffectPairing.Emit last = latePairings.isEmpty() ? null : latePairings.getLast().emit();
+return last != null && last.index() == emit.effectId() ? latePairings.getLast().estimateBytes() : 0; }
+
+/** The repair has reconciled the effect as one without an emit, so {@code emit} needs a reconciler's run too. */
+private void addLatePairing(Op.Emit emit, long effectId) {
+EffectPairing previous = PairingLayout.readEffectPairing(context.store, call.key, effectId);
+if (previous == null || previous.emit() != null) { return; }
+long reconcilerId = context.ids.createId(timeMillis, false);
+if (reconcilerId == Ids.NONE) { throw new StepException(Outcome.UNAVAILABLE, "the shard has used up its reserved ids"); }
+latePairings.add(new EffectPairing(call.key, new EffectPairing.Source(call.epoch, timeMillis, true), previous.kind(), previous.effect(),
+new EffectPairing.Emit(call.request, call.path, emit.effectId(), emit.payload(), Timestamps.createFirst(timeMillis), new byte[0], Ids.NONE),
+EffectStatus.UNCHANGED, false, new EffectPairing.Reconciliation(reconcilerId, null))); }
+
+List<StreamRecord.Withheld> getRecords() {
         return records;
     }
 
@@ -99,6 +123,7 @@ final class EmitPairing {
         }
         if (kind != null) {
             records.add(createRecord(kind, emit, effectId));
+if (kind == WithheldKind.UNCHANGED_EFFECT && context.code.hasReconciler(emit.type())) { addLatePairing(emit, effectId); }
         } else if (isDeferred) {
             deferredEmits.add(
                     new StreamRecord.DeferredEmit(emit, runIdsByCancelledId.getOrDefault(partnerId, Ids.NONE)));

@@ -61,7 +61,11 @@ final class StepRecorder {
         }
         if (output == null && result instanceof StepResult.AwaitConfirmations && ops.isEmpty()) {
             call.transcript.observedTimeMillis = hasReadTime(step) ? step.getTimeMillis() : 0;
-        } else if (!call.query) {
+        } else if (output != null && call.origin instanceof Reconciliations.KeyQueue queue) {
+// A failed step would record observations, by which a later repair could remove it.
+if (output.outcome() == Outcome.OK) { commitCommandStep(step, ops, result, output); }
+queue.recordEnd(output);
+} else if (!call.query) {
             boolean failed = output != null && output.outcome() != Outcome.OK;
             commitCommandStep(step, failed ? step.executor.getObservations() : ops, result, output);
             call.transcript.observedTimeMillis = 0;
@@ -69,7 +73,9 @@ final class StepRecorder {
                 call.writePosition = parts.policy.appendWithheld(record);
                 context.count(Counter.EFFECTS_NOT_REPEATED);
             }
-            if (!failed && !step.getDeferredEmits().isEmpty()) {
+            if (!failed && !step.getLatePairings().isEmpty()) {
+call.writePosition = parts.repair.pairings.appendAttached(new StreamRecord.EffectsPaired(call.epoch, step.getLatePairings())); }
+if (!failed && !step.getDeferredEmits().isEmpty()) {
                 recordDeferredEmits(call, step.getDeferredEmits());
             }
         } else if (!ops.isEmpty() && trackingEnabled) {

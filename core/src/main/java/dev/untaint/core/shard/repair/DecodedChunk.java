@@ -3,7 +3,6 @@ package dev.untaint.core.shard.repair;
 import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.FeedItem.Compensation;
-import dev.untaint.core.repair.FeedItem.MemberEffect;
 import dev.untaint.core.step.ServiceCode;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,7 +25,7 @@ final class DecodedChunk {
     record Change(FieldId id, FieldState state, int offset) {}
 
     final byte[] bytes;
-    final List<MemberEffect> effects = new ArrayList<>();
+    final List<FeedItem.EffectItem> effects = new ArrayList<>();
 
     /** The compensations that need no evaluation. */
     final List<Compensation> values = new ArrayList<>();
@@ -43,7 +42,7 @@ final class DecodedChunk {
         for (int remaining = offsets.length; remaining > 0; remaining--) {
             offsets[items.size()] = reader.getPosition();
             FeedItem item = EncodedCompensations.ITEM_CODEC.read(reader);
-            if (item instanceof MemberEffect effect) {
+            if (item instanceof FeedItem.EffectItem effect) {
                 effects.add(effect);
             } else if (item instanceof Compensation compensation && !CleanValues.needsEvaluation(compensation)) {
                 items.add(item);
@@ -87,7 +86,7 @@ final class DecodedChunk {
                 }
                 case FeedItem.Withdrawal(String key, String field) ->
                     new Change(new FieldId(key, field), FieldState.NONE, -1);
-                case MemberEffect _ -> throw new IllegalStateException("an effect changes no field");
+                case FeedItem.EffectItem _ -> throw new IllegalStateException("an effect changes no field");
             };
             changes.add(change);
             if (needsEvaluation) {

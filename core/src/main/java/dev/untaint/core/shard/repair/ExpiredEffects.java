@@ -28,7 +28,8 @@ final class ExpiredEffects {
     private final Commit commit;
     private final @Nullable ExpiredScope scope;
     private final EffectResolver resolver;
-    private boolean done;
+    private boolean started;
+private boolean done;
 
     ExpiredEffects(RepairFollower repair, Commit commit, @Nullable ExpiredScope scope, EffectResolver resolver) {
         this.repair = repair;
@@ -50,8 +51,8 @@ final class ExpiredEffects {
                 && Ids.getTimeMillis(effect.emit().effectId()) <= commit.selectorEndMillis();
     }
 
-    void start() {
-        if (!done) {
+    /** Must follow the pairing, whose members' effects are in the outbox until then. It may be repeated. */
+void start() { if (!done && !started) { started = true;
             readPage(Ids.NONE);
         }
     }

@@ -42,6 +42,8 @@ public final class RepairFollower {
     }
 
     public final Lookups lookups;
+public final PairingRecorder pairings;
+public final PairingRequests pairingRequests;
 
     final SessionScope session;
     final ShardContext context;
@@ -101,6 +103,8 @@ public final class RepairFollower {
         this.outbox = outbox;
         this.effects = effects;
         lookups = new Lookups(this);
+pairings = new PairingRecorder(this);
+pairingRequests = new PairingRequests(this);
         feedStore.closeAllFeeds(); // Those of the previous session.
         feed = new StagedFeed(this);
     }
@@ -138,7 +142,7 @@ public final class RepairFollower {
 
     /** Returns whether calls wait for the work of the activated repair. */
     boolean isWorkAwaited() {
-        return isHoldingCommands() || (work != null && work.compensations.hasAwaitedKeys());
+        return isHoldingCommands() || (work != null && (work.compensations.hasAwaitedKeys() || work.pairer.hasAwaitedKeys()));
     }
 
     public boolean isUnderRepair(String key, List<Op> reads) {
@@ -147,10 +151,15 @@ public final class RepairFollower {
 
     public boolean isMemberEffect(StoredEffect effect) {
         return work != null
-                && (work.resolver.isUnresolved(effect.emit().effectId()) || work.expiredEffects.matchesEffect(effect));
+                && (work.resolver.isUnresolved(effect.emit().effectId()) || work.pairer.holdsEffects(effect.key()) || work.expiredEffects.matchesEffect(effect));
     }
 
-    /** Brings an unlocked key to the current epoch. Returns false if the caller must wait. */
+    /** Returns whether the calls of {@code key} must wait, because a reconciler may become due on it. */
+public boolean awaitsPairing(String key) { return work != null && work.pairer.holdsCalls(key); }
+
+public void onReconcilerEnded() { addProgress(); if (work != null && workStarted) { work.resolver.scheduleResume(); } }
+
+/** Brings an unlocked key to the current epoch. Returns false if the caller must wait. */
     public boolean compensate(KeyState key) {
         return !awaitingLostRepairs && (work == null || work.compensations.compensate(key));
     }
@@ -176,6 +185,7 @@ public final class RepairFollower {
         finishedEpoch = state.finishedEpoch();
         loadedEpoch = finishedEpoch;
         changedFields = state.changedFields();
+pairings.keys.onRecovered();
         advance();
     }
 
@@ -230,6 +240,7 @@ public final class RepairFollower {
     }
 
     public void onTick(long nowMillis) {
+pairings.onTick(nowMillis);
         if (work != null && workStarted) {
             work.onTick(nowMillis);
         }

@@ -1,5 +1,7 @@
 package dev.untaint.core.shard.repair;
 
+import dev.untaint.core.record.EffectPairing;
+
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.repair.LiveLoad;
 import dev.untaint.core.repair.Policy;
@@ -20,6 +22,15 @@ public interface RepairHost {
     void discardQueryAttemptsBefore(int epoch);
 
     void onActivation();
+
+/** Runs the reconciler of {@code pairing}, whose record has been appended, before any other call of its key. */
+void addReconciliation(EffectPairing pairing);
+
+/** Returns the number of the activated repair's reconcilers that have not ended. */
+int getDueReconciliationCount();
+
+/** Returns whether a split holds the calls and effects of {@code key}. */
+boolean isKeyDraining(String key);
 
     /** The record at {@code position} adds an effect to a worklist, whose repair may be done. */
     void onWorklistRecord(long position);

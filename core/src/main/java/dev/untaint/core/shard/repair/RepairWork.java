@@ -15,6 +15,7 @@ final class RepairWork {
 
     final Compensations compensations;
     final EffectResolver resolver;
+final EffectPairer pairer;
     final ExpiredEffects expiredEffects;
 
     private final RepairFollower repair;
@@ -40,6 +41,7 @@ final class RepairWork {
         compensations = new Compensations(repair, epoch, feed);
         sweep = new Sweep(repair, feed.getCompensations(), compensations, pacer);
         resolver = new EffectResolver(repair, epoch, feed.getEffects(), pacer);
+pairer = new EffectPairer(repair, epoch, feed.getEffects().emits, resolver, pacer);
         expiredEffects = new ExpiredEffects(repair, commit, scope, resolver);
     }
 
@@ -49,7 +51,7 @@ final class RepairWork {
         session.schedule(0, () -> {
             repair.host.discardQueryAttemptsBefore(epoch);
             sweep.start();
-            expiredEffects.start();
+            pairer.start();
             repair.outbox.dropUndoneEntries(epoch, () -> {
                 sendsChecked = true;
                 finishIfDone();
@@ -67,7 +69,9 @@ final class RepairWork {
 
     private void runWork() {
         if (!finished) {
-            resolver.resume();
+            pairer.resume();
+if (pairer.isDone()) { expiredEffects.start(); }
+resolver.resume();
             sweep.resume();
             finishIfDone();
         }
@@ -77,7 +81,7 @@ final class RepairWork {
         if (!finished
                 && sendsChecked
                 && !feed.hasCompensations()
-                && resolver.isDone()
+                && resolver.isDone() && pairer.isDone()
                 && expiredEffects.isDone()
                 && !repair.host.hasUnresolvedEmits()) {
             finished = true;

@@ -32,6 +32,10 @@ final class SpilledFeed {
         UNDECIDED_EFFECTS('U'),
         /** By index: an effect that is too large for a batch. */
         LARGE_EFFECT('E'),
+/** By key and call: an item that needs a pairing. */
+EMITS('M'),
+/** By key: an empty value, if a reconciler may have to run on it. */
+RECONCILED_KEY('R'),
         /** By effect id: an empty value, if the effect was not known as executed. */
         PENDING_EFFECT('P');
 

@@ -3,7 +3,6 @@ package dev.untaint.core.shard.repair;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.FeedItem.Compensation;
-import dev.untaint.core.repair.FeedItem.MemberEffect;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.shard.stream.StoreWriter;
@@ -136,7 +135,8 @@ final class StagedFeed {
                 && !queuedChunks.isEmpty()
                 && failures.getAllocatedBytes() - FAILURE_MARGIN_BYTES < context.options.feedMemoryBytes()) {
             DecodedChunk chunk = new DecodedChunk(queuedChunks.getFirst());
-            prefetch.addFields(chunk.values);
+            if (!chunk.effects.isEmpty() && !repair.pairings.keys.isLoaded()) { inBackground = true; repair.pairings.keys.awaitLoaded(() -> resumeStaging(() -> {})); return; }
+prefetch.addFields(chunk.values);
             if (compensations.getSpilled() == null
                     && failures.findFirst() == null
                     && chunk.tryPutValues(compensations)) {
@@ -171,9 +171,7 @@ final class StagedFeed {
     }
 
     private void stageChunk(DecodedChunk chunk, List<DecodedChunk.Change> changes) {
-        for (MemberEffect effect : chunk.effects) {
-            effects.add(effect, repair.effects::isKnownAsExecuted);
-        }
+        for (FeedItem.EffectItem item : chunk.effects) { effects.addItem(item, repair.pairings.keys.mayContain(item.key()), repair.effects::isKnownAsExecuted); }
         SpilledCompensations spilled = compensations.getSpilled();
         for (DecodedChunk.Change change : changes) {
             failures.put(change.id().key(), change.id().field(), change.state().failure());

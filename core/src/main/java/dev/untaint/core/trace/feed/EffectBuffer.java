@@ -34,15 +34,15 @@ public final class EffectBuffer {
     public void addStep(int shardId, RecordView step) {
         for (OpCursor op = step.rewindOps(); op.next(); ) {
             if (op.getKind() == OpCursor.Kind.EMIT) {
-                addEffect(shardId, step.getRequestId(), (Op.Emit) op.decode());
+                addEffect(shardId, step, (Op.Emit) op.decode());
             }
         }
     }
 
-    private void addEffect(int shardId, long requestId, Op.Emit emit) {
+    private void addEffect(int shardId, RecordView step, Op.Emit emit) {
         writer.clear();
         ChunkWriter.ITEM_CODEC.write(
-                writer, new FeedItem.MemberEffect(emit.effectId(), requestId, emit.type(), emit.payload()));
+                writer, new FeedItem.MemberEffect(step.getKey().toString(), step.getRequestId(), emit));
         shardIds.add(shardId);
         effectIds.add(emit.effectId());
         items.add(writer.toByteArray());

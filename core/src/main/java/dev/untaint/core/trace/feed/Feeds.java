@@ -1,5 +1,7 @@
 package dev.untaint.core.trace.feed;
 
+import dev.untaint.core.record.StreamRecord;
+
 import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.history.Index;
 import dev.untaint.core.history.Terms;
@@ -144,8 +146,9 @@ public final class Feeds {
             RecordView record = reader.read(offsets.getLong(index));
             if (record != null && record.isCompensated()) {
                 markApplied(context.getServiceHash(reader.getShardId()), record);
-            } else if (record != null) {
-                EffectBatch.forEachStatus(record.decode(), resolved -> resolvedEffectIds.add(resolved.effectId()));
+            } else if (record != null && !(record.decode() instanceof StreamRecord.EffectsPaired)) {
+// An interrupted pairing needs all items of its key again.
+EffectBatch.forEachStatus(record.decode(), resolved -> resolvedEffectIds.add(resolved.effectId()));
             }
         }
         boolean isComplete = offsets.size() < MAX_REPAIR_RECORDS_PER_CALL;

@@ -43,6 +43,7 @@ public final class RefusalAudit {
             new ActionRoute("POST", "repairs/([^/]+)/apply", "repair.apply", "repair $1"),
             new ActionRoute("POST", "repairs/([^/]+)/cancel", "repair.cancel", "repair $1"),
             new ActionRoute("POST", "repairs/([^/]+)/worklist/sign-offs", "worklist.sign_off", "repair $1"),
+new ActionRoute("POST", "repairs/([^/]+)/worklist/releases", "worklist.release", "repair $1"),
             new ActionRoute("POST", "containments", "containment.create", PRINCIPAL_TARGET),
             new ActionRoute("POST", "containments/lift", "containment.lift", PRINCIPAL_TARGET),
             new ActionRoute("POST", "tokens", "token.create", TOKEN_TARGET),

@@ -1,5 +1,7 @@
 package dev.untaint.server.admin.cache;
 
+import dev.untaint.core.report.worklist.LaterStatuses;
+
 import dev.untaint.core.coordinator.SignOff;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.WithheldKind;
@@ -40,7 +42,12 @@ public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) 
     /** Likewise for the emits that have repeated an earlier effect, in any epoch. */
     public static final String REPEATED_PART = "resubmission/repeated";
 
-    public static final String EPOCH_MEMBER = "epoch";
+    /** Lists the statuses that effects have got after the repair of {@code epoch}. */
+public static final String LATER_PART = "worklist/later";
+
+public static final String PAIRED_MEMBER = "paired";
+
+public static final String EPOCH_MEMBER = "epoch";
 
     /** In a row of {@link #REPEATED_PART}: the time of the emit. */
     public static final String TIME_MEMBER = "time_millis";
@@ -76,7 +83,8 @@ public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) 
                 worklist.getRepetitions(),
                 memory);
         addWithheldEffects(groups, subject, worklist, rows, storage, repeatedRows);
-        rows.finish();
+        addLaterStatuses(groups, subject, worklist);
+rows.finish();
         if (hasExpired && rows.getRowCount() == 0) {
             throw ReportException.createExpired(subject.repairId());
         }
@@ -156,7 +164,14 @@ public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) 
         return Json.getText(row, "status").equals(Json.formatConstant(WithheldKind.EXPIRED_REQUEST_EFFECT));
     }
 
-    private static boolean isUndoneBySubject(ObjectNode row, Report.Subject subject) {
+    private static void addLaterStatuses(GroupCalls groups, Report.Subject subject, Worklist worklist) throws Exception {
+LaterStatuses statuses = worklist.getRepetitions().laterStatuses;
+mergePart(groups, subject, LATER_PART).forEachRow(row -> {
+if (worklist.findCategory(getEffectId(row)) != null) {
+statuses.addEntry(getEffectId(row), new LaterStatuses.Entry(row.path(EPOCH_MEMBER).asInt(), Json.getText(row, "status"), row.path(PAIRED_MEMBER).asBoolean(), row.path(TIME_MEMBER).asLong())); } });
+statuses.addRepetitions(worklist.getRepetitions()); }
+
+private static boolean isUndoneBySubject(ObjectNode row, Report.Subject subject) {
         return row.path(RequestRows.UNDOING_REPAIR_COLUMN).asString("").equals(Long.toString(subject.repairId()));
     }
 
@@ -224,7 +239,9 @@ public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) 
         row.put("open", view.isOpen(getEffectId(row), getCategory(row)))
                 .put("repeated", view.isRepeated(getEffectId(row)))
                 .putNull("sign_off");
-        for (SignOff signOff : view.listSignOffs(getEffectId(row), getCategory(row))) {
+        String laterStatus = worklist.getRepetitions().laterStatuses.findStatus(getEffectId(row));
+if (laterStatus != null) { row.put("later_status", laterStatus); }
+for (SignOff signOff : view.listSignOffs(getEffectId(row), getCategory(row))) {
             ObjectNode json = row.hasNonNull("sign_off")
                     ? row.withArrayProperty("later_sign_offs").addObject()
                     : row.putObject("sign_off");
@@ -235,12 +252,12 @@ public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) 
         return row;
     }
 
-    private static SignOff.Category getCategory(JsonNode effect) {
+    public static SignOff.Category getCategory(JsonNode effect) {
         return new SignOff.Category(
                 Json.getText(effect, "service"), Json.getText(effect, "type"), Json.getText(effect, "status"));
     }
 
-    static long getEffectId(JsonNode effect) {
+    public static long getEffectId(JsonNode effect) {
         return Ids.parseEffectId(Json.getText(effect, "effect_id"));
     }
 }

@@ -1,5 +1,9 @@
 package dev.untaint.server.admin.format;
 
+import dev.untaint.core.record.EffectPairing;
+import dev.untaint.core.record.EffectStatus;
+import java.util.Objects;
+
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.MemberBatch;
@@ -82,7 +86,8 @@ public final class RowJson {
                         .put("status", status);
                 yield withheld ? json.put(WITHHELD_MEMBER, true) : json;
             }
-            case ReportRow.Violation violation ->
+            case ReportRow.Pairing pairing -> convertPairing(pairing);
+case ReportRow.Violation violation ->
                 createKeyRow(violation.service(), violation.key()).put("rule", violation.rule());
             case ReportRow.ExposedQuery(long requestId, String principal) ->
                 createRequestRow(requestId)
@@ -93,7 +98,19 @@ public final class RowJson {
         };
     }
 
-    private static ObjectNode createRequestRow(long requestId) {
+    public static ObjectNode convertPairing(ReportRow.Pairing row) {
+EffectPairing pairing = row.pairing();
+EffectPairing.Emit emit = pairing.emit();
+EffectPairing.Effect effect = Objects.requireNonNullElseGet(pairing.effect(), () -> Objects.requireNonNull(emit).toHeldEffect());
+ObjectNode json = convertRow(new ReportRow.Effect(row.service(), new FeedItem.MemberEffect(effect.id(), effect.requestId(), pairing.type(), effect.payload()), row.status())).put("key", pairing.key());
+if (effect.id() == Ids.NONE) { json.putNull("effect_id"); }
+if (emit != null && pairing.status() == EffectStatus.CHANGED) { json.set("new_payload", Json.parseDocument(emit.payload())); }
+EffectPairing.Reconciliation reconciliation = pairing.reconciliation();
+if (reconciliation != null) { json.put("reconciled", reconciliation.error().isEmpty());
+if (!reconciliation.error().isEmpty()) { json.put("error", reconciliation.error()); } }
+return json; }
+
+private static ObjectNode createRequestRow(long requestId) {
         return Json.createObject().put("request_id", Ids.formatRequestId(requestId));
     }
 

@@ -1,5 +1,11 @@
 package dev.untaint.server.admin.report;
 
+import java.util.function.Consumer;
+import dev.untaint.core.record.EffectPairing;
+import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.report.worklist.LaterStatuses;
+import java.util.stream.Stream;
+
 import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
@@ -46,14 +52,17 @@ final class WorklistParts {
     void register(RoutesConfig routes) {
         registerWithheld(routes, WorklistSection.RESUBMISSION_PART, false, WithheldKind::needsSignOff);
         registerWithheld(routes, WorklistSection.REPEATED_PART, true, WithheldKind.UNCHANGED_EFFECT::equals);
-        routes.get(getPath(WorklistSection.EXPIRED_PART), services.routing().asGroupList(context -> {
+        routes.get(getPath(WorklistSection.LATER_PART), services.routing().asGroupList(context -> {
+int epoch = getEpoch(context);
+int lastEpoch = services.local().readGroup(LogGroup::getEpoch);
+return json -> forEachRecord(epoch, lastEpoch, (_, record, _, _) -> streamLaterRows(record, epoch).forEach(row -> Json.writeLine(json, row))); }));
+routes.get(getPath(WorklistSection.EXPIRED_PART), services.routing().asGroupList(context -> {
             int epoch = getEpoch(context);
             return json -> {
                 forEachRecord(
                         epoch,
                         epoch,
-                        (shard, record, _, _) -> EffectBatch.forEachStatus(
-                                record, resolved -> Json.writeLine(json, convertResolved(shard, resolved))));
+                        (shard, record, _, _) -> forEachRow(shard, record, row -> Json.writeLine(json, row)));
                 if (services.local().readGroup(group -> group.mayLackWorklistRecords(epoch))) {
                     Json.writeLine(json, Json.createObject().put(WorklistSection.INCOMPLETE_MEMBER, true));
                 }
@@ -137,7 +146,22 @@ final class WorklistParts {
         }
     }
 
-    private static ObjectNode convertResolved(ShardInfo shard, StreamRecord.EffectResolved resolved) {
+    private static void forEachRow(ShardInfo shard, StreamRecord record, Consumer<ObjectNode> sink) {
+if (record instanceof StreamRecord.EffectsPaired paired) {
+paired.pairings().stream().filter(EffectPairing::isReported).forEach(pairing -> sink.accept(RowJson.convertPairing(ReportRow.Pairing.createFinalRow(shard.service(), pairing))));
+} else { EffectBatch.forEachStatus(record, resolved -> sink.accept(convertResolved(shard, resolved))); } }
+
+private static Stream<ObjectNode> streamLaterRows(StreamRecord record, int epoch) {
+return switch (record) {
+case StreamRecord.EffectReleased released -> Stream.of(createLaterRow(released.epoch(), released.pairing(), LaterStatuses.RELEASED, false));
+case StreamRecord.EffectsPaired paired when paired.epoch() > epoch -> paired.pairings().stream().filter(EffectPairing::isReported)
+.map(pairing -> createLaterRow(paired.epoch(), pairing, Json.formatConstant(pairing.status()), pairing.status() == EffectStatus.UNCHANGED || pairing.status() == EffectStatus.CHANGED));
+default -> Stream.empty(); }; }
+
+private static ObjectNode createLaterRow(int epoch, EffectPairing pairing, String status, boolean isPaired) {
+return Json.createObject().put("effect_id", Ids.formatEffectId(pairing.getEffectId())).put("status", status).put(WorklistSection.EPOCH_MEMBER, epoch).put(WorklistSection.PAIRED_MEMBER, isPaired).put(WorklistSection.TIME_MEMBER, pairing.source().timeMillis()); }
+
+private static ObjectNode convertResolved(ShardInfo shard, StreamRecord.EffectResolved resolved) {
         var effect = new FeedItem.MemberEffect(
                 resolved.effectId(), resolved.requestId(), resolved.type(), resolved.payload());
         return Json.parseRow(RowJson.encodeRow(

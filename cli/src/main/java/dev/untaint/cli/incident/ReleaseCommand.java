@@ -1,0 +1,41 @@
+package dev.untaint.cli.incident;
+
+import dev.untaint.cli.selector.SelectorOptions;
+import dev.untaint.client.AdminClient;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** {@code untaint repair release}. */
+@Command(name = "release", description = "Executes held effects of the worklist that are not signed off.")
+final class ReleaseCommand implements Callable<Integer> {
+private record Request(String note, @Nullable List<String> effectIds, @Nullable String service, @Nullable String type, @Nullable String status, boolean all) {}
+
+@Mixin ConnectionOptions options;
+
+@Option(names = "--all", description = "All held effects of the repair.") boolean all;
+
+@Mixin EffectFilter filter;
+
+@Option(names = "--effect-id", paramLabel = "ID", split = SelectorOptions.ID_SEPARATOR, splitSynopsisLabel = ",", description = "Single held effects. Repeatable.")
+@Nullable List<String> effectIds;
+
+@Option(names = "--note", required = true, paramLabel = "TEXT", description = "Why they are released.") String note = "";
+
+@Parameters(paramLabel = "ID") String id = "";
+
+@Override
+public Integer call() throws InterruptedException {
+try (AdminClient admin = options.createAdminClient()) {
+// Waits for a worklist that is being computed.
+admin.getWorklistSummary(id);
+JsonNode response = admin.post(AdminClient.getRepairPath(id) + "/worklist/releases", new Request(note, effectIds, filter.service, filter.type, filter.status, all));
+if (options.json) { options.printJson(response); } else { options.getOut().printf("Released effects: %,d%n", response.path("released").asLong()); } }
+return ExitCode.OK; }
+}

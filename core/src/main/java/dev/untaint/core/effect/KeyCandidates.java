@@ -1,0 +1,169 @@
+package dev.untaint.core.effect;
+
+import java.util.function.Predicate;
+import dev.untaint.core.store.StoredEffect;
+
+import dev.untaint.core.record.CallId;
+import dev.untaint.core.record.EffectPairing;
+import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.store.PairingLayout;
+import dev.untaint.core.store.Store;
+import dev.untaint.core.store.Table;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects and matches the effects and emits of one key that a repair may pair differently: those of the calls that it
+ * changes, and those that earlier repairs have left in the store. Any other effect keeps the emit that created it.
+ * What the repair has recorded before a crash is left out.
+ */
+final class KeyCandidates {
+    
+
+    final List<EffectCandidate> effects = new ArrayList<>();
+    final List<EmitCandidate> emits = new ArrayList<>();
+
+    /** The pairings of the earlier emits of the changed calls. */
+    final List<EffectPairing> lostEmits = new ArrayList<>();
+
+    private final LongOpenHashSet removedRequestIds = new LongOpenHashSet(0);
+private final Predicate<Op.Emit> mayHaveLostAttempt;
+
+    private final Store store;
+    private final IrreversibleIndex irreversible;
+    private final int epoch;
+    private final String key;
+    private final LongOpenHashSet seenEffectIds = new LongOpenHashSet(0);
+
+    KeyCandidates(Store store, IrreversibleIndex irreversible, Predicate<Op.Emit> mayHaveLostAttempt, String key, List<FeedItem.EffectItem> items) {
+this.mayHaveLostAttempt = mayHaveLostAttempt;
+        this.store = store;
+        this.irreversible = irreversible;
+        this.key = key;
+        epoch = irreversible.getEpoch();
+        PairingLayout.readPairings(store, Table.PAIRED_EFFECT, key).forEach(this::addStoredEffect);
+        List<FeedItem.CallEmits> calls = new ArrayList<>();
+        for (FeedItem.EffectItem item : items) {
+            if (item instanceof FeedItem.MemberEffect member) {
+                removedRequestIds.add(member.requestId());
+                addOriginal(
+                        member, null);
+            } else if (item instanceof FeedItem.CallEmits call) {
+                long requestId = call.request().id();
+                calls.add(call);
+                if (call.isRemoved()) { removedRequestIds.add(requestId); }
+                call.originals().forEach(original -> addOriginal(new FeedItem.MemberEffect(key, requestId, original), call.callId()));
+            }
+        }
+        addEmits(calls);
+        EffectMatcher.matchAll(effects, emits);
+        if (addIrreversibleEffects()) {
+            EffectMatcher.matchAll(effects, emits);
+        }
+    }
+
+    private void addStoredEffect(EffectPairing stored) {
+        EffectPairing.Effect effect = stored.effect();
+        seenEffectIds.add(stored.getEffectId());
+        if (effect != null && stored.source().epoch() != epoch && !stored.status().isReversed()) {
+EffectPairing.Emit emit = stored.emit();
+addEffect(stored.kind(), effect, stored.getEmitPayload()).previousEmitId = emit == null ? null : emit.getId();
+}}
+
+private void addOriginal(FeedItem.MemberEffect original, @Nullable String callId) {
+long id = original.effectId();
+if (!seenEffectIds.add(id)) { return; }
+PairingLayout.StatusMarker marker = PairingLayout.readMarker(store, id);
+// The tracer's members are in no earlier closure.
+if (callId != null && irreversible.containsEffect(id)) {
+addEffect(original.getKind(), original.createEffect(false), null);
+} else if (marker == null || marker.status() == EffectStatus.UNCHANGED || hasEntry(Table.ATTEMPT, id)) {
+EffectCandidate candidate = addEffect(original.getKind(), original.createEffect(false), original.payload());
+candidate.ownCallId = callId;
+candidate.isRecordedAsUnchanged = marker != null && marker.epoch() == epoch;
+} else if (!marker.status().isReversed()) {
+addEffect(original.getKind(), original.createEffect(marker.status() == EffectStatus.UNKNOWN), null);
+}}
+
+private boolean hasEntry(Table table, long effectId) { return store.get(table.createKey(effectId)) != null; }
+
+private EffectCandidate addEffect(EffectPairing.Kind kind, EffectPairing.Effect effect, byte @Nullable [] previousPayload) {
+var candidate = new EffectCandidate(kind, effect, previousPayload);
+// An execution deletes both entries, and may do so between the reads.
+boolean hasAttempt = hasEntry(Table.ATTEMPT, effect.id());
+byte[] stored = store.get(Table.EFFECT.createKey(effect.id()));
+candidate.isInOutbox = hasAttempt || stored != null;
+candidate.isAttempted = hasAttempt || stored == null || mayHaveLostAttempt.test(StoredEffect.CODEC.decode(stored).emit());
+effects.add(candidate);
+return candidate; }
+
+    private void addEmits(List<FeedItem.CallEmits> calls) {
+        Set<CallId> changedCalls = new HashSet<>();
+        calls.forEach(call -> changedCalls.add(new CallId(call.request().id(), call.callId())));
+        Set<EffectPairing.EmitId> recordedIds = new HashSet<>();
+        for (EffectPairing stored : PairingLayout.readPairings(store, Table.PAIRED_EMIT, key)) {
+            EffectPairing.Emit emit = Objects.requireNonNull(stored.emit());
+            long requestId = emit.request().id();
+            if (stored.source().epoch() == epoch) {
+                recordedIds.add(emit.getId());
+            } else if (removedRequestIds.contains(requestId)
+                    || changedCalls.contains(new CallId(requestId, emit.callId()))) {
+                lostEmits.add(stored);
+            } else {
+                emits.add(new EmitCandidate(stored.kind(), emit, true));
+            }
+        }
+        for (FeedItem.CallEmits call : calls) {
+            for (int index = 0; index < call.emits().size(); index++) {
+                FeedItem.CorrectedEmit corrected = call.emits().get(index);
+                var emit = new EffectPairing.Emit(
+                        call.request(),
+                        call.callId(),
+                        index,
+                        corrected.payload(),
+                        
+                        corrected.timestamp(),
+                        corrected.tieOrder(),
+                        0);
+                if (!recordedIds.contains(emit.getId())) {
+                    emits.add(new EmitCandidate(new EffectPairing.Kind(corrected.type(), corrected.delayMillis()), emit, false));
+                }
+            }
+        }
+    }
+
+    /** Adds the effects of earlier removals that an emit without an exact match may take. Returns whether any exist. */
+    private boolean addIrreversibleEffects() {
+        Set<EmitCandidate> exactMatches = new HashSet<>();
+        for (EffectCandidate candidate : effects) {
+            EmitCandidate partner = candidate.partner;
+            if (partner != null
+                    && partner.emit.request().id() == candidate.effect.requestId()
+                    && Arrays.equals(partner.emit.payload(), candidate.effect.payload())) {
+                exactMatches.add(partner);
+            }
+        }
+        BitSet batchIndexes = new BitSet();
+        for (EmitCandidate candidate : emits) {
+            if (!exactMatches.contains(candidate)) {
+                irreversible.findBatches(key, candidate.kind.type(), candidate.emit, batchIndexes);
+            }
+        }
+        int previousCount = effects.size();
+        irreversible.forEachEffect(batchIndexes, member -> {
+            if (member.key().equals(key) && seenEffectIds.add(member.effectId())) {
+                addEffect(member.getKind(), member.createEffect(false), null);
+            }
+        });
+        return effects.size() > previousCount;
+    }
+}

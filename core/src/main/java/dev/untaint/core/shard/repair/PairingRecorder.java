@@ -1,0 +1,139 @@
+package dev.untaint.core.shard.repair;
+
+import dev.untaint.core.store.PairingLayout;
+
+import dev.untaint.core.effect.IrreversibleIndex;
+import dev.untaint.core.effect.PairingDecision;
+import dev.untaint.core.effect.PairingPlanner;
+import dev.untaint.core.record.EffectPairing;
+import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.shard.outbox.Effects;
+import dev.untaint.core.shard.stream.SessionScope;
+import dev.untaint.core.shard.stream.ShardContext;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Appends pairings, atomically with what they do to the outbox, and starts their reconcilers. Owner thread only. */
+public final class PairingRecorder {
+    private static final long INDEX_IDLE_MILLIS = 60_000;
+
+    final PairedKeys keys;
+
+    private final RepairFollower repair;
+    private final SessionScope session;
+    private final ShardContext context;
+    
+    private @Nullable IrreversibleIndex index;
+    private long indexExpiryMillis;
+    
+
+    PairingRecorder(RepairFollower repair) {
+        this.repair = repair;
+        session = repair.session;
+        context = repair.context;
+        
+        keys = new PairedKeys(session, context);
+    }
+
+    /** A crash keeps or loses {@code record} together with the one just appended. Returns its position. */
+    public long appendAttached(StreamRecord.EffectsPaired record) {
+        long position = session.stream.appendAttached(record);
+        onAppended(record);
+        return position;
+    }
+
+    /** Runs {@code action} once the store has all records so far. */
+    void awaitStore(Runnable action) {
+        session.stream.awaitDurable(
+                session.stream.getLastPosition(),
+                () -> session.storeWriter.submit(() -> action, session.guard(Runnable::run)));
+    }
+
+    /** The store must have all records of the repairs before {@code epoch}. */
+    PairingPlanner createPlanner(int epoch) {
+        if (index == null || index.getEpoch() != epoch) {
+            index = new IrreversibleIndex(context.store, epoch);
+        }
+        indexExpiryMillis = context.getMonotonicMillis() + INDEX_IDLE_MILLIS;
+        return new PairingPlanner(context.store, context.code, index, repair.effects::mayHaveLostAttempt, context.getDueClockMillis());
+    }
+
+    
+
+    void onTick(long nowMillis) {
+        if (nowMillis >= indexExpiryMillis) {
+            index = null;
+        }
+    }
+
+    /** Returns false, and records nothing, if the shard has run out of ids. */
+    boolean recordDecisions(int epoch, List<PairingDecision> decisions) {
+        LongArrayFIFOQueue ids = new LongArrayFIFOQueue();
+        for (int count = decisions.stream().mapToInt(PairingRecorder::countIds).sum(); count > 0; count--) {
+            ids.enqueue(context.ids.createId(context.getClusterMillis(), false));
+            if (ids.lastLong() == Ids.NONE) {
+                return false;
+            }
+        }
+        List<EffectPairing> pairings = new ArrayList<>();
+        decisions.forEach(decision -> pairings.add(assignId(decision.pairing(), ids)));
+        var record = new StreamRecord.EffectsPaired(epoch, pairings);
+        long position = session.stream.append(record);
+        for (PairingDecision decision : decisions) {
+            updateOutbox(decision.pairing(), position);
+            
+        }
+        onAppended(record);
+        return true;
+    }
+
+    private static int countIds(PairingDecision decision) {
+        EffectPairing pairing = decision.pairing();
+        return pairing.status() == EffectStatus.HELD || pairing.isReconciliationDue() ? 1 : 0;
+    }
+
+    private static EffectPairing assignId(EffectPairing pairing, LongArrayFIFOQueue ids) {
+        EffectPairing.Reconciliation reconciliation = pairing.reconciliation();
+        if (reconciliation != null) {
+            return pairing.withReconciliation(
+                    new EffectPairing.Reconciliation(ids.dequeueLong(), reconciliation.previousPayload()));
+        }
+        return pairing.status() == EffectStatus.HELD
+                ? pairing.withEmit(Objects.requireNonNull(pairing.emit()).withHeldId(ids.dequeueLong()))
+                : pairing;
+    }
+
+    private void updateOutbox(EffectPairing pairing, long position) {
+if (pairing.effect() != null && pairing.status().endsPendingEffect() && repair.effects.getState(pairing.getEffectId()) != Effects.State.EXECUTED) {
+repair.effects.remove(pairing.getEffectId(), position); } }
+
+/** Turns the emit of {@code held} into a pending effect. */
+void releaseEffect(EffectPairing held) {
+StreamRecord.EffectReleased record = createRelease(held);
+long position = session.stream.append(record);
+repair.effects.add(PairingLayout.createReleasedEffect(record.pairing()), position);
+repair.host.onWorklistRecord(position);
+}
+
+private StreamRecord.EffectReleased createRelease(EffectPairing held) {
+EffectPairing.Emit emit = Objects.requireNonNull(held.emit());
+return new StreamRecord.EffectReleased(held.source().epoch(), new EffectPairing(held.key(), new EffectPairing.Source(repair.getEpoch(), context.getDueClockMillis(), true), held.kind(), emit.toHeldEffect(), emit.withHeldId(Ids.NONE), EffectStatus.UNCHANGED, false, null));
+}
+
+    private void onAppended(StreamRecord.EffectsPaired record) {
+        
+        for (EffectPairing pairing : record.pairings()) {
+            if (pairing.emit() != null || pairing.status() != EffectStatus.UNCHANGED) {
+                keys.add(pairing.key());
+            }
+            if (pairing.isReconciliationDue()) {
+                repair.host.addReconciliation(pairing);
+            }
+        }
+    }
+}

@@ -1,0 +1,151 @@
+package dev.untaint.core.shard.repair;
+
+import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.core.effect.PairingDecision;
+import dev.untaint.core.effect.PairingPlanner;
+import dev.untaint.core.message.InspectionMessage;
+import dev.untaint.core.message.InspectionMessage.HeldEffect;
+import dev.untaint.core.record.EffectPairing;
+import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.shard.stream.SessionScope;
+import dev.untaint.core.shard.stream.ShardContext;
+import dev.untaint.core.store.PairingLayout;
+import dev.untaint.core.store.Table;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Serves the admin API's requests about pairings: the preview of a plan, and the release of held effects. A shard that
+ * cannot serve one now does not respond, and the log node repeats it. Owner thread only.
+ */
+public final class PairingRequests {
+    private static final int MAX_ACTIVE_PREVIEWS = 64;
+
+    /** One step of a release ends with the effect that reaches this size. */
+    private static final long FULL_RELEASE_BYTES = 4 << 20;
+
+    /** {@code releasedIds} are those that have been released before. */
+    private record ReleaseStep(List<EffectPairing> held, LongArrayList releasedIds) {}
+
+    private final RepairFollower repair;
+    private final SessionScope session;
+    private final ShardContext context;
+    private int previewCount;
+
+    /** One release runs at a time, so that each reads what the previous one wrote. */
+    private boolean releasing;
+
+    PairingRequests(RepairFollower repair) {
+        this.repair = repair;
+        session = repair.session;
+        context = repair.context;
+    }
+
+    public void onPreview(int senderNodeId, InspectionMessage.PreviewPairings request) {
+        if (!NodeIds.isLogNode(senderNodeId) || !isSettled() || previewCount >= MAX_ACTIVE_PREVIEWS) {
+            return;
+        }
+        previewCount++;
+        int epoch = repair.getEpoch() + 1;
+        repair.pairings.awaitStore(() -> {
+            PairingPlanner planner = repair.pairings.createPlanner(epoch);
+            session.submit(
+                    () -> previewCalls(planner, request.calls()),
+                    pairings -> {
+                        previewCount--;
+                        send(senderNodeId, new InspectionMessage.PairingsPreviewed(request.inspectionId(), pairings));
+                    },
+                    error -> {
+                        previewCount--;
+                        session.onStoreError(error);
+                    });
+        });
+    }
+
+    public void onRelease(int senderNodeId, InspectionMessage.ReleaseEffects request) {
+        if (NodeIds.isLogNode(senderNodeId) && isSettled() && !releasing) {
+            releasing = true;
+            runReleaseStep(senderNodeId, request, repair.getEpoch());
+        }
+    }
+
+    private boolean isSettled() {
+        return session.isServing(context.getMonotonicMillis()) && session.isRepairFinished();
+    }
+
+    private static List<EffectPairing> previewCalls(PairingPlanner planner, List<FeedItem.CallEmits> calls) {
+        Map<String, List<FeedItem.EffectItem>> callsByKey = new LinkedHashMap<>();
+        calls.forEach(call ->
+                callsByKey.computeIfAbsent(call.key(), _ -> new ArrayList<>()).add(call));
+        return callsByKey.entrySet().stream()
+                .flatMap(entry -> planner.planKey(entry.getKey(), entry.getValue()).stream())
+                .map(PairingDecision::pairing)
+                .filter(EffectPairing::isListed)
+                .toList();
+    }
+
+    /** The last step finds nothing held, so the response names only what is durable. */
+    private void runReleaseStep(int senderNodeId, InspectionMessage.ReleaseEffects request, int epoch) {
+        session.stream.awaitDurable(
+                session.stream.getLastPosition(),
+                () -> session.storeWriter.submit(() -> readHeldEffects(request.effects()), session.guard(step -> {
+                    releasing = epoch == repair.getEpoch() && canRelease(request.effects());
+                    if (releasing && step.held.isEmpty()) {
+                        releasing = false;
+                        send(
+                                senderNodeId,
+                                new InspectionMessage.EffectsReleased(
+                                        request.inspectionId(), step.releasedIds.toLongArray()));
+                    } else if (releasing) {
+                        step.held.forEach(repair.pairings::releaseEffect);
+                        runReleaseStep(senderNodeId, request, epoch);
+                    }
+                })));
+    }
+
+    private boolean canRelease(List<HeldEffect> effects) {
+        return session.isDispatching(context.getMonotonicMillis())
+                && !repair.isHoldingCommands()
+                && effects.stream()
+                        .allMatch(effect -> context.ownsKey(effect.key()) && !repair.host.isKeyDraining(effect.key()));
+    }
+
+    /** Runs on a background thread. */
+    private ReleaseStep readHeldEffects(List<HeldEffect> effects) {
+        var step = new ReleaseStep(new ArrayList<>(), new LongArrayList());
+        Map<String, LongSet> idsByKey = new LinkedHashMap<>();
+        for (HeldEffect effect : effects) {
+            if (PairingLayout.readEffectPairing(context.store, effect.key(), effect.effectId()) != null) {
+                step.releasedIds.add(effect.effectId());
+            } else {
+                idsByKey.computeIfAbsent(effect.key(), _ -> new LongLinkedOpenHashSet())
+                        .add(effect.effectId());
+            }
+        }
+        long byteCount = 0;
+        for (Map.Entry<String, LongSet> entry : idsByKey.entrySet()) {
+            for (EffectPairing pairing : PairingLayout.readPairings(context.store, Table.PAIRED_EMIT, entry.getKey())) {
+                if (byteCount >= FULL_RELEASE_BYTES) {
+                    return step;
+                } else if (pairing.status() == EffectStatus.HELD
+                        && entry.getValue().contains(pairing.getEffectId())) {
+                    step.held.add(pairing);
+                    byteCount += pairing.estimateBytes();
+                }
+            }
+        }
+        return step;
+    }
+
+    
+
+    private void send(int nodeId, InspectionMessage message) {
+        context.environment.network().send(nodeId, message);
+    }
+}
