@@ -314,5 +314,17 @@ public sealed interface StreamRecord {
         }
     }
 
-    record FieldChange(String field, Value before, Value after) {}
+    /** Pairings that the repair of {@code epoch} has made, or that a keyed command's new run has made after it. */
+@Tag(60)
+record EffectsPaired(int epoch, List<EffectPairing> pairings) implements RepairRecord {}
+
+/** An emit that the repair of {@code epoch} has held enters the outbox, as the effect of {@code pairing}. */
+@Tag(61)
+record EffectReleased(int epoch, EffectPairing pairing) implements RepairRecord {}
+
+/** Changes the store of a new shard like an {@link EffectResolved} of its source, and is in no report. */
+@Tag(62)
+record EffectStatusCopied(int epoch, long effectId, EffectStatus status) implements StreamRecord {}
+
+record FieldChange(String field, Value before, Value after) {}
 }

@@ -1,5 +1,9 @@
 package dev.untaint.core.repair;
 
+import dev.untaint.core.record.EffectPairing;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.RequestInfo;
+
 import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.Op;
@@ -59,10 +63,50 @@ public sealed interface FeedItem {
     @Tag(2)
     record Withdrawal(String key, String field) implements FeedItem {}
 
+    /** Concerns the effects of one key. */
+    sealed interface EffectItem extends FeedItem {
+        String key();
+    }
+
+    /**
+     * The emits of a call that the repair removes, restores or runs again. It replaces an earlier item of that call.
+     *
+     * @param callId identifies the call within its request, across repairs. That of a call with an original is its
+     *     path.
+     * @param originals the emits of the call's live execution, even if an earlier repair has removed or changed them
+     * @param emits those of the corrected history, in program order
+     * @param isRemoved the corrected history has no step of the request
+     */
+    @Tag(10)
+    record CallEmits(
+            String key, RequestInfo request, String callId, List<Op.Emit> originals, List<CorrectedEmit> emits, boolean isRemoved)
+            implements EffectItem {}
+
+    /** The repair no longer changes the call of an earlier {@link CallEmits}. */
+    @Tag(11)
+    record CallEmitsWithdrawal(String key, long requestId, String callId) implements EffectItem {}
+
+    /**
+     * An emit of the corrected history.
+     *
+     * @param timestamp that of its step. The emit is due {@code delayMillis} later.
+     * @param tieOrder orders the steps of a key that have one timestamp, as an unsigned byte string
+     */
+    record CorrectedEmit(String type, byte[] payload, long delayMillis, long timestamp, byte[] tieOrder) {}
+
     /** An effect that a member emitted on this shard, whatever became of it. A feed has it once. */
     @Tag(3)
-    record MemberEffect(long effectId, long requestId, String type, byte[] payload) implements FeedItem {
-        public StreamRecord.EffectResolved resolve(int epoch, EffectStatus status) {
+    record MemberEffect(long effectId, long requestId, String type, byte[] payload, String key, long delayMillis) implements EffectItem {
+/** Creates an effect whose key and delay are not known. */
+public MemberEffect(long effectId, long requestId, String type, byte[] payload) { this(effectId, requestId, type, payload, "", 0); }
+
+public MemberEffect(String key, long requestId, Op.Emit emit) { this(emit.effectId(), requestId, emit.type(), emit.payload(), key, emit.delayMillis()); }
+
+public EffectPairing.Kind getKind() { return new EffectPairing.Kind(type, delayMillis); }
+
+public EffectPairing.Effect createEffect(boolean isAbandoned) { return new EffectPairing.Effect(effectId, requestId, payload, isAbandoned); }
+
+public StreamRecord.EffectResolved resolve(int epoch, EffectStatus status) {
             return new StreamRecord.EffectResolved(epoch, effectId, requestId, type, payload, status);
         }
     }

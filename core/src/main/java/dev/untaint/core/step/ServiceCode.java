@@ -1,5 +1,7 @@
 package dev.untaint.core.step;
 
+import java.util.Set;
+
 import dev.untaint.core.record.Value;
 import java.util.List;
 import java.util.SortedMap;
@@ -74,6 +76,17 @@ public interface ServiceCode extends Operations {
     void executeEffect(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion);
 
     boolean hasCompensator(String type);
+
+/** Returns the effect types that have a reconciler. Also called from background threads. */
+default Set<String> getReconciledTypes() { return Set.of(); }
+
+default boolean hasReconciler(String type) { return getReconciledTypes().contains(type); }
+
+/** The payloads of an attempted effect's emits before and after a repair. Null stands for no emit. */
+record PayloadChange(long effectId, String type, byte @Nullable [] before, byte @Nullable [] after) {}
+
+/** Like {@link #createExecution}, for the one step of a reconciler that the service has. It must not read. */
+default Execution createReconciliation(Invocation invocation, PayloadChange change) { throw new UnsupportedOperationException("effect type " + change.type + " has no reconciler"); }
 
     /** Like {@link #executeEffect}, for the compensator. */
     void compensateEffect(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion);

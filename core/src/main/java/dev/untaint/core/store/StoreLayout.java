@@ -1,11 +1,12 @@
 package dev.untaint.core.store;
 
+import dev.untaint.core.record.EffectPairing;
+
 import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.record.ChildSummary;
-import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.InterruptedRequest;
 import dev.untaint.core.record.Op;
@@ -13,9 +14,7 @@ import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +28,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StoreLayout {
     /** Changes whenever the layout does. */
-    public static final int FORMAT_VERSION = 3;
+    public static final int FORMAT_VERSION = 4;
+
+/** A store of this version lacks only the entries of {@link PairingLayout}, which only repairs create. */
+public static final int UNPAIRED_FORMAT_VERSION = 3;
 
     public static final Codec<Long> NUMBER_CODEC = Codecs.get(Long.class);
 
@@ -63,8 +65,7 @@ public final class StoreLayout {
                     StreamRecord.QueryDiscarded _,
                     StreamRecord.CommandTimedOut _,
                     StreamRecord.Withheld _,
-                    StreamRecord.Resubmitted _,
-                    StreamRecord.IrreversibleEffects _ -> {}
+                    StreamRecord.Resubmitted _ -> {}
             case StreamRecord.SendCompleted completed -> sink.accept(createDeletion(Table.SEND, completed.childId()));
             case StreamRecord.ChildFinished finished ->
                 sink.accept(createMarker(finished.childId(), finished.dueMillis(), finished.outcome()));
@@ -96,15 +97,11 @@ public final class StoreLayout {
             case StreamRecord.EffectAttempted attempted ->
                 sink.accept(new Mutation(Table.ATTEMPT.createKey(attempted.effectId()), new byte[0]));
             case StreamRecord.EffectExecuted executed -> removeEffect(executed.effectId(), sink);
-            case StreamRecord.EffectResolved resolved -> {
-                // Any other status follows an EffectExecuted record, which has removed the entries.
-                if (resolved.status() == EffectStatus.CANCELLED || resolved.status() == EffectStatus.UNKNOWN) {
-                    removeEffect(resolved.effectId(), sink);
-                }
-                if (resolved.status().isReversed()) {
-                    sink.accept(createDeletion(Table.UNREVERSED_EFFECT, resolved.effectId()));
-                }
-            }
+            case StreamRecord.EffectResolved resolved -> PairingLayout.addStatus(resolved.epoch(), resolved.effectId(), resolved.status(), sink);
+case StreamRecord.EffectStatusCopied copied -> PairingLayout.addStatus(copied.epoch(), copied.effectId(), copied.status(), sink);
+case StreamRecord.IrreversibleEffects batch -> sink.accept(PairingLayout.createBatchEntry(batch));
+case StreamRecord.EffectsPaired paired -> paired.pairings().forEach(pairing -> PairingLayout.addPairing(pairing, sink));
+case StreamRecord.EffectReleased released -> PairingLayout.addRelease(released, sink);
             case StreamRecord.Activation activation -> {
                 sink.accept(createNumber(Table.REPAIR, REPAIR_EPOCH, activation.epoch()));
                 sink.accept(createNumber(Table.REPAIR, REPAIR_CHANGED_FIELDS, 0));
@@ -143,7 +140,8 @@ public final class StoreLayout {
         if (entryKey[0] == Table.FIELD.getTag()) {
             return new ByteReader(entryKey, 1, entryKey.length - 1).readString();
         }
-        if (JournalLayout.isJournalEntry(entryKey)) {
+        if (PairingLayout.isKeyedEntry(entryKey)) { return EffectPairing.CODEC.decode(value).key(); }
+if (JournalLayout.isJournalEntry(entryKey)) {
             return new ByteReader(value).readString();
         }
         return entryKey[0] == Table.EFFECT.getTag()
@@ -182,15 +180,7 @@ public final class StoreLayout {
         }
     }
 
-    /** Returns a record that changes a store like {@code resolved}, and is in no report. */
-    public static StreamRecord createEffectRemoval(StreamRecord.EffectResolved resolved) {
-        if (!resolved.status().isReversed()) {
-            return new StreamRecord.EffectExecuted(resolved.effectId());
-        }
-        List<byte[]> keys = new ArrayList<>();
-        forEachMutation(0, resolved, mutation -> keys.add(mutation.key()));
-        return new StreamRecord.EntriesDeleted(keys, 0);
-    }
+    
 
     private static void deleteEntries(StreamRecord.EntriesDeleted deleted, Consumer<Mutation> sink) {
         for (byte[] key : deleted.keys()) {
@@ -208,7 +198,7 @@ public final class StoreLayout {
                 Table.MARKER.createKey(childId), StoredMarker.CODEC.encode(new StoredMarker(dueMillis, outcome)));
     }
 
-    private static void removeEffect(long effectId, Consumer<Mutation> sink) {
+    static void removeEffect(long effectId, Consumer<Mutation> sink) {
         sink.accept(createDeletion(Table.EFFECT, effectId));
         sink.accept(createDeletion(Table.ATTEMPT, effectId));
     }

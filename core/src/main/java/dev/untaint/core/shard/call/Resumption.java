@@ -37,7 +37,7 @@ public final class Resumption {
     private static final Logger LOG = LoggerFactory.getLogger(Resumption.class);
 
     /** Takes the place of a handler that cannot go on. */
-    private record StoppedExecution(Outcome outcome, String reason) implements Execution {
+    record StoppedExecution(Outcome outcome, String reason) implements Execution {
         @Override
         public void resume(StepContext step) {
             step.end(new StepResult.Fail(outcome, reason));
