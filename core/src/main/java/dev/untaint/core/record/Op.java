@@ -49,10 +49,14 @@ public sealed interface Op {
      * An operation that the service defines.
      *
      * @param usesStoredOrder it has read sets and maps in their stored order; earlier releases used the hash order
+     * @param schema the hashed member names of the field's type, or none if {@code after} is not canonical JSON
      */
     @Tag(5)
-    record Apply(String field, Value before, String operation, Value argument, Value after, boolean usesStoredOrder)
-            implements Write {
+    record Apply(String field, Value before, String operation, Value argument, Value after, boolean usesStoredOrder, List<Long> schema) implements Write {
+public Apply(String field, Value before, String operation, Value argument, Value after, boolean usesStoredOrder) {
+this(field, before, operation, argument, after, usesStoredOrder, List.of());
+}
+
         public Apply(String field, Value before, String operation, Value argument, Value after) {
             this(field, before, operation, argument, after, false);
         }

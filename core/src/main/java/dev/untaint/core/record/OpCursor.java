@@ -1,5 +1,8 @@
 package dev.untaint.core.record;
 
+import java.util.stream.IntStream;
+import java.nio.LongBuffer;
+import java.nio.ByteBuffer;
 import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.codec.Codec;
@@ -14,7 +17,7 @@ import java.util.List;
  * <pre>
  * header byte: | after type, or implicit (2) | before type, or result (2) | same field as before (1) | kind (3) |
  * then the field, unless it is the previous operation's, and the other components in declaration order.
- * The type byte of an apply's argument also has STORED_ORDER.
+ * The type byte of an apply's argument also has STORED_ORDER and HAS_SCHEMA. The schema follows that byte.
  * A derived read is a get with DERIVED in its header, and its updates as a byte string.
  * Child ids and effect ids are differences from the request id.
  * </pre>
@@ -48,6 +51,7 @@ public final class OpCursor {
     private static final int AFTER_SHIFT = 6;
     private static final int TYPE_MASK = 3;
     private static final int STORED_ORDER = 4;
+private static final int HAS_SCHEMA = 8;
     private static final int DERIVED = 1 << AFTER_SHIFT;
     private static final Codec<List<Op.DiscardedUpdate>> UPDATES_CODEC =
             Codecs.createListCodec(Codecs.get(Op.DiscardedUpdate.class));
@@ -69,6 +73,8 @@ public final class OpCursor {
     private long number;
     private long createdId;
     private boolean usesStoredOrder;
+private final ByteSlice schema = new ByteSlice();
+private boolean hasSchema;
 
     OpCursor(ByteReader reader) {
         this.reader = reader;
@@ -140,7 +146,12 @@ public final class OpCursor {
             case Op.Apply apply -> {
                 ValueView.writeContent(writer, apply.before());
                 writer.writeString(apply.operation());
-                writer.writeByte(ValueView.getType(apply.argument()) | (apply.usesStoredOrder() ? STORED_ORDER : 0));
+                writer.writeByte(ValueView.getType(apply.argument()) | (apply.usesStoredOrder() ? STORED_ORDER : 0) | (apply.schema().isEmpty() ? 0 : HAS_SCHEMA));
+if (!apply.schema().isEmpty()) {
+ByteBuffer entries = ByteBuffer.allocate(Long.BYTES * apply.schema().size());
+apply.schema().forEach(entries::putLong);
+writer.writeBytes(entries.array());
+}
                 ValueView.writeContent(writer, apply.argument());
                 ValueView.writeContent(writer, apply.after());
             }
@@ -271,7 +282,7 @@ public final class OpCursor {
                         name.toString(),
                         argument.decode(),
                         after.decode(),
-                        usesStoredOrder);
+                        usesStoredOrder, decodeSchema());
             case SEND ->
                 new Op.Send(
                         createdId, name.toString(), key.toString(), handler.toString(), payload.toByteArray(), number);
@@ -318,7 +329,11 @@ public final class OpCursor {
                 name.read(reader);
                 int argumentType = reader.readByte();
                 usesStoredOrder = (argumentType & STORED_ORDER) != 0;
-                argument.read(reader, argumentType & ~STORED_ORDER);
+                hasSchema = (argumentType & HAS_SCHEMA) != 0;
+if (hasSchema) {
+schema.read(reader);
+}
+argument.read(reader, argumentType & ~(STORED_ORDER | HAS_SCHEMA));
                 after.read(reader, header >>> AFTER_SHIFT);
             }
             case SEND, EMIT -> {
@@ -333,4 +348,12 @@ public final class OpCursor {
             }
         }
     }
+
+private List<Long> decodeSchema() {
+if (!hasSchema) {
+return List.of();
+}
+LongBuffer entries = ByteBuffer.wrap(schema.toByteArray()).asLongBuffer();
+return IntStream.range(0, entries.limit()).mapToObj(entries::get).toList();
+}
 }

@@ -1,5 +1,6 @@
 package dev.untaint.core.step;
 
+import dev.untaint.core.record.JsonMarker;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.untaint.core.record.Op;
@@ -175,6 +176,7 @@ public final class DefaultMembers {
     }
 
     private static Value mapValue(Value value, UnaryOperator<byte[]> mapper) {
-        return value instanceof Value.Bytes(byte[] json) ? new Value.Bytes(mapper.apply(json)) : value;
+        // An added member does not reorder a set of canonical JSON.
+return value instanceof Value.Bytes(byte[] json) ? new Value.Bytes(JsonMarker.isMarked(json) ? removeFrom(json) : mapper.apply(json)) : value;
     }
 }

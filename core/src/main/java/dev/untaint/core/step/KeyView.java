@@ -1,5 +1,8 @@
 package dev.untaint.core.step;
 
+import java.util.List;
+import dev.untaint.core.record.Op;
+import org.jspecify.annotations.Nullable;
 import dev.untaint.core.record.Value;
 import java.util.NavigableMap;
 
@@ -15,4 +18,9 @@ public interface KeyView {
 
     /** Returns the number of fields. If that exceeds {@code limit}, it may return a lower one that does too. */
     int countFields(long limit);
+
+/** If the step repeats a recorded one, returns its write of {@code field} after {@code previousOps}. */
+default Op.@Nullable Write findRecordedWrite(String field, List<Op> previousOps) {
+return null;
+}
 }

@@ -1,5 +1,7 @@
 package dev.untaint.core.step;
 
+import dev.untaint.core.record.Op;
+import org.jspecify.annotations.Nullable;
 import dev.untaint.core.record.Value;
 import java.util.List;
 import java.util.NavigableMap;
@@ -48,4 +50,9 @@ public interface StepContext {
 
     /** Ends the step. It does nothing if the execution has been aborted. */
     void end(StepResult result);
+
+/** Returns the recorded write that the next write of {@code field} repeats, or null in a new step. */
+default Op.@Nullable Write findRecordedWrite(String field) {
+return null;
+}
 }

@@ -8,7 +8,7 @@ import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** The typed view of a key's present fields. */
-record FieldSnapshot(SortedMap<String, Value> values) implements FieldValues {
+record FieldSnapshot(SortedMap<String, Value> values, ObservedFields observedFields) implements FieldValues {
     @Override
     public List<String> names() {
         return List.copyOf(values.keySet());
@@ -16,6 +16,6 @@ record FieldSnapshot(SortedMap<String, Value> values) implements FieldValues {
 
     @Override
     public <T> @Nullable T get(Field<T> field) {
-        return ValueCodec.decode(field.type(), values.getOrDefault(field.name(), Value.ABSENT), field.name());
+        return observedFields.decodeField(field, values.getOrDefault(field.name(), Value.ABSENT));
     }
 }

@@ -43,8 +43,7 @@ final class HandlerContext implements CommandContext {
     private final HandlerThread thread;
     private final ContextTickets tickets;
     private final CallMemory.Account memory;
-    /** What the call has read of each JSON field, or has written over that. A blind write has no entry. */
-    private final Map<String, Value> observedValues = new HashMap<>();
+    private final ObservedFields observedFields = new ObservedFields();
 
     private @Nullable RandomGenerator random;
 
@@ -95,17 +94,13 @@ final class HandlerContext implements CommandContext {
         // The read is recorded first, so a call that fails on its size has observed the value.
         Value value = evaluateOp(step -> step.get(field.name()));
         reserveMemory(value, 0);
-        if (field.type().encoding() == ValueType.Encoding.JSON) {
-            observedValues.put(field.name(), value);
-        }
-        return ValueCodec.decode(field.type(), value, field.name());
+        return observedFields.decodeField(field, value);
     }
 
     @Override
     public FieldValues getAll() {
-        FieldSnapshot snapshot = new FieldSnapshot(evaluateOp(StepContext::getAll));
+        FieldSnapshot snapshot = new FieldSnapshot(evaluateOp(StepContext::getAll), observedFields);
         snapshot.values().forEach((name, value) -> reserveMemory(value, FIELD_OVERHEAD_BYTES + name.length()));
-        observedValues.putAll(snapshot.values());
         return snapshot;
     }
 
@@ -116,18 +111,13 @@ final class HandlerContext implements CommandContext {
 
     @Override
     public <T> void set(Field<T> field, T value) {
-        runOp(step -> {
-            Value encoded = ValueCodec.encodeVerified(field.type(), value);
-            Value merged = observedValues.computeIfPresent(
-                    field.name(), (_, observed) -> ValueCodec.copyUnknownMembers(field.type(), observed, encoded));
-            step.put(field.name(), merged == null ? encoded : merged);
-        });
+        runOp(step -> step.put(field.name(), observedFields.encodeField(field, value, step.findRecordedWrite(field.name()))));
     }
 
     @Override
     public void delete(Field<?> field) {
         runOp(step -> step.put(field.name(), Value.ABSENT));
-        observedValues.remove(field.name());
+        observedFields.forgetField(field);
     }
 
     @Override
@@ -138,7 +128,7 @@ final class HandlerContext implements CommandContext {
     @Override
     public <T, A> void apply(Field<T> field, Operation<T, A> operation, A argument) {
         runOp(step -> step.apply(
-                field.name(), operation.name(), ValueCodec.encodeVerified(operation.argumentType(), argument)));
+                field.name(), operation.name(), ObservedFields.encodeArgument(operation.argumentType(), argument, step.findRecordedWrite(field.name()))));
     }
 
     @Override

@@ -25,9 +25,9 @@ import tools.jackson.databind.jsontype.TypeSerializer;
  * order of any other hash table differs between JVMs. Immutable.
  */
 final class SortingSerializer extends ValueSerializer<Object> {
-    private record Entry(@Nullable BigDecimal number, String json) {}
+    record Entry(@Nullable BigDecimal number, String json) {}
 
-    private static final Comparator<Entry> ORDER = Comparator.comparing(
+    static final Comparator<Entry> ORDER = Comparator.comparing(
                     Entry::number, Comparator.nullsLast(Comparator.naturalOrder()))
             .thenComparing(Entry::json);
 

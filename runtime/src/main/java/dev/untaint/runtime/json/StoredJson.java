@@ -149,7 +149,7 @@ public final class StoredJson {
                         .equals(EXACT_TREE_READER.readTree(JsonCodec.decodeText(otherJson)));
     }
 
-    private static HandlerFailedException createFailure(Class<?> type, String reason) {
+    static HandlerFailedException createFailure(Class<?> type, String reason) {
         return new HandlerFailedException("the value would not read back as " + type.getSimpleName() + ": " + reason);
     }
 

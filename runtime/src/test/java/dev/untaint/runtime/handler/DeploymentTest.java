@@ -87,8 +87,9 @@ class DeploymentTest {
     private static final CommandRef<Void, Object> RUN = CommandRef.of("shop", "run", Void.class, Object.class);
     private static final QueryRef<Void, Seller> GET_SELLER = QueryRef.of("sellers", "get", Seller.class);
     private static final Field<Seller> SELLER = Field.json("seller", Seller.class);
-    private static final Value LATER_SELLER = createJson("{'tier':'BASIC','rate':1,'iban':'NO93'}");
-    private static final Value RAISED_SELLER = createJson("{'tier':'BASIC','rate':2,'iban':'NO93'}");
+    private static final Value LATER_SELLER = createJson("{'iban':'NO93','rate':1,'tier':'BASIC'} ");
+private static final Value LEGACY_SELLER = createJson("{'tier':'BASIC','rate':1,'iban':'NO93'}");
+    private static final Value RAISED_SELLER = createJson("{'iban':'NO93','rate':2,'tier':'BASIC'} ");
     private static final String GOLD_SELLER = "{\"tier\":\"GOLD\",\"rate\":1}";
 
     private final NodeEventLoop loop = new NodeEventLoop("test");
@@ -123,11 +124,11 @@ class DeploymentTest {
         runStep(createExecution(false, (context, _) -> {
             Seller seller = context.get(SELLER);
             context.delete(SELLER);
-            context.set(SELLER, seller);
+            context.set(SELLER, raiseRate(seller));
             return null;
         }));
 
-        assertThat(fields).containsEntry("seller", createJson("{'tier':'BASIC','rate':1}"));
+        assertThat(fields).containsEntry("seller", createJson("{'rate':2,'tier':'BASIC'} "));
     }
 
     @Test
@@ -136,8 +137,9 @@ class DeploymentTest {
                 .operation(new Operation<>("raise", SELLER.type(), ValueType.INT64, (seller, _) -> raiseRate(seller))));
 
         assertThat(host.applyOperation("raise", LATER_SELLER, new Value.Int(0))).isEqualTo(RAISED_SELLER);
-        assertThat(host.reapplyOperation("raise", LATER_SELLER, new Value.Int(0), true))
-                .isEqualTo(RAISED_SELLER);
+        assertThat(host.reapplyWithSchema("raise", LATER_SELLER, new Value.Int(0), host.getSchema("raise"))).isEqualTo(RAISED_SELLER);
+assertThat(host.reapplyOperation("raise", LEGACY_SELLER, new Value.Int(0), true)).isEqualTo(createJson("{'tier':'BASIC','rate':2,'iban':'NO93'}"));
+assertThatThrownBy(() -> host.applyOperation("raise", LEGACY_SELLER, new Value.Int(0))).hasMessageContaining("would drop the members [iban]");
     }
 
     @Test
@@ -211,7 +213,7 @@ class DeploymentTest {
                 host.createExecution(new Invocation(child, "", "key", "run", new byte[0], Digests.deriveSeed(2, ""))));
 
         assertThat(((StepResult.Return) result).output()).asString(UTF_8).isEqualTo("16");
-        assertThat(fields).containsEntry("seller", createJson("{'tier':'BASIC','rate':1}"));
+        assertThat(fields).containsEntry("seller", LATER_SELLER);
     }
 
     @Test
@@ -320,9 +322,10 @@ class DeploymentTest {
         Value argument = new Value.Int(0);
 
         assertThat(host.applyOperation("first", sizes, argument))
-                .isEqualTo(createJson("{'values':[2]}"))
+                .isEqualTo(createJson("{'values':[2]} "))
                 .isEqualTo(EarlierMapping.runWith(() -> host.applyOperation("first", sizes, argument)))
-                .isEqualTo(host.reapplyOperation("first", sizes, argument, true));
+                .isEqualTo(host.reapplyWithSchema("first", sizes, argument, host.getSchema("first")));
+assertThat(host.reapplyOperation("first", sizes, argument, true)).isEqualTo(createJson("{'values':[2]}"));
         var earlierCall = new FeedItem.OperationCall("first", argument, false, List.of());
         assertThat(CleanValues.evaluateAll(host, List.of(new Evaluation(sizes, List.of(earlierCall), 0)))
                         .getFirst()

@@ -1,5 +1,6 @@
 package dev.untaint.runtime.handler;
 
+import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -134,9 +135,9 @@ class ValueCodecTest {
             assertThat(ValueCodec.decode(
                             ValueType.STRING, ValueCodec.encodeVerified(ValueType.json(Tables.class), tables), "f"))
                     .isEqualTo("""
-                            {"tags":["a","b,\\"","c"],"items":[{"sizes":[-1,9,10]},{"sizes":[]}],\
-                            "byName":{"x":"x","y":"y","z":"z"},"byText":{"x":"x","y":"y"},\
-                            "typed":["set",["x","y"]]}""");
+                            {"byName":{"x":"x","y":"y","z":"z"},"byText":{"x":"x","y":"y"},\
+                            "items":[{"sizes":[-1,9,10]},{"sizes":[]}],"tags":["a","b,\\"","c"],\
+                            "typed":["set",["x","y"]]}\s""");
         }
     }
 
@@ -191,25 +192,25 @@ class ValueCodecTest {
     }
 
     @Test
-    void refusesAValueWithStateThatItsJsonLacks() {
+    void storesAllStateOrRefusesTheValue() {
         Wallet wallet = new Wallet();
         wallet.cents = 500;
 
-        assertRefused(Wallet.class, wallet, "Wallet.cents");
+        assertFieldsReadBack(Wallet.class, wallet);
         assertRefused(Wallet.class, new SharedWallet(), "SharedWallet");
-        assertRefused(Bank.class, new Bank(List.of(wallet), Map.of(), new byte[0], ""), "Bank.wallets");
-        assertRefused(Bank.class, new Bank(List.of(), Map.of("a", wallet), new byte[0], ""), "Bank.byOwner");
-        assertRefused(Sale.class, new Sale(Timestamp.from(Instant.ofEpochSecond(1, 1_000))), "Sale.paidAt");
+        assertFieldsReadBack(Bank.class, new Bank(List.of(wallet), Map.of(), new byte[0], ""));
+        assertFieldsReadBack(Bank.class, new Bank(List.of(), Map.of("a", wallet), new byte[0], ""));
+        assertRefused(Sale.class, new Sale(Timestamp.from(Instant.ofEpochSecond(1, 1_000))), "Timestamp");
     }
 
     @Test
-    void refusesAContainerWithoutAGetterWhoseDefaultHasAnotherClass() {
-        assertRefused(Cart.class, new Cart().fill(List.of("boots"), Map.of()), "Cart.items");
-        assertRefused(Cart.class, new Cart().fill(List.of(), Map.of("boots", 2)), "Cart.counts");
+    void storesAContainerWithoutAGetterWhoseDefaultHasAnotherClass() {
+        assertFieldsReadBack(Cart.class, new Cart().fill(List.of("boots"), Map.of()));
+        assertFieldsReadBack(Cart.class, new Cart().fill(List.of(), Map.of("boots", 2)));
     }
 
     @TestFactory
-    Stream<DynamicTest> refusesAChangeOfAFieldWithoutAGetter() {
+    Stream<DynamicTest> storesAChangeOfAFieldWithoutAGetter() {
         Map<String, Consumer<Profile>> changes = new LinkedHashMap<>();
         changes.put("cents", profile -> profile.cents.set(500));
         changes.put("isLocked", profile -> profile.isLocked.set(true));
@@ -228,7 +229,7 @@ class ValueCodecTest {
         return DynamicTest.stream(changes.keySet().stream(), name -> name, name -> {
             Profile profile = new Profile();
             changes.get(name).accept(profile);
-            assertRefused(Profile.class, profile, "Profile." + name);
+            assertFieldsReadBack(Profile.class, profile);
         });
     }
 
@@ -258,7 +259,7 @@ class ValueCodecTest {
 
         assertThat(copy.details).isEqualTo(Map.of("decimal", 19.9, "float", 0.1, "long", 5));
         assertThat(copy.override.parent).isSameAs(copy);
-        assertThat(copy.language).isEqualTo("en");
+        assertThat(copy.getLanguage()).isEqualTo("en");
     }
 
     @Test
@@ -291,11 +292,11 @@ class ValueCodecTest {
     }
 
     @Test
-    void refusesANullWithoutAGetterBesideAComputedGetter() {
+    void storesANullWithoutAGetterBesideAComputedGetter() {
         Subscription subscription = new Subscription();
         subscription.coupon = null;
 
-        assertRefused(Subscription.class, subscription, "Subscription.coupon");
+        assertFieldsReadBack(Subscription.class, subscription);
     }
 
     @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -468,6 +469,7 @@ class ValueCodecTest {
     void readsSetsAndMapsInTheSameOrderInEveryJvm() {
         List<Article> articles = IntStream.range(10, 30)
                 .mapToObj(index -> new Article("sku-" + index, Size.values()[index % 3]))
+.sorted(Comparator.comparing(article -> article.size.name()))
                 .toList();
 
         Order order = readBack(
@@ -501,6 +503,10 @@ class ValueCodecTest {
                 .isInstanceOf(UntaintException.class)
                 .hasMessageContaining(expectedMessage);
     }
+
+private static <T> void assertFieldsReadBack(Class<T> type, T value) {
+assertThat(readBack(ValueType.json(type), value)).usingRecursiveComparison().withComparatorForType(StringBuilder::compareTo, StringBuilder.class).withComparatorForType(Double::compare, Double.class).isEqualTo(value);
+}
 
     private static <T> void assertReadsBack(Class<T> type, T value) {
         assertThat(readBack(ValueType.json(type), value)).isEqualTo(value);

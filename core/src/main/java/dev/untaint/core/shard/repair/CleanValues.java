@@ -140,8 +140,12 @@ public final class CleanValues {
                     compensation, "needs operation " + call.operation() + ", which the service lacks", true);
         }
         try {
-            result = code.reapplyOperation(call.operation(), value, call.argument(), call.usesStoredOrder());
+            if (call.schema().isEmpty()) {
+result = code.reapplyOperation(call.operation(), value, call.argument(), call.usesStoredOrder());
             result = code.omitAddedMembers(call.operation(), value, result, call.resultShapes());
+} else {
+result = code.reapplyWithSchema(call.operation(), value, call.argument(), call.schema());
+}
         } catch (LaterVersionException error) {
             throw new EvaluationException(
                     compensation,

@@ -1,5 +1,6 @@
 package dev.untaint.core.trace.field;
 
+import dev.untaint.core.record.JsonMarker;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.Evaluation;
@@ -56,7 +57,8 @@ final class DerivedReadCheck {
     /** Requires that {@link #compareResults} has returned {@link Result#UNKNOWN}. */
     PendingEvaluation createRequest(int shardId, Op.DerivedRead read, Value base) {
         List<FeedItem.OperationCall> calls = new ArrayList<>();
-        long byteCount = 0;
+        boolean isCanonical = read.updates().stream().anyMatch(update -> update.readValue() instanceof Value.Bytes(byte[] json) && JsonMarker.isMarked(json));
+long byteCount = 0;
         for (int index = appliedCount;
                 index < read.updates().size() && byteCount < PendingEvaluation.MAX_OPERATION_BYTES;
                 index++) {
@@ -72,7 +74,7 @@ final class DerivedReadCheck {
                                     true,
                                     readValue == null
                                             ? List.of()
-                                            : FeedItem.OperationCall.listResultShapes(readValue)));
+                                            : FeedItem.OperationCall.listResultShapes(readValue), isCanonical ? FeedItem.OperationCall.UNRECORDED_SCHEMA : List.of()));
             byteCount += EventBlock.getCallBytes(calls.getLast());
         }
         request = new PendingEvaluation(shardId, new Evaluation(appliedCount == 0 ? base : value, calls, 0));

@@ -1,5 +1,6 @@
 package dev.untaint.core.trace.fold;
 
+import java.util.List;
 import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.codec.Codec;
@@ -328,10 +329,7 @@ public final class EventBlock {
                                 apply.operation(),
                                 apply.argument(),
                                 apply.usesStoredOrder(),
-                                // An earlier release may have stored a hash order, which no search finds.
-                                apply.usesStoredOrder()
-                                        ? FeedItem.OperationCall.listResultShapes(apply.after())
-                                        : ObjectShapes.listShapes(apply.after())));
+                                listLegacyShapes(apply), apply.schema()));
             case Op.Send _, Op.Emit _ -> throw new IllegalArgumentException("op " + op + " has no field");
         }
     }
@@ -476,10 +474,18 @@ public final class EventBlock {
 
     public static int getCallBytes(FeedItem.OperationCall call) {
         return getValueBytes(call.argument())
-                + SHAPE_BYTES * call.resultShapes().size();
+                + SHAPE_BYTES * (call.resultShapes().size() + call.schema().size());
     }
 
     public static int getValueBytes(Value value) {
         return PAYLOAD_OVERHEAD_BYTES + (value instanceof Value.Bytes(byte[] bytes) ? bytes.length : 0);
     }
+
+private static List<Long> listLegacyShapes(Op.Apply apply) {
+if (!apply.schema().isEmpty()) {
+return List.of();
+}
+// An earlier release may have stored a hash order, which no search finds.
+return apply.usesStoredOrder() ? FeedItem.OperationCall.listResultShapes(apply.after()) : ObjectShapes.listShapes(apply.after());
+}
 }
