@@ -40,3 +40,5 @@ Records of scalars have lost the `PlainJson` fast path, and are now read back.
    except in a repeated step. The output of `EmbeddedShard.call` is unchanged too.
 4. No test resumes a request of `4a12fc92` with a JSON field in a cluster, or repairs a field with operations in both formats. The simulator has no JSON fields.
 5. The schema has names only. It misses a changed member type, and subtypes or classes under one member name share their entries.
+
+This commit compiles only after `git apply journal/canonical-json.patch` and the formatter. Then delete that file and this paragraph.
