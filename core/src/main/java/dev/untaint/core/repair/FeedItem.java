@@ -115,11 +115,19 @@ public StreamRecord.EffectResolved resolve(int epoch, EffectStatus status) {
      * A service-defined operation, or an add that follows one.
      *
      * @param usesStoredOrder that of its record
-     * @param resultShapes what {@link #listResultShapes} returns for its recorded result
+     * @param resultShapes what {@link #listResultShapes} returns for its recorded result, if it has no schema
+     * @param schema that of its record
      */
-    record OperationCall(String operation, Value argument, boolean usesStoredOrder, List<Long> resultShapes) {
+    record OperationCall(String operation, Value argument, boolean usesStoredOrder, List<Long> resultShapes, List<Long> schema) {
+/** The schema of a failed step's operation, whose canonical result is only compared. */
+public static final List<Long> UNRECORDED_SCHEMA = List.of(-1L);
+
         /** No service can give an operation this name. */
         private static final String ADD = "";
+
+public OperationCall(String operation, Value argument, boolean usesStoredOrder, List<Long> resultShapes) {
+this(operation, argument, usesStoredOrder, resultShapes, List.of());
+}
 
         public OperationCall(String operation, Value argument) {
             this(operation, argument, true, List.of());
@@ -146,43 +154,6 @@ public StreamRecord.EffectResolved resolve(int epoch, EffectStatus status) {
             return argument instanceof Value.Int(long delta) ? current.add(delta) : null;
         }
     }
-
-    /** Concerns the effects of one key. */
-    sealed interface EffectItem extends FeedItem {
-        String key();
-    }
-
-    /**
-     * The emits of a call that the repair removes, restores or runs again. It replaces an earlier item of that call.
-     *
-     * @param callId identifies the call within its request, across repairs. That of a call with an original is its
-     * path.
-     * @param originals the emits of the call's live execution, even if an earlier repair has removed or changed them
-     * @param emits those of the corrected history, in program order
-     * @param isRemoved the corrected history has no step of the request
-     */
-    @Tag(10)
-    record CallEmits(
-            String key,
-            RequestInfo request,
-            String callId,
-            List<Op.Emit> originals,
-            List<CorrectedEmit> emits,
-            boolean isRemoved)
-            implements EffectItem {}
-
-    /** The repair no longer changes the call of an earlier {@link CallEmits}. */
-    @Tag(11)
-    record CallEmitsWithdrawal(String key, long requestId, String callId) implements EffectItem {}
-
-    /**
-     * An emit of the corrected history.
-     *
-     * @param dueMillis the time of its step plus its delay
-     * @param timestamp that of its step
-     * @param tieOrder orders the steps of a key that have one timestamp, as an unsigned byte string
-     */
-    record CorrectedEmit(String type, byte[] payload, long delayMillis, long dueMillis, long timestamp, byte[] tieOrder) {}
 
     /** Changes the child requests that the shard holds after the commit. */
     sealed interface DeliveryChange extends FeedItem {}

@@ -107,7 +107,7 @@ public final class RecordedStep implements KeyView {
         return ops.size() == actualOps.size() ? -1 : commonCount;
     }
 
-    /** Returns {@code operations}, with the recorded results of those that had an earlier release's order of sets. */
+    /** Returns {@code operations}, with the recorded results of those that had an earlier release's JSON mapping. */
     public Operations withEarlierResults(Operations operations) {
         Iterator<Op.Apply> recordedOps = ops.stream()
                 .filter(Op.Apply.class::isInstance)
@@ -119,11 +119,16 @@ public final class RecordedStep implements KeyView {
                 return operations.hasOperation(name);
             }
 
+@Override
+public List<Long> getSchema(String name) {
+return operations.getSchema(name);
+}
+
             // If the step diverges, findMismatch compares the other components.
             @Override
             public Value applyOperation(String name, Value current, Value argument) {
                 Op.Apply recorded = recordedOps.hasNext() ? recordedOps.next() : null;
-                return recorded == null || recorded.usesStoredOrder()
+                return recorded == null || (recorded.usesStoredOrder() && recorded.schema().isEmpty() == getSchema(name).isEmpty())
                         ? operations.applyOperation(name, current, argument)
                         : recorded.after();
             }
@@ -165,4 +170,9 @@ public final class RecordedStep implements KeyView {
     public boolean isWithheld(Op.Emit emit) {
         return withheldIds.contains(emit.effectId());
     }
+
+@Override
+public Op.@Nullable Write findRecordedWrite(String field, List<Op> previousOps) {
+return previousOps.size() < ops.size() && ops.get(previousOps.size()) instanceof Op.Write write ? write : null;
+}
 }

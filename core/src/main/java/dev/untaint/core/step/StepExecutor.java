@@ -176,6 +176,11 @@ public final class StepExecutor implements StepContext {
         });
     }
 
+@Override
+public synchronized Op.@Nullable Write findRecordedWrite(String field) {
+return key.findRecordedWrite(field, ops);
+}
+
     @Override
     public void put(String field, Value value) {
         runCommandOp(() -> addWrite(new Op.Put(field, readValue(field), value), 0));
@@ -201,8 +206,8 @@ public final class StepExecutor implements StepContext {
             limits.checkValue(argument);
             Value before = readValue(field);
             Op.Apply op = new Op.Apply(
-                    field, before, operation, argument, applyOperation(field, operation, before, argument), true);
-            return addWrite(op, Limits.countUtf8Bytes(operation) + Limits.getValueBytes(argument));
+                    field, before, operation, argument, applyOperation(field, operation, before, argument), true, parameters.operations().getSchema(operation));
+return addWrite(op, Long.BYTES * op.schema().size() + Limits.countUtf8Bytes(operation) + Limits.getValueBytes(argument));
         });
     }
 

@@ -4,6 +4,7 @@ import java.util.stream.Collectors;
 import dev.untaint.core.step.ServiceCode.PayloadChange;
 import java.util.Set;
 
+import dev.untaint.runtime.json.StoredSchema;
 import dev.untaint.api.EffectDefinition;
 import dev.untaint.api.HandlerDefinition;
 import dev.untaint.api.HandlerOption;
@@ -77,6 +78,7 @@ private final Set<String> reconciledTypes;
         this.service = service;
         this.loop = loop;
         this.scheduler = scheduler;
+service.operations().keySet().forEach(this::getSchema); // Refuses an unstorable type at the start.
         this.effects = new EffectRunner(service, loop, scheduler, EffectRunner.ATTEMPT_TIMEOUT_MILLIS);
 reconciledTypes = service.effects().values().stream().filter(definition -> definition.reconciler() != null).map(definition -> definition.type().name()).collect(Collectors.toUnmodifiableSet());
         service.handlers().forEach((name, definition) -> {
@@ -155,19 +157,30 @@ reconciledTypes = service.effects().values().stream().filter(definition -> defin
 
     @Override
     public Value applyOperation(String name, Value current, Value argument) {
-        return evaluate(Objects.requireNonNull(service.operations().get(name)), current, argument, true, true);
+        return createRun(name, current, argument).evaluateLive();
     }
 
     @Override
     public Value reapplyOperation(String name, Value current, Value argument, boolean usesStoredOrder) {
-        Operation<?, ?> operation = Objects.requireNonNull(service.operations().get(name));
+return repeatOperation(() -> createRun(name, current, argument).repeatLegacy(usesStoredOrder));
+}
+
+@Override
+public Value reapplyWithSchema(String name, Value current, Value argument, List<Long> recordedSchema) {
+return repeatOperation(() -> createRun(name, current, argument).repeatCanonical(recordedSchema));
+}
+
+@Override
+public List<Long> getSchema(String name) {
+ValueType<?> type = Objects.requireNonNull(service.operations().get(name)).valueType();
+return type.encoding() == ValueType.Encoding.JSON ? StoredSchema.listEntries(type.javaType()) : List.of();
+}
+
+private static Value repeatOperation(Supplier<Value> evaluation) {
         return ScopedValue.where(ValueCodec.ON_LATER_VERSION, reason -> {
                     throw new LaterVersionException(reason);
                 })
-                .call(() -> {
-                    ValueCodec.refuseUnknownMembers(operation.argumentType(), argument);
-                    return evaluate(operation, current, argument, usesStoredOrder, false);
-                });
+                .call(evaluation::get);
     }
 
     @Override
@@ -192,7 +205,7 @@ reconciledTypes = service.effects().values().stream().filter(definition -> defin
         List<String> brokenRules = new ArrayList<>();
         service.rules().forEach((name, rule) -> {
             try {
-                if (!rule.holds(key, new FieldSnapshot(fields))) {
+                if (!rule.holds(key, new FieldSnapshot(fields, new ObservedFields()))) {
                     brokenRules.add(name);
                 }
             } catch (RuntimeException | Error error) {
@@ -232,17 +245,7 @@ public boolean hasEffectType(String type) {
         effects.compensate(effectId, type, payload, onCompletion);
     }
 
-    private static <T, A> Value evaluate(
-            Operation<T, A> operation, Value current, Value argument, boolean usesStoredOrder, boolean verifiesResult) {
-        T before = EarlierMapping.runForOperation(
-                usesStoredOrder, () -> ValueCodec.decode(operation.valueType(), current, operation.name()));
-        A decoded = EarlierMapping.runForOperation(
-                usesStoredOrder, () -> ValueCodec.decode(operation.argumentType(), argument, operation.name()));
-        T after = operation.body().apply(before, Objects.requireNonNull(decoded));
-        ValueType<T> type = operation.valueType();
-        return ValueCodec.copyUnknownMembers(
-                type,
-                current,
-                verifiesResult ? ValueCodec.encodeVerified(type, after) : ValueCodec.encode(type, after));
-    }
+private OperationRun<?, ?> createRun(String name, Value current, Value argument) {
+return new OperationRun<>(Objects.requireNonNull(service.operations().get(name)), current, argument);
+}
 }
