@@ -42,6 +42,7 @@ public final class Service {
     private final Map<String, Operation<?, ?>> operations;
     private final Map<String, EffectDefinition<?>> effects;
     private final Map<String, KeyRule> rules;
+private final Map<String, Field<?>> pinnedFields;
     private final @Nullable Authenticator authenticator;
 
     private Service(Builder builder) {
@@ -51,6 +52,7 @@ public final class Service {
         operations = copyInOrder(builder.operations);
         effects = copyInOrder(builder.effects);
         rules = copyInOrder(builder.rules);
+pinnedFields = copyInOrder(builder.pinnedFields);
         authenticator = builder.authenticator;
     }
 
@@ -92,7 +94,10 @@ public final class Service {
         return rules;
     }
 
-    /** Returns the authenticator, or null if only gateways may call the service. */
+    /** Returns the names of the fields that the service {@link Builder#pin pins}. */
+public Set<String> pinnedFields() { return pinnedFields.keySet(); }
+
+/** Returns the authenticator, or null if only gateways may call the service. */
     public @Nullable Authenticator authenticator() {
         return authenticator;
     }
@@ -123,6 +128,7 @@ public final class Service {
         private final Map<String, Operation<?, ?>> operations = new LinkedHashMap<>();
         private final Map<String, EffectDefinition<?>> effects = new LinkedHashMap<>();
         private final Map<String, KeyRule> rules = new LinkedHashMap<>();
+private final Map<String, Field<?>> pinnedFields = new LinkedHashMap<>();
         private final Class<?> definingClass;
         private @Nullable Authenticator authenticator;
         private @Nullable String version;
@@ -218,6 +224,12 @@ public final class Service {
             authenticator = clientAuthenticator;
             return this;
         }
+
+/**
+* Pins {@code field} on every key: no repair removes, adds or moves a write to it. Pin what the outside world
+* has copied, such as an order counter. A pin is permanent once it is deployed.
+*/
+public Builder pin(Field<?> field) { return register("pinned field", pinnedFields, field.name(), field); }
 
         /** Returns the service. */
         public Service build() {

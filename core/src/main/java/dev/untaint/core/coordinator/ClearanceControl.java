@@ -104,7 +104,7 @@ final class ClearanceControl {
 
     private RunControl createJointRun(Clearance current, long nowMillis) {
         RunSetup setup = containmentRuns.getLast().getSetup().withRepairId(Clearance.RUN_REPAIR_ID);
-        var run = new RunControl(current.id(), setup, groups, false, nowMillis);
+        var run = new RunControl(current.id(), setup, groups, false, nowMillis, term::getClusterMillis);
         run.setRefreshMillis(Long.MAX_VALUE);
         return run;
     }

@@ -109,7 +109,7 @@ final class ProgressMonitor {
                     : switch (run.getPhase()) {
                         case TRACE, TRACE_AND_STAGE -> Phase.TRACING;
                         case STAGE -> Phase.STAGING;
-                        case FENCE, PREPARE -> Phase.FENCING;
+                        case DRAIN, FENCE, PREPARE -> Phase.FENCING;
                     };
             TraceCounts counts = phase == Phase.PLANNED ? status.counts() : run.getCounts();
             status = new RepairStatus(repair, phase, List.of(), counts, counts.dirtyFields(), 0);

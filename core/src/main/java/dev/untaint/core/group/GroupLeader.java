@@ -160,7 +160,7 @@ final class GroupLeader {
             case StreamMessage.CheckReceipt _ -> {}
             case StreamMessage.Fetch fetch -> session.getStream().onFetch(fetch);
             case StreamMessage.Evaluated response ->
-                term.tracerDrivers.forEach(driver -> driver.evaluations.onResponse(shardId, response));
+                term.tracerDrivers.forEach(driver -> driver.onEvaluated(shardId, response));
             case StreamMessage.Lookup lookup -> session.getStream().onLookup(lookup);
             case StreamMessage.RunMessage forRun -> {
                 TraceRun run = participant.findRun(forRun.runId());

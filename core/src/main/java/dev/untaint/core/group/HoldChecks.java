@@ -125,8 +125,8 @@ final class HoldChecks {
         if (current.phase() == Clearance.Phase.ANSWER && !current.equals(completed)) {
             ContainmentTraces traces = ContainmentTraces.select(policy, runs);
             if (traces.hasAllRuns()
-                    && traces.runs().stream().allMatch(run -> run.getDriver().canLookUpMembers())
-                    && (jointRun == null || jointRun.getDriver().canLookUpMembers())) {
+                    && traces.runs().stream().allMatch(run -> run.canLookUpMembers())
+                    && (jointRun == null || jointRun.canLookUpMembers())) {
                 selectedChecks.forEach((shardId, check) -> sendVerdict(shardId, check, traces.runs()));
                 checks.keySet().removeAll(selectedChecks.keySet());
                 completed = current;
@@ -139,13 +139,13 @@ final class HoldChecks {
         for (TraceRun run : containmentRuns) {
             ContainmentScope scope = Objects.requireNonNull(run.findScope());
             Arrays.stream(check.requestIds())
-                    .filter(id -> run.getDriver().isMember(id) || scope.mayHaveLostTaint(id))
+                    .filter(id -> run.isMember(id) || scope.mayHaveLostTaint(id))
                     .forEach(taintedIds::add);
             Arrays.stream(check.ownRequestIds()).filter(scope::mayMiss).forEach(taintedIds::add);
         }
         TraceRun run = jointRun;
         long[] dependentIds = Arrays.stream(check.requestIds())
-                .filter(id -> run != null && run.getDriver().isMember(id) && !taintedIds.contains(id))
+                .filter(id -> run != null && run.isMember(id) && !taintedIds.contains(id))
                 .toArray();
         if (dependentIds.length > 0) {
             dependentsReportEndMillis = term.node.getMonotonicMillis() + REPORT_LIFETIME_MILLIS;

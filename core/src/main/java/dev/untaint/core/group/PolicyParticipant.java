@@ -73,7 +73,7 @@ final class PolicyParticipant {
             if (held != null && status.version() == policy.version() && !session.isDown()) {
                 effectCount += held.effectCount();
                 childCount += held.childCount();
-            } else if (session.getStream().getState().endPosition() > 0 && !session.isDormant()) {
+            } else if (session.getStream().getState().endPosition() > 0) {
                 uncounted.add(session.describe());
             }
         }

@@ -1,4 +1,5 @@
 package dev.untaint.core.group;
+import dev.untaint.core.message.StreamMessage;
 
 import dev.untaint.core.repair.WorkShare;
 import java.util.Collection;
@@ -27,4 +28,6 @@ interface RunDriver {
 
     /** Returns the memory to the budget. The caller drops this driver. */
     void releaseMemory();
+
+default void onEvaluated(int shardId, StreamMessage.Evaluated response) {}
 }

@@ -1,4 +1,5 @@
 package dev.untaint.core.group;
+import dev.untaint.core.repair.MemberBatch;
 
 import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.cluster.Leases;

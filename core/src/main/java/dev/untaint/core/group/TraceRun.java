@@ -69,7 +69,6 @@ abstract class TraceRun {
         this.setup = setup;
         this.directive = directive;
         firstRunId = directive.id();
-        directiveMillis = term.node.getMonotonicMillis();
     }
 
     abstract RunDriver getDriver();

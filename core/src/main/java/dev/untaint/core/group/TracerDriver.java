@@ -1,4 +1,5 @@
 package dev.untaint.core.group;
+import dev.untaint.core.message.StreamMessage;
 
 import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.repair.Closure;
@@ -136,8 +137,7 @@ final class TracerDriver implements RunDriver {
 
     @Override
     public long getCallCount() {
-        // On a slow disk, one call can take longer than a repair may be without progress.
-        return callCount + (tracer == null ? 0 : tracer.getProgress());
+        return callCount;
     }
 
     @Override
@@ -155,7 +155,10 @@ final class TracerDriver implements RunDriver {
         feedsPaused = paused;
     }
 
-    /** It is true between calls, and so at least once in each round. */
+    @Override
+public void onEvaluated(int shardId, StreamMessage.Evaluated response) { evaluations.onResponse(shardId, response); }
+
+/** It is true between calls, and so at least once in each round. */
     boolean canLookUpMembers() {
         return !running && tracer != null;
     }

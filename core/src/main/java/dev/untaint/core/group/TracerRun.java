@@ -1,4 +1,6 @@
 package dev.untaint.core.group;
+import dev.untaint.core.repair.MemberBatch;
+import org.jspecify.annotations.Nullable;
 
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;

@@ -91,6 +91,7 @@ action.accept(new StreamRecord.EffectResolved(epoch, effect.id(), effect.request
         writer.writeString(effect.type());
         writer.writeBytes(effect.payload());
         writer.writeString(effect.key());
+writer.writeUnsigned(effect.delayMillis());
         previousRequestId = effect.requestId();
     }
 

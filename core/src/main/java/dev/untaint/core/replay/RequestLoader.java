@@ -58,11 +58,10 @@ final class RequestLoader {
         marks = !context.job.setup().kind().hasTarget();
         // A child that an earlier replay does not send may be sent again, so the search must not skip it.
         markedContext = new TraceContext(
-                new TraceJob(job.selector(), job.epoch(), List.of(), 0, 0, Long.MAX_VALUE, false, job.scope()),
+                new TraceJob(job.selector(), job.epoch(), List.of(), 0, 0, Long.MAX_VALUE, false, job.scope(), false),
                 context.history,
                 context.topology);
-        markedSearch = new MarkedSearch(markedContext);
-        retention = new RetentionCheck(job);
+        retention = new RetentionCheck(job); markedSearch = new MarkedSearch(markedContext, retention);
         records = new RecordReader(context);
     }
 
@@ -134,7 +133,7 @@ final class RequestLoader {
         Partition partition = partitions.getByKey(shard.service(), key);
         boolean isKnown = view.isStep() && requests.isKnown(view.getRequestId());
         if (marks && view.isStep()) {
-            markedSearch.checkStep(view, offset);
+            markedSearch.checkStep(shard.id(), view, offset);
         }
         if (isKnown || partition.scope.store.findKey(shard.service(), key) != null) {
             partition.tailOffsets.add(offset);

@@ -1,4 +1,7 @@
 package dev.untaint.core.shard;
+import dev.untaint.core.replay.executor.ReplayExecutor;
+import dev.untaint.core.shard.call.OutgoingCalls;
+import dev.untaint.core.shard.repair.TaskRunner;
 
 import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.message.CallMessage;
@@ -40,6 +43,7 @@ final class Session extends SessionScope {
     final CallComponents calls;
     final Ingress ingress;
     final Inspector inspector;
+final TaskRunner tasks;
     private long notBeforeMillis;
     private long lastServingMillis;
     private long deadlineCheckMillis;
@@ -64,6 +68,8 @@ final class Session extends SessionScope {
         calls = new CallComponents(this, context, cache, outbox, effects, repair);
         ingress = new Ingress(this, context);
         inspector = new Inspector(this, context);
+var executor = new ReplayExecutor(context.code, context.options.limits(), target -> OutgoingCalls.findOwner(context, target.service(), target.key(), target.handler(), target.input()));
+tasks = new TaskRunner(this, context, executor::execute);
     }
 
     /** {@code idFloorMillis} is the latest time that an id of another process may have. */

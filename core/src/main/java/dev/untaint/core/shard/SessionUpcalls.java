@@ -130,4 +130,10 @@ public void onActivation() {
     public long getRecoveredPageCount() {
         return session.recovery.getPageCount();
     }
+
+@Override
+public void onReplayDirective(StreamMessage.ReplayDirective directive) { session.calls.replayGate.onDirective(directive); }
+
+@Override
+public StreamMessage.ReplayStatus createReplayStatus() { return session.calls.replayGate.createStatus(); }
 }

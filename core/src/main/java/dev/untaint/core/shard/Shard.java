@@ -386,7 +386,8 @@ public final class Shard {
         session.calls.stop.leaveCalls();
         session.close(reason);
         session.calls.queryBuffer.flush();
-        session.stream.release();
+        session.clock.releaseReservation();
+session.stream.release();
         enterPhase(Phase.RELEASING, RELEASE_TIMEOUT_MILLIS);
     }
 
@@ -456,7 +457,10 @@ public final class Shard {
             case StreamMessage.Evaluate request -> session.inspector.onEvaluate(request);
             case StreamMessage.Fetched fetched -> session.recovery.onFetched(fetched);
             case StreamMessage.FeedChunk chunk when phase != Phase.RELEASING -> session.repair.onChunk(chunk);
-            case StreamMessage.RecentMembers members -> session.repair.lookups.onRecentMembers(members);
+            case StreamMessage.RevisionChunk chunk when phase != Phase.RELEASING -> session.repair.revisions.onChunk(chunk);
+case StreamMessage.OutputResult result when phase != Phase.RELEASING -> session.repair.lookups.outputs.onResult(result);
+case StreamMessage.TaskRequest request -> session.tasks.onMessage(senderNodeId, request);
+case StreamMessage.RecentMembers members -> session.repair.lookups.onRecentMembers(members);
             case StreamMessage.LookupResult result
             when phase != Phase.RELEASING -> session.repair.lookups.onResult(result);
             default -> {

@@ -77,6 +77,9 @@ public interface ServiceCode extends Operations {
 
     boolean hasCompensator(String type);
 
+/** Returns the names of the fields that the service pins. */
+default List<String> getPinnedFields() { return List.of(); }
+
 /** Returns the effect types that have a reconciler. Also called from background threads. */
 default Set<String> getReconciledTypes() { return Set.of(); }
 

@@ -65,7 +65,8 @@ public static final int UNPAIRED_FORMAT_VERSION = 3;
                     StreamRecord.QueryDiscarded _,
                     StreamRecord.CommandTimedOut _,
                     StreamRecord.Withheld _,
-                    StreamRecord.Resubmitted _ -> {}
+                    StreamRecord.Revised _, StreamRecord.Resubmitted _ -> {}
+case StreamRecord.SendAdded added -> sink.accept(new Mutation(Table.SEND.createKey(added.send().childId()), StoredSend.CODEC.encode(StoredSend.create(added))));
             case StreamRecord.SendCompleted completed -> sink.accept(createDeletion(Table.SEND, completed.childId()));
             case StreamRecord.ChildFinished finished ->
                 sink.accept(createMarker(finished.childId(), finished.dueMillis(), finished.outcome()));

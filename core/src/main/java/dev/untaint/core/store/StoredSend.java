@@ -1,4 +1,5 @@
 package dev.untaint.core.store;
+import dev.untaint.core.record.StreamRecord;
 
 import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.codec.ByteWriter;
@@ -45,7 +46,9 @@ public record StoredSend(
         this(sender, epoch, send, null);
     }
 
-    public RequestInfo getChild() {
+    public static StoredSend create(StreamRecord.SendAdded added) { return new StoredSend(added.sender(), added.epoch(), added.send(), added.keyedRun()); }
+
+public RequestInfo getChild() {
         return sender.createChild(send.childId());
     }
 }

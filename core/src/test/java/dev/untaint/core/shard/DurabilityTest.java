@@ -253,7 +253,7 @@ class DurabilityTest extends ShardFixture {
                 false,
                 NO_INPUT,
                 100,
-                0));
+                0, false));
     }
 
     private void assertCallerConfirm(long callId, boolean durable) {

@@ -43,7 +43,7 @@ class FailedStepTest extends ShardFixture {
             return new StepResult.Fail(Outcome.UNAVAILABLE, "suspended");
         });
         var invoke = new CallMessage.Invoke(
-                1, createRemoteRequest(false), 0, "0", "k", "query-price", true, true, NO_INPUT, 1, 0);
+                1, createRemoteRequest(false), 0, "0", "k", "query-price", true, true, NO_INPUT, 1, 0, false);
         group.stalled = true;
         receiveFromRemote(new CallMessage.ResumableInvoke(invoke, 0, 1, null));
         assertThat(takeMessages(CallMessage.Deferred.class)).isEmpty();

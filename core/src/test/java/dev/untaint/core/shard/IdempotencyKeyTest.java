@@ -120,7 +120,7 @@ class IdempotencyKeyTest extends ShardFixture {
     @Test
     void lateAttemptDoesNotRunAfterItsCallHasFailedForLackOfTheHandler() {
         var invoke = new CallMessage.Invoke(
-                1, createRemoteRequest(false), 0, "0", "k", "bonus", false, true, NO_INPUT, 1, 0);
+                1, createRemoteRequest(false), 0, "0", "k", "bonus", false, true, NO_INPUT, 1, 0, false);
         receiveFromRemote(new CallMessage.ResumableInvoke(invoke, 0, 1, null));
         service.define("bonus", createAdd(1, DONE));
         receiveFromRemote(new CallMessage.ResumableInvoke(invoke, 0, 1, null));

@@ -181,7 +181,7 @@ abstract class ShardFixture {
 
     void invoke(RequestInfo request, int epoch, String key, String handler) {
         receiveFromRemote(new CallMessage.Invoke(
-                1, request, epoch, "0", key, handler, handler.startsWith("query"), true, NO_INPUT, 100, 0));
+                1, request, epoch, "0", key, handler, handler.startsWith("query"), true, NO_INPUT, 100, 0, false));
     }
 
     void reply(CallMessage.Invoke invoke, Outcome outcome, int epoch, boolean confirmed) {

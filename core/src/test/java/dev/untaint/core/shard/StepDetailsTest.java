@@ -63,7 +63,7 @@ class StepDetailsTest extends ShardFixture {
         long timestamp = Timestamps.createFirst(process.getWallMillis() + 3_600_000);
         for (long sent : new long[] {timestamp, Long.MAX_VALUE}) {
             receiveFromRemote(new CallMessage.Invoke(
-                    1, createRemoteRequest(false), 0, "0", "k", "increment", false, true, NO_INPUT, 1, sent));
+                    1, createRemoteRequest(false), 0, "0", "k", "increment", false, true, NO_INPUT, 1, sent, false));
         }
         crashAndRestart();
         submit("k", "increment");

@@ -20,13 +20,13 @@ import tools.jackson.core.JacksonException;
 
 /** Calls that leave together when a step ends. A sequential call is a group of one. Confined to its handler. */
 final class CallGroup implements ParallelCalls {
-    private final HandlerThread thread;
+    private final CallSteps thread;
     private final CallMemory.Account memory;
     private final boolean resumable;
     private List<CallTarget> targets = new ArrayList<>(1);
     private List<PendingCall<?>> pendingCalls = new ArrayList<>(1);
 
-    CallGroup(HandlerThread thread, CallMemory.Account memory, boolean resumable) {
+    CallGroup(CallSteps thread, CallMemory.Account memory, boolean resumable) {
         this.resumable = resumable;
         this.memory = memory;
         this.thread = thread;

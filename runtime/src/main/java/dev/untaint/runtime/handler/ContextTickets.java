@@ -85,7 +85,7 @@ public final class ContextTickets {
     }
 
     /** A child request repeats {@code call} until its server answers, as long as that has run no command for it. */
-    <T> T exchange(HandlerThread thread, Invocation invocation, HttpCall<T> call) {
+    <T> T exchange(CallSteps thread, Invocation invocation, HttpCall<T> call) {
         RequestInfo request = invocation.request();
         boolean child = request.parentId() != Ids.NONE;
         for (long retryMillis = MIN_RETRY_MILLIS; ; retryMillis = Math.min(retryMillis * 9 / 8, MAX_RETRY_MILLIS)) {
@@ -104,7 +104,7 @@ public final class ContextTickets {
     /**
      * Starts the exchange again after a handover has deferred it, and if a client repeats its command after an outage.
      */
-    private <T> T exchangeOnce(HandlerThread thread, Invocation invocation, HttpCall<T> call) {
+    private <T> T exchangeOnce(CallSteps thread, Invocation invocation, HttpCall<T> call) {
         while (true) {
             try {
                 return runExchange(thread, invocation, call);
@@ -122,14 +122,14 @@ public final class ContextTickets {
      * The wait records that the exchange has ended. Its event is recorded only if the handler catches the exception, so
      * the next attempt of any other handler gets {@link StepResult.Await#LOST} here.
      */
-    private static void throwUnlessRepeated(HandlerThread thread, String message) {
+    private static void throwUnlessRepeated(CallSteps thread, String message) {
         StepResult wait = new StepResult.Await(next -> next.accept(CallOutput.createFailure(Outcome.UNAVAILABLE, "")));
         if (thread.suspend(wait).getCallOutputs().getFirst().outcome() == Outcome.UNAVAILABLE) {
             throw new UntaintException(ErrorCode.UNAVAILABLE, message);
         }
     }
 
-    private <T> T runExchange(HandlerThread thread, Invocation invocation, HttpCall<T> call) {
+    private <T> T runExchange(CallSteps thread, Invocation invocation, HttpCall<T> call) {
         TraceId traceId = invocation.request().traceId();
         UUID ticket = UUID.randomUUID();
         Map<String, String> headers = new TreeMap<>(Map.of(HEADER, nodeId + "." + ticket));

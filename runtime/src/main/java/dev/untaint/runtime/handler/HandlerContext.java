@@ -40,7 +40,7 @@ final class HandlerContext implements CommandContext {
 
     private final Service service;
     private final Invocation invocation;
-    private final HandlerThread thread;
+    private final CallSteps thread;
     private final ContextTickets tickets;
     private final CallMemory.Account memory;
     private final ObservedFields observedFields = new ObservedFields();
@@ -50,7 +50,7 @@ final class HandlerContext implements CommandContext {
     HandlerContext(
             Service service,
             Invocation invocation,
-            HandlerThread thread,
+            CallSteps thread,
             ContextTickets tickets,
             CallMemory.Account memory) {
         this.memory = memory;

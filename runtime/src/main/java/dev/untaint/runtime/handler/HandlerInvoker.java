@@ -1,4 +1,5 @@
 package dev.untaint.runtime.handler;
+import java.util.function.BiConsumer;
 
 import dev.untaint.api.CommandContext;
 import dev.untaint.api.ErrorCode;
@@ -30,7 +31,9 @@ final class HandlerInvoker {
         }
     }
 
-    private final FailureLog failures = new FailureLog();
+    private final BiConsumer<String, Throwable> onException;
+
+HandlerInvoker(BiConsumer<String, Throwable> onException) { this.onException = onException; }
 
     static boolean hasClient(RequestInfo request) {
         return request.parentId() == Ids.NONE && request.rerun() == null;
@@ -67,7 +70,7 @@ final class HandlerInvoker {
                             invocation.handler(),
                             definition.ref().service(),
                             e.getClass().getName());
-            failures.record(description, e);
+            onException.accept(description, e);
             return createFailure(ErrorCode.HANDLER_FAILED, description);
         }
     }

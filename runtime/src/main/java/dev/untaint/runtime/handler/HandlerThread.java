@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Otherwise the thread posts the end to the loop. {@link #resume} and {@link #abort} belong to the loop, the
  * rest to the handler.
  */
-final class HandlerThread implements Execution {
+final class HandlerThread implements Execution, CallSteps {
     /** Later steps end in a task of their own, so a handler that loops over calls cannot keep the loop from its I/O. */
     private static final int MAX_INLINE_STEP_COUNT = 16;
 
@@ -123,29 +123,24 @@ final class HandlerThread implements Execution {
         }
     }
 
-    void markUnresumable() {
+    @Override public void markUnresumable() {
         resumable = false;
     }
 
-    void setInExchange(boolean inExchange) {
+    @Override public void setInExchange(boolean inExchange) {
         this.inExchange = inExchange;
     }
 
-    /** Returns the running step, or throws if the caller is not the handler or the call is over. */
-    StepContext getStep() {
+    @Override public StepContext getStep() {
         StepContext current = step;
-        if (Thread.currentThread() != thread) {
-            throw new IllegalStateException(
-                    "a context was used outside its call: only its handler's thread may use it");
-        }
+        CallSteps.checkThread(thread);
         if (aborted || current == null) {
             throw ABORTED;
         }
         return current;
     }
 
-    /** Ends the running step with {@code requestedResult}, and returns the next step. */
-    StepContext suspend(StepResult requestedResult) {
+    @Override public StepContext suspend(StepResult requestedResult) {
         getStep();
         StepResult result = applyDeferral(requestedResult);
         endStep(result);

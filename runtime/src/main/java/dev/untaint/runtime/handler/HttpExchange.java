@@ -110,7 +110,7 @@ final class HttpExchange<T> {
     }
 
     /** Runs on the handler's thread. Each wait starts only once all that the handler has seen is durable. */
-    T run(HandlerThread thread) {
+    T run(CallSteps thread) {
         ExchangeEvent event = waitForEvent(thread, true, () -> {
             sent = true;
             deadlineMillis = clock.getMonotonicMillis() + TIMEOUT_MILLIS;
@@ -143,7 +143,7 @@ final class HttpExchange<T> {
     }
 
     /** {@code action} runs on the event loop, unless the event is already recorded. */
-    private ExchangeEvent waitForEvent(HandlerThread thread, boolean first, Runnable action) {
+    private ExchangeEvent waitForEvent(CallSteps thread, boolean first, Runnable action) {
         StepResult wait = new StepResult.Await(
                 next -> {
                     action.run();
@@ -164,7 +164,7 @@ final class HttpExchange<T> {
     }
 
     @SuppressWarnings({"unchecked", "NullAway"}) // The result is null only if the HTTP call has returned null.
-    private T restoreResult(HandlerThread thread, ExchangeEvent event) {
+    private T restoreResult(CallSteps thread, ExchangeEvent event) {
         String reason;
         try {
             switch (event) {

@@ -1,4 +1,6 @@
 package dev.untaint.runtime.handler;
+import dev.untaint.core.step.HandlerBatch;
+import dev.untaint.core.step.StepDriver;
 
 import java.util.stream.Collectors;
 import dev.untaint.core.step.ServiceCode.PayloadChange;
@@ -45,7 +47,11 @@ public final class ServiceHost implements ServiceCode {
     private final EffectRunner effects;
 private final Set<String> reconciledTypes;
     private final SecureRandom seeds = new SecureRandom();
-    private final HandlerInvoker invoker = new HandlerInvoker();
+    private final HandlerInvoker invoker = new HandlerInvoker(new FailureLog()::record);
+
+/** It logs no exception, since most come from predictions that are then discarded. */
+private final HandlerInvoker replayInvoker = new HandlerInvoker((_, _) -> {});
+
     private final CallMemory callMemory;
     private final Map<String, HandlerInfo> handlerInfos = new HashMap<>();
     private final Map<String, HandlerMetrics> handlerMetrics = new HashMap<>();
@@ -151,7 +157,21 @@ reconciledTypes = service.effects().values().stream().filter(definition -> defin
     }
 
     @Override
-    public boolean hasOperation(String name) {
+public void runHandler(Invocation invocation, StepDriver driver) {
+HandlerDefinition<?, ?> definition = Objects.requireNonNull(service.handlers().get(invocation.handler()));
+try (CallMemory.Account memory = callMemory.openChildAccount(invocation.handler(), invocation.callPath())) {
+ReplayedSteps steps = new ReplayedSteps(driver);
+steps.endStep(replayInvoker.invoke(definition, invocation, memory, new HandlerContext(service, invocation, steps, tickets, memory)));
+}
+}
+
+@Override
+public void runBatch(HandlerBatch batch, Runnable onCompletion) { ReplayThreads.SHARED.submit(batch, () -> loop.execute(onCompletion)); }
+
+@Override
+public List<String> getPinnedFields() { return List.copyOf(service.pinnedFields()); }
+
+@Override public boolean hasOperation(String name) {
         return service.operations().containsKey(name);
     }
 
@@ -227,7 +247,7 @@ private static Value repeatOperation(Supplier<Value> evaluation) {
 public Execution createReconciliation(Invocation invocation, PayloadChange change) {
 HandlerDefinition<?, ?> definition = ReconcilerStep.createDefinition(service, invocation.handler(), change);
 CallMemory.Account memory = callMemory.openChildAccount(invocation.handler(), invocation.callPath());
-return new HandlerThread(scheduler, loop, thread -> invoker.invoke(definition, invocation, memory, new HandlerContext(service, invocation, thread, tickets, memory)), memory::close); }
+return new HandlerThread(scheduler, loop, thread -> invoker.invoke(definition, invocation, memory, new HandlerContext(service, invocation, thread, tickets, memory)), memory); }
 
 @Override
 public boolean hasEffectType(String type) {

@@ -146,7 +146,7 @@ class HandlerOutputTest {
                 .build();
         var invocation =
                 new Invocation(new RequestInfo(1, 0, "", TraceId.NONE), callPath, "key", "get", new byte[0], 1, false);
-        return new HandlerInvoker()
+        return new HandlerInvoker(new FailureLog()::record)
                 .invoke(service.handlers().get("get"), invocation, new CallMemory(1 << 30).openClientAccount(), null);
     }
 }

@@ -197,7 +197,7 @@ class PeerAuthorizationTest {
         byte[] script = formatSet("forged").getBytes(UTF_8);
         var forward = new CallMessage.Forward(1, "guarded", "command", "admin", TraceId.NONE, script, null, 0, false);
         var invoke = new CallMessage.Invoke(
-                2, createRequest("s1-0"), 0, "0", "guarded", "command", false, true, script, 1, 0);
+                2, createRequest("s1-0"), 0, "0", "guarded", "command", false, true, script, 1, 0, false);
         int peerId = file.getNode("s1-0").getNodeId();
         try (TestPeer peer = TestPeer.connectAs(file, "s1-0", "s0-0")) {
             peer.sendMessage(forward);

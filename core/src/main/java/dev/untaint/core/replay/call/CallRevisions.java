@@ -201,7 +201,6 @@ final class CallRevisions {
                     emits.add(new FeedItem.CorrectedEmit(
                             emit.type(),
                             emit.payload(), emit.delayMillis(),
-                            Timestamps.getTimeMillis(order.timestamp()) + emit.delayMillis(),
                             order.timestamp(),
                             encodeTiePath(order.tiePath())));
                 }

@@ -178,12 +178,12 @@ public final class Admission {
                     call,
                     call.mayFollowEarlierAttempt() ? Outcome.OUTCOME_UNKNOWN : Outcome.PRINCIPAL_CONTAINED,
                     "an administrator has contained the principal");
-        } else if (call.requiredEpoch > epoch || (!call.query && parts.repair.isHoldingCommands() && !Reconciliations.isPartOfRepair(call))) {
+        } else if (call.requiredEpoch > epoch || isFenced(call)) {
             parts.holds.beginHold(call, nowMillis);
             parked.add(call);
         } else if (!call.query && session.isBacklogFull()) {
             parked.add(call);
-        } else if (call.epoch == epoch || call.epoch == Call.NO_EPOCH) {
+        } else if (parts.replayGate.throttlesCall(call, nowMillis)) { parked.add(call); } else if (call.epoch == epoch || call.epoch == Call.NO_EPOCH) {
             startStep(call, nowMillis);
         } else if (call.query) {
             parts.runner.restartQuery(call, epoch);
@@ -204,7 +204,9 @@ public final class Admission {
                 && context.topology.isRetired(context.info.service());
     }
 
-    /** Separate from {@link #tryStep}, which the JVM would deoptimize when it first links this lambda. */
+    private boolean isFenced(Call call) { return ((!call.query && parts.repair.isHoldingCommands()) || parts.replayGate.holdsCall(call)) && !Reconciliations.isPartOfRepair(call); }
+
+/** Separate from {@link #tryStep}, which the JVM would deoptimize when it first links this lambda. */
     private void startLookup(Call call) {
         long startMillis = parts.inbox.getEarliestStartMillis(call);
         parts.repair.lookups.add(
@@ -266,7 +268,7 @@ public final class Admission {
         } else if (!parts.repair.compensate(key) || parts.reconciliations.holdsCall(call) || !assignId(call, nowMillis)) {
             parked.add(call);
         } else {
-            key.locked = true;
+            key.locked = true; parts.replayGate.onAdmitted(call, nowMillis);
             parts.holds.endHold(call);
             ActiveStep step = new ActiveStep(parts, call, key, nowMillis);
             if (!call.query) {

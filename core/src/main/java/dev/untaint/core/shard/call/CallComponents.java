@@ -25,7 +25,8 @@ public final class CallComponents {
     public final GracefulStop stop;
     public final HoldStatistics holds;
     public final KeyHandover handover;
-    public final PolicyFollower policy;
+    public final ReplayGate replayGate;
+public final PolicyFollower policy;
 public final Reconciliations reconciliations;
     public final Resumption resumption;
 
@@ -81,7 +82,8 @@ public final Reconciliations reconciliations;
         stop = new GracefulStop(this);
         holds = new HoldStatistics(this);
         handover = new KeyHandover(this);
-        policy = new PolicyFollower(this);
+        replayGate = new ReplayGate(this);
+policy = new PolicyFollower(this);
 reconciliations = new Reconciliations(this);
     }
 

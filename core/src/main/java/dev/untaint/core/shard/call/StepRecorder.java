@@ -158,8 +158,7 @@ if (!failed && !step.getDeferredEmits().isEmpty()) {
                 details);
         long position = session.stream.append(record);
         if (awaited) {
-            call.readPosition = position;
-        }
+            call.readPosition = position; } else if (trackingEnabled && call.replayable && output != null) { call.endPosition = position; }
         if (record.childDueMillis() != 0) {
             call.markerPosition = position;
             call.writePosition = position;
@@ -330,10 +329,7 @@ if (!failed && !step.getDeferredEmits().isEmpty()) {
     }
 
     /** A replay cannot rerun a request whose outcome is not recorded. */
-    private boolean isResubmittableClientRequest(Call call) {
-        HandlerInfo handler = context.code.findHandler(call.handler);
-        return call.request.parentId() == Ids.NONE && handler != null && handler.resubmittable();
-    }
+    private static boolean isResubmittableClientRequest(Call call) { return call.replayable && call.request.parentId() == Ids.NONE; }
 
     /** Keeps only what the store needs. */
     private static List<Op> removeTracking(List<Op> ops) {

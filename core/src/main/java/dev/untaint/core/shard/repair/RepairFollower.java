@@ -44,6 +44,7 @@ public final class RepairFollower {
     public final Lookups lookups;
 public final PairingRecorder pairings;
 public final PairingRequests pairingRequests;
+public final RevisionReceiver revisions;
 
     final SessionScope session;
     final ShardContext context;
@@ -105,6 +106,7 @@ public final PairingRequests pairingRequests;
         lookups = new Lookups(this);
 pairings = new PairingRecorder(this);
 pairingRequests = new PairingRequests(this);
+revisions = new RevisionReceiver(session, context);
         feedStore.closeAllFeeds(); // Those of the previous session.
         feed = new StagedFeed(this);
     }
@@ -208,6 +210,7 @@ pairings.keys.onRecovered();
         directive = next;
         awaitingLostRepairs |= hasResumptionFence(next);
         host.onPolicy(next.policy());
+host.onReplayDirective(next.replay());
         advance();
     }
 
@@ -347,6 +350,6 @@ pairings.onTick(nowMillis);
                 problem.isEmpty() ? feed.getProblem() : problem,
                 problem.isEmpty() && feed.isProblemPermanent(),
                 host.reportPolicyStatus(),
-                host.getLoad(getWorkShare())));
+                host.getLoad(getWorkShare()), host.createReplayStatus(), context.code.getPinnedFields()));
     }
 }

@@ -48,6 +48,10 @@ boolean isKeyDraining(String key);
 
     void onPolicy(Policy policy);
 
+void onReplayDirective(StreamMessage.ReplayDirective directive);
+
+StreamMessage.ReplayStatus createReplayStatus();
+
     /** Returns the status for a message that is about to be sent. */
     StreamMessage.PolicyStatus reportPolicyStatus();
 

@@ -72,7 +72,8 @@ pairer = new EffectPairer(repair, epoch, feed.getEffects().emits, resolver, pace
             pairer.resume();
 if (pairer.isDone()) { expiredEffects.start(); }
 resolver.resume();
-            sweep.resume();
+            feed.deliveries.addToOutbox(repair, epoch, pacer);
+sweep.resume();
             finishIfDone();
         }
     }
@@ -80,7 +81,7 @@ resolver.resume();
     private void finishIfDone() {
         if (!finished
                 && sendsChecked
-                && !feed.hasCompensations()
+                && !feed.hasCompensations() && feed.deliveries.isEmpty()
                 && resolver.isDone() && pairer.isDone()
                 && expiredEffects.isDone()
                 && !repair.host.hasUnresolvedEmits()) {

@@ -30,6 +30,8 @@ final class SpilledFeed {
         IRREVERSIBLE_EFFECTS('I'),
         /** By index: a batch of effects. */
         UNDECIDED_EFFECTS('U'),
+/** By the child's id in the corrected history: a delivery. */
+DELIVERY('D'),
         /** By index: an effect that is too large for a batch. */
         LARGE_EFFECT('E'),
 /** By key and call: an item that needs a pairing. */

@@ -30,7 +30,9 @@ final class StagedFeed {
     /** Failures stay in memory. Staging stops when they exceed the memory budget by this much. */
     private static final long FAILURE_MARGIN_BYTES = 4 << 20;
 
-    private final RepairFollower repair;
+    final StagedDeliveries deliveries = new StagedDeliveries();
+
+private final RepairFollower repair;
     private final SessionScope session;
     private final ShardContext context;
     private final StagedEffects effects;
@@ -172,8 +174,8 @@ prefetch.addFields(chunk.values);
 
     private void stageChunk(DecodedChunk chunk, List<DecodedChunk.Change> changes) {
         for (FeedItem.EffectItem item : chunk.effects) { effects.addItem(item, repair.pairings.keys.mayContain(item.key()), repair.effects::isKnownAsExecuted); }
-        SpilledCompensations spilled = compensations.getSpilled();
-        for (DecodedChunk.Change change : changes) {
+        chunk.deliveries.forEach(deliveries::apply);
+SpilledCompensations spilled = compensations.getSpilled(); for (DecodedChunk.Change change : changes) {
             failures.put(change.id().key(), change.id().field(), change.state().failure());
             if (spilled == null) {
                 applyInMemory(chunk, change);
@@ -181,7 +183,7 @@ prefetch.addFields(chunk.values);
         }
         if (spilled != null) {
             writeToDisk(spilled, writer -> changes.forEach(change -> applyOnDisk(spilled, writer, change)));
-        } else if (compensations.getAllocatedBytes() + effects.getAllocatedBytes()
+        } else if (compensations.getAllocatedBytes() + effects.getAllocatedBytes() + deliveries.getAllocatedBytes()
                 > context.options.feedMemoryBytes()) {
             moveToDisk();
         } else {
@@ -227,12 +229,12 @@ prefetch.addFields(chunk.values);
         SpilledFeed target = Objects.requireNonNull(disk);
         inBackground = true;
         target.write(
-                work.andThen(writer -> effects.writeTo(target, writer)),
+                work.andThen(writer -> effects.writeTo(target, writer)).andThen(writer -> deliveries.writeTo(target, writer)),
                 error -> session.execute(() -> resumeStaging(() -> {
                     if (error == null) {
                         diskProblem = "";
                         compensations = new StagedCompensations(spilled);
-                        effects.onWritten(target);
+                        effects.onWritten(target); deliveries.onWritten(target);
                         finishChunk();
                     } else {
                         onWriteFailed(error, () -> writeToDisk(spilled, work));

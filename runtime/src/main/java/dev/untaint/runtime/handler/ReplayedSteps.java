@@ -1,0 +1,42 @@
+package dev.untaint.runtime.handler;
+
+import dev.untaint.core.step.StepContext;
+import dev.untaint.core.step.StepDriver;
+import dev.untaint.core.step.StepResult;
+import org.jspecify.annotations.Nullable;
+
+/** The steps of a call in a replay. None waits, so the handler runs on the thread that creates this. */
+final class ReplayedSteps implements CallSteps {
+    private final Thread thread = Thread.currentThread();
+    private final StepDriver driver;
+    private @Nullable StepContext step;
+
+    ReplayedSteps(StepDriver driver) {
+        this.driver = driver;
+        step = driver.startStep();
+    }
+
+    @Override
+    public StepContext getStep() {
+        CallSteps.checkThread(thread);
+        if (step == null) {
+            throw new CallAbortedError();
+        }
+        return step;
+    }
+
+    @Override
+    public StepContext suspend(StepResult result) {
+        getStep().end(result);
+        step = driver.startStep();
+        return getStep();
+    }
+
+    /** Ends the last step, unless the call is over. */
+    void endStep(StepResult result) {
+        if (step != null) {
+            step.end(result);
+            step = null;
+        }
+    }
+}
