@@ -1,4 +1,5 @@
 package dev.untaint.cli;
+import dev.untaint.cli.incident.AbortCommand;
 
 import dev.untaint.benchmarks.BenchmarkException;
 import dev.untaint.cli.benchmark.BenchAgentCommand;
@@ -40,6 +41,7 @@ import picocli.CommandLine.ScopeType;
             FindCommand.class,
             RepairCommand.class,
             ChildrenCommand.class,
+AbortCommand.class,
             TokenCommand.class,
             AuditCommand.class,
             TlsCommand.class,

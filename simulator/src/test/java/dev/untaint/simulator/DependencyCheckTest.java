@@ -1,4 +1,7 @@
 package dev.untaint.simulator;
+import dev.untaint.simulator.environment.Envelope;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.message.InspectionMessage;
 
 import static dev.untaint.simulator.EffectScenario.callKey;
 import static dev.untaint.simulator.EffectScenario.emitPayout;
@@ -341,15 +344,34 @@ class DependencyCheckTest {
     }
 
     @Test
-    @ExpectedFailure(message = "(?s).*executed effects.*")
-    void effectIsExecutedAlthoughAClientHasAbandonedAKeyedCommand() {
-        scenario.getShard(B).getProcess().crash();
-        scenario.waitForOutcome(submitWithKey(Program.createCommand(A, set(5), callKey(B, GET))));
-        restartShard(B);
-        runDependentCommand();
+    void effectIsExecutedOnceAnAbandonedKeyedCommandIsAborted() {
+Program program = Program.createCommand(A, set(5), callKey(B, GET), callKey(C, GET));
+scenario.getShard(B).getProcess().crash();
+scenario.waitForOutcome(submitWithKey(program));
+restartShard(B);
+runDependentCommand();
+assertExecutedCount(0);
 
-        assertExecutedCount(1);
-    }
+var abort = new InspectionMessage.AbortCommand(1, getStatus().blockingRequestIds().getFirst());
+Scenario.Hold results = scenario.holdMessages(envelope -> envelope.message() instanceof InspectionMessage.AbortResult);
+scenario.getCluster().getNetwork().inject(new Envelope(NodeIds.ofLogNode(0, 0), scenario.getShard(A).getNodeId(), abort));
+
+assertThat(results.waitForMessage().message()).isEqualTo(new InspectionMessage.AbortResult(1, true, ""));
+assertExecutedCount(1);
+assertThat(scenario.waitForOutcome(submitWithKey(program))).isEqualTo(Outcome.OUTCOME_UNKNOWN);
+assertThat(scenario.listDurableRecords(B, StreamRecord.Step.class)).isEmpty();
+}
+
+@Test
+@ExpectedFailure(message = "(?s).*executed effects.*")
+void effectWaitsForACallThatArrivesAfterItsCallerHasTimedOut() {
+Scenario.Hold calls = scenario.holdMessages(envelope -> envelope.message() instanceof CallMessage.Invoke);
+scenario.waitForOutcome(scenario.startCommand(USER, A, EMIT, callKey(C, GET)));
+scenario.runFor(2_000);
+calls.release();
+
+assertExecutedCount(0);
+}
 
     @Test
     void effectIsExecutedWhileAnotherServiceReportsFalseRunningRequests() {

@@ -145,6 +145,8 @@ public final class Shard {
                 session.outbox.interruptedChildren.onListChildren(senderNodeId, question);
             } else if (message instanceof InspectionMessage.DismissChildren order) {
                 session.outbox.interruptedChildren.onDismissChildren(senderNodeId, order);
+} else if (message instanceof InspectionMessage.AbortCommand abort) {
+session.calls.aborts.onAbortCommand(senderNodeId, abort);
             } else if (message instanceof StreamMessage.FromGroup fromGroup
                     && NodeIds.isLogNode(senderNodeId)
                     && phase != Phase.STOPPED) {

@@ -1,4 +1,5 @@
 package dev.untaint.server.admin;
+import dev.untaint.server.admin.cluster.AbortEndpoint;
 
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.NodeConfig;
@@ -146,6 +147,7 @@ public final class AdminServer implements AutoCloseable {
         new LookupEndpoints(services).register(routes);
         new ExplainEndpoint(services).register(routes);
         new ChildEndpoints(services).register(routes);
+new AbortEndpoint(services).register(routes);
         new TokenEndpoints(services).register(routes);
         new AuditEndpoints(services).register(routes);
         refusals.register(routes);

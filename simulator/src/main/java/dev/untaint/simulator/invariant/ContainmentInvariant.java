@@ -1,4 +1,5 @@
 package dev.untaint.simulator.invariant;
+import dev.untaint.simulator.cluster.DurableState;
 
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
@@ -21,7 +22,7 @@ import java.util.stream.IntStream;
 /**
  * While a containment is reported to be in force, its principal starts no command and no child request, and no effect
  * is attempted that the principal has tainted, alone or together with the other contained principals. That includes
- * taint that a request or one of its ancestors gets after the emit or the send, until their root calls end.
+ * taint that a request gets after the attempt. Nor is an effect attempted whose request depends on an unfinished one.
  */
 final class ContainmentInvariant implements Invariant {
     /** A shard's time is ahead of the metadata nodes' by less than this. */
@@ -92,7 +93,11 @@ final class ContainmentInvariant implements Invariant {
                     String kind = hasPrincipal(periods, step.request()) ? "own" : "tainted";
                     report.accept("the " + kind + " effect " + emit.effectId() + " of " + step.request()
                             + " was attempted during " + periods);
-                }
+} else if (op instanceof Op.Emit emit && durable.timestamp() > last.startTimestamp()
+&& attemptTimestamps.containsKey(emit.effectId())
+&& UnfinishedClosure.containsRequest(run, requestId, taint.getEpoch(attemptTimestamps.get(emit.effectId())), attemptTimestamps.get(emit.effectId()))) {
+report.accept("the effect " + emit.effectId() + " of " + step.request() + " depended on an unfinished command, and was attempted during " + periods);
+}
             }
         });
     }
@@ -111,7 +116,7 @@ final class ContainmentInvariant implements Invariant {
     private record Taint(
             RunRecord run, List<ContainedPeriod> periods, long endTimestamp, Map<Integer, TaintBounds> boundsByEpoch) {
         /**
-         * Returns whether every trace that may release work between the two timestamps must have found the request.
+         * Returns whether every trace that may release work between the two timestamps must have held the request.
          *
          * @param hasStarted the trace follows the end of the request itself, and not only of its ancestors
          */
@@ -119,9 +124,8 @@ final class ContainmentInvariant implements Invariant {
             return IntStream.rangeClosed(getEpoch(fromTimestamp), getEpoch(toTimestamp))
                     .allMatch(epoch -> {
                         TaintBounds bounds = boundsByEpoch.computeIfAbsent(epoch, this::computeBounds);
-                        long awaitedId = hasStarted ? requestId : bounds.findRetainedSenderId(requestId);
-                        return bounds.isCertainMember(
-                                requestId, Math.max(fromTimestamp, bounds.findEndTimestamp(awaitedId)));
+                        long endedId = hasStarted ? requestId : bounds.findRetainedSenderId(requestId);
+return bounds.isCertainMember(requestId, fromTimestamp) || bounds.isCertainMember(endedId, Math.min(DurableState.NEVER - 1, run.getDurableState().getCommitTimestamp(epoch + 1)));
                     });
         }
 

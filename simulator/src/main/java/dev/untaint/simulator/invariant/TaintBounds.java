@@ -38,8 +38,7 @@ final class TaintBounds {
     private final Set<Long> possibleIds = new HashSet<>();
     /** For each certain member, a logical time at which the durable records sufficed to find it. */
     private final Map<Long, Long> joinTimestamps = new HashMap<>();
-    /** By request, the last step of its root call. */
-    private final Map<Long, DurableRecord> lastRootSteps = new HashMap<>();
+    
 
     private final Map<Long, DurableRecord> sendingSteps = new HashMap<>();
 
@@ -58,9 +57,6 @@ final class TaintBounds {
                 .forEach(request -> possibleIds.add(request.id()));
         foldToFixedPoint(steps);
         for (DurableRecord durable : steps) {
-            if (((StreamRecord.Step) durable.record()).callPath().isEmpty()) {
-                lastRootSteps.put(getRequest(durable).id(), durable);
-            }
             if (isMarked.test(getRequest(durable))) {
                 joinTimestamps.putIfAbsent(getRequest(durable).id(), durable.timestamp());
                 retainedTimestamp = Math.min(retainedTimestamp, durable.timestamp());
@@ -77,17 +73,7 @@ final class TaintBounds {
         return possibleIds.contains(requestId);
     }
 
-    /** Returns when the last step of the root calls of the request and its retained ancestors became durable, or 0. */
-    long findEndTimestamp(long requestId) {
-        long timestamp = 0;
-        for (long id = requestId; id != Ids.NONE; id = findRetainedSenderId(id)) {
-            DurableRecord last = lastRootSteps.get(id);
-            if (last != null) {
-                timestamp = Math.max(timestamp, last.timestamp());
-            }
-        }
-        return timestamp;
-    }
+    
 
     /** Returns {@link Ids#NONE} for a client's request, and if the sending step may have expired. */
     long findRetainedSenderId(long requestId) {

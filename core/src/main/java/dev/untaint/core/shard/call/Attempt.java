@@ -26,7 +26,10 @@ final class Attempt {
     @Nullable RequestInfo ownRequest;
     /** The first run of a client's command that a cutover has aborted, or {@link Ids#NONE}. */
     long abortedRunId;
-    /** The call ends without its handler. */
+    /** The command that this attempt only ends, for {@link CommandAborts}, or {@link Ids#NONE}. */
+long abortTargetId;
+
+/** The call ends without its handler. */
     boolean stopped;
 
     /** The seed of the call's randomness, or 0 before its first step. */

@@ -29,6 +29,7 @@ public final class CallComponents {
 public final PolicyFollower policy;
 public final Reconciliations reconciliations;
     public final Resumption resumption;
+public final CommandAborts aborts;
 
     final SessionScope session;
     final ShardContext context;
@@ -74,6 +75,7 @@ public final Reconciliations reconciliations;
         incomingAttempts = new IncomingAttempts(this);
         journal = new CallJournal(session, context);
         resumption = new Resumption(this);
+aborts = new CommandAborts(this);
         effectLookups = new EffectLookups(this);
         deferredEffects = new DeferredEffects(this);
         crashGuard = new CrashLoopGuard(this);

@@ -1,4 +1,5 @@
 package dev.untaint.core.shard.call;
+import dev.untaint.core.record.Ids;
 
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.StreamMessage;
@@ -42,8 +43,7 @@ public final class PolicyFollower {
         return call.stepCount == 0
                 && call.isRoot()
                 && call.childDueMillis == 0
-                && !call.query
-                && policy.findContainment(call.request.principal()) != null;
+                && !call.query && (call.attempt == null || call.attempt.abortTargetId == Ids.NONE) && policy.findContainment(call.request.principal()) != null;
     }
 
     public void onPolicy(Policy next) {

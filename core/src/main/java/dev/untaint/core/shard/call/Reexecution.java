@@ -105,7 +105,11 @@ final class Reexecution {
                 stop(Resumption.OLD_RESUBMISSION_REASON);
                 return;
             }
-            StreamRecord.Step first = readRecord(0);
+            if (attempt.abortTargetId != Ids.NONE) {
+stopCall("was aborted by an operator");
+return;
+}
+StreamRecord.Step first = readRecord(0);
             if (first != null) {
                 long seed =
                         Objects.requireNonNull(first.details().resumePoint()).randomSeed();
@@ -236,6 +240,10 @@ final class Reexecution {
 
     private void stop(String reason) {
         context.count(Counter.CALLS_DIVERGED);
+stopCall(reason);
+}
+
+private void stopCall(String reason) {
         call.enterState(Call.State.WAITING);
         call.transcript.stepIndex++;
         parts.resumption.stop(call, "handler " + call.handler + " of service " + context.info.service() + " " + reason);
