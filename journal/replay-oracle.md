@@ -89,3 +89,15 @@ Gaps: `ScopedReplayOracle` throws if a child is aborted and its sender is outsid
 2. Port `ReplayCaseTest`, `ReplayScheduleTest`, `ReplaySeedTest`, `ReplayReportsTest` and the two planted bugs. Then run 20,000 seeds with all kinds of repair. None has run yet.
 3. `HistoryPageWriter` lacks format 2. `DetailedPageParser`, which has no test, expects that of 507e7431 with two changes: op 9 is a derived read and op 10 an emit, and the input is followed by the byte 0, or by 1 and the signed seed.
 4. Merge the benchmarks, the examples, the profiles and `cli/benchmark`. `RepairClaim` needs the cutover's timestamp from the API. `ordinary.yaml` and the demo with a replay have not run.
+
+## In the simulator
+
+Ported: `ProgramInterpreter` with its register, inputs and outputs as pure values (`CallRegistry`), `RecordConverter` and `ExecutionHandler`. Payloads stay strings, to which the register is appended.
+`SerialHistoryInvariant` runs the oracle on the removals of every run, and seeds 0 to 1,999 passed at the first attempt. It leaves out aborted steps and those without a handler run, and checks no effects.
+
+Not exercised yet: the instructions that use the register, and `RemovalApplication` with `ExecutionHandler`, since a removal runs no handler. `SimulatedApplication` and `ReplayInvariant` must replace
+`RemovalApplication` and `SerialHistoryInvariant` before a run has a replay or a pin: the latter, like `ExactnessInvariant`, takes every repair for a removal without pins.
+
+Not ported: `Deployment`, the instructions `Choose`, `Return` and `Diverge`, the generator's new programs, the kinds of repair in `Administrator`, `Scenario.runRepair`, and corrected epochs in `ReferenceModel`.
+A trial merge of the workload and most invariants conflicted in 12 files. Keep main's `getCreatedSelector` in `CancellationCheck`, and its exemption for retired services in `ResumptionInvariant`, which needs
+`ReplayOracle.isComplete` once programs branch. `Diverge` only added a read, which no longer stops a request, so it must change a result.

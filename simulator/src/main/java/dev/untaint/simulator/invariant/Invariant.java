@@ -16,7 +16,8 @@ public interface Invariant {
             new AtomicVisibilityInvariant(),
             new EffectInvariant(),
             new SurvivingEmitInvariant(),
-            new ContainmentInvariant());
+            new ContainmentInvariant(),
+            new SerialHistoryInvariant());
 
     /** Returns the promise's id, such as {@code P1}. */
     String getPromise();

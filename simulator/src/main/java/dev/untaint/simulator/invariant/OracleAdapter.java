@@ -11,11 +11,13 @@ import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.Inclusion;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Selector;
+import dev.untaint.oracle.OperationEvaluator;
 import dev.untaint.oracle.Oracle;
 import dev.untaint.oracle.Verdict;
 import dev.untaint.oracle.Verification;
 import dev.untaint.simulator.cluster.DurableRecord;
 import dev.untaint.simulator.cluster.DurableState;
+import dev.untaint.simulator.replay.RecordConverter;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.ServiceKey;
 import dev.untaint.simulator.workload.ServiceOperation;
@@ -29,6 +31,10 @@ import java.util.stream.IntStream;
 
 /** Translates a run into the oracle's own types, whose names are qualified where they collide with those of core. */
 final class OracleAdapter {
+    static final OperationEvaluator EVALUATOR =
+            (_, operation, current, argument) -> RecordConverter.convertValue(ServiceOperation.valueOf(operation)
+                    .apply(RecordConverter.restoreValue(current), RecordConverter.restoreValue(argument)));
+
     private OracleAdapter() {}
 
     static Verdict verify(RunRecord run) {
@@ -36,8 +42,7 @@ final class OracleAdapter {
                 run.model().getClosures().stream()
                         .map(closure -> convertClosure(closure, run))
                         .toList(),
-                (_, operation, current, argument) -> dev.untaint.oracle.Value.of(
-                        ServiceOperation.valueOf(operation).apply(toNumber(current), toNumber(argument))));
+                EVALUATOR);
         var page = new HistoryPageWriter(true);
         run.getDurableState().getRecords().forEach(durable -> addRecord(page, run.getDurableState(), durable));
         oracle.readHistoryPage(page.toByteArray(), _ -> {});
@@ -51,14 +56,11 @@ final class OracleAdapter {
                                 durable.shard().service(),
                                 compensated.key(),
                                 change.field(),
-                                convertValue(change.before()),
-                                convertValue(change.after()))));
+                                RecordConverter.convertValue(change.before()),
+                                RecordConverter.convertValue(change.after()))));
         for (ClientRequest read : run.finalReads()) {
-            Map<String, dev.untaint.oracle.Value> fields = new TreeMap<>();
-            ((Map<?, ?>) read.getSteps().getFirst().getAccesses().getFirst().result())
-                    .forEach((field, value) -> fields.put((String) field, convertValue((Value) value)));
             ServiceKey target = read.getProgram().target();
-            verification.checkFinalValues(target.service(), target.key(), fields);
+            verification.checkFinalValues(target.service(), target.key(), convertFields(read));
         }
         return verification.finish();
     }
@@ -124,15 +126,11 @@ final class OracleAdapter {
         return dev.untaint.oracle.Selector.ofRequestIds(markedIds);
     }
 
-    private static dev.untaint.oracle.Value convertValue(Value value) {
-        return switch (value) {
-            case Value.Absent _ -> dev.untaint.oracle.Value.ABSENT;
-            case Value.Int(long number) -> dev.untaint.oracle.Value.of(number);
-            case Value.Bytes(byte[] bytes) -> dev.untaint.oracle.Value.of(bytes);
-        };
-    }
-
-    private static long toNumber(dev.untaint.oracle.Value value) {
-        return value instanceof dev.untaint.oracle.Value.Int(long number) ? number : 0;
+    /** Returns what {@code read}, which is one of the final reads, has seen. */
+    static Map<String, dev.untaint.oracle.Value> convertFields(ClientRequest read) {
+        Map<String, dev.untaint.oracle.Value> values = new TreeMap<>();
+        ((Map<?, ?>) read.getSteps().getFirst().getAccesses().getFirst().result())
+                .forEach((field, value) -> values.put((String) field, RecordConverter.convertValue((Value) value)));
+        return values;
     }
 }

@@ -65,7 +65,7 @@ final class ResumptionInvariant implements Invariant {
                     && run.model().getClosures().stream()
                             .noneMatch(closure -> closure.selector().matches(child))) {
                 new ProgramCheck(steps, child.id(), report)
-                        .checkCall("", run.calls().decode(send.input()).program());
+                        .checkCall("", run.calls().decodeProgram(send.input()));
             }
         });
         // A client's command does not wait for a deployment, nor without a limit for a query handler.
@@ -120,7 +120,7 @@ final class ResumptionInvariant implements Invariant {
             int calleeCount = 0;
             for (Instruction instruction : program.instructions()) {
                 switch (instruction) {
-                    case Instruction.Compute _ -> {}
+                    case Instruction.Compute _, Instruction.Load _, Instruction.Reduce _, Instruction.ReadInput _ -> {}
                     case Instruction.Sleep _ -> stepIndex++;
                     case Instruction.Fail _ -> {
                         return false;
@@ -138,7 +138,10 @@ final class ResumptionInvariant implements Invariant {
                         }
                         stepIndex++;
                     }
-                    case Instruction.FieldAccess _, Instruction.Send _, Instruction.Emit _ -> {
+                    case Instruction.FieldAccess _,
+                            Instruction.Send _,
+                            Instruction.Emit _,
+                            Instruction.PlusRegister _ -> {
                         StepId id = new StepId(requestId, path, stepIndex);
                         StreamRecord.Step step = steps.get(id);
                         if (step == null) {

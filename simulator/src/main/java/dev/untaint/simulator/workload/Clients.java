@@ -35,7 +35,7 @@ public final class Clients {
                 program, principal, traceId, idempotencyKey, server.process(), events.createTimestamp());
         requests.add(request);
         events.log(() -> principal + " submits " + request + ": " + program.instructions());
-        byte[] input = registry.encode(program, List.of());
+        byte[] input = registry.encode(program, 0);
         var ingress = new IngressRequest(
                 program.target().key(), program.getHandler(), principal, traceId, input, idempotencyKey);
         server.process()
@@ -44,7 +44,7 @@ public final class Clients {
                         () -> server.host().submit(ingress, response -> {
                             CallOutput output = response.output();
                             List<ExecutedStep> steps = output.outcome() == Outcome.OK
-                                    ? registry.decode(output.body()).steps()
+                                    ? registry.listAcknowledgedSteps(response)
                                     : List.of();
                             request.complete(response, steps, events);
                             events.log(() -> "response to " + request);

@@ -3,7 +3,10 @@ package dev.untaint.simulator.workload;
 import dev.untaint.core.record.Value;
 import java.util.List;
 
-/** One instruction of a {@link Program}. */
+/**
+ * One instruction of a {@link Program}. A call has a register, to which each read adds its result. A callee or a child
+ * starts with that value, a call returns it, and the caller's becomes the sum of the replies.
+ */
 public sealed interface Instruction {
     /** An instruction that reads or writes the fields of the program's key. */
     sealed interface FieldAccess extends Instruction {}
@@ -42,4 +45,23 @@ public sealed interface Instruction {
     record Compute(long maxMicros) implements Instruction {}
 
     record Fail() implements Instruction {}
+
+    record Load(long number) implements Instruction {}
+
+    /** Replaces the register with its remainder. */
+    record Reduce(long modulus) implements Instruction {}
+
+    /** Adds the register to the value, delta, argument or threshold, or appends it to the payload. */
+    record PlusRegister(Instruction instruction) implements Instruction {}
+
+    /** Adds a small number from {@code source} to the register. */
+    record ReadInput(Source source) implements Instruction {
+        public enum Source {
+            NOW,
+            RANDOM,
+            REQUEST_ID,
+            /** What the last send or emit of an earlier step returned. */
+            LAST_ID
+        }
+    }
 }
