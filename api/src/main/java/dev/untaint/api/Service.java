@@ -42,7 +42,7 @@ public final class Service {
     private final Map<String, Operation<?, ?>> operations;
     private final Map<String, EffectDefinition<?>> effects;
     private final Map<String, KeyRule> rules;
-private final Map<String, Field<?>> pinnedFields;
+    private final Map<String, Field<?>> pinnedFields;
     private final @Nullable Authenticator authenticator;
 
     private Service(Builder builder) {
@@ -52,7 +52,7 @@ private final Map<String, Field<?>> pinnedFields;
         operations = copyInOrder(builder.operations);
         effects = copyInOrder(builder.effects);
         rules = copyInOrder(builder.rules);
-pinnedFields = copyInOrder(builder.pinnedFields);
+        pinnedFields = copyInOrder(builder.pinnedFields);
         authenticator = builder.authenticator;
     }
 
@@ -95,9 +95,11 @@ pinnedFields = copyInOrder(builder.pinnedFields);
     }
 
     /** Returns the names of the fields that the service {@link Builder#pin pins}. */
-public Set<String> pinnedFields() { return pinnedFields.keySet(); }
+    public Set<String> pinnedFields() {
+        return pinnedFields.keySet();
+    }
 
-/** Returns the authenticator, or null if only gateways may call the service. */
+    /** Returns the authenticator, or null if only gateways may call the service. */
     public @Nullable Authenticator authenticator() {
         return authenticator;
     }
@@ -128,7 +130,7 @@ public Set<String> pinnedFields() { return pinnedFields.keySet(); }
         private final Map<String, Operation<?, ?>> operations = new LinkedHashMap<>();
         private final Map<String, EffectDefinition<?>> effects = new LinkedHashMap<>();
         private final Map<String, KeyRule> rules = new LinkedHashMap<>();
-private final Map<String, Field<?>> pinnedFields = new LinkedHashMap<>();
+        private final Map<String, Field<?>> pinnedFields = new LinkedHashMap<>();
         private final Class<?> definingClass;
         private @Nullable Authenticator authenticator;
         private @Nullable String version;
@@ -225,11 +227,13 @@ private final Map<String, Field<?>> pinnedFields = new LinkedHashMap<>();
             return this;
         }
 
-/**
-* Pins {@code field} on every key: no repair removes, adds or moves a write to it. Pin what the outside world
-* has copied, such as an order counter. A pin is permanent once it is deployed.
-*/
-public Builder pin(Field<?> field) { return register("pinned field", pinnedFields, field.name(), field); }
+        /**
+         * Pins {@code field} on every key: no repair removes, adds or moves a write to it. Pin what the outside world
+         * has copied, such as an order counter. A pin is permanent once it is deployed.
+         */
+        public Builder pin(Field<?> field) {
+            return register("pinned field", pinnedFields, field.name(), field);
+        }
 
         /** Returns the service. */
         public Service build() {

@@ -1,5 +1,4 @@
 package dev.untaint.cli;
-import dev.untaint.cli.incident.AbortCommand;
 
 import dev.untaint.benchmarks.BenchmarkException;
 import dev.untaint.cli.benchmark.BenchAgentCommand;
@@ -8,6 +7,7 @@ import dev.untaint.cli.benchmark.DemoCommand;
 import dev.untaint.cli.cluster.ClusterCommand;
 import dev.untaint.cli.cluster.RunNodeCommand;
 import dev.untaint.cli.cluster.TlsCommand;
+import dev.untaint.cli.incident.AbortCommand;
 import dev.untaint.cli.incident.AuditCommand;
 import dev.untaint.cli.incident.ChildrenCommand;
 import dev.untaint.cli.incident.ContainCommand;
@@ -41,7 +41,7 @@ import picocli.CommandLine.ScopeType;
             FindCommand.class,
             RepairCommand.class,
             ChildrenCommand.class,
-AbortCommand.class,
+            AbortCommand.class,
             TokenCommand.class,
             AuditCommand.class,
             TlsCommand.class,

@@ -18,7 +18,6 @@ import java.net.ConnectException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,7 +36,10 @@ class AbortCommandTest {
     void abortReleasesTheEffectsThatWaitForAnAbandonedCommand(@TempDir Path directory) throws InterruptedException {
         Service ledger = Service.named("ledger")
                 .voidCommand(CREDIT, (context, _) -> creditAndFail(context), PUBLIC)
-                .voidCommand(PAY, (context, _) -> context.emit(PAYOUT, context.getOrDefault(BALANCE, 0L), Duration.ZERO), PUBLIC)
+                .voidCommand(
+                        PAY,
+                        (context, _) -> context.emit(PAYOUT, context.getOrDefault(BALANCE, 0L), Duration.ZERO),
+                        PUBLIC)
                 .effect(PAYOUT, (_, amount) -> payouts.add(amount))
                 .build();
         try (TestCluster cluster = TestCluster.start(directory, ledger)) {
@@ -48,24 +50,30 @@ class AbortCommandTest {
             String requestId = creditRequestIds.getFirst();
             cluster.getNodes().stopNode("ledger-0");
             cluster.getNodes().up();
-            runCommand("contain", "--dir", directory, "--principal", "mallory", "--allow-unknown").requireSuccess();
+            runCommand("contain", "--dir", directory, "--principal", "mallory", "--allow-unknown")
+                    .requireSuccess();
             cluster.call("ada", PAY, "seller", "");
             cluster.call("ada", PAY, "unrelated", "");
             await().atMost(TIMEOUT).untilAsserted(() -> {
-                assertThat(cluster.getAdminClient().get("/v1/containments").toString()).contains(requestId);
+                assertThat(cluster.getAdminClient().get("/v1/containments").toString())
+                        .contains(requestId);
                 assertThat(payouts).containsExactly(0L);
             });
 
-            assertThat(runCommand("abort", "--dir", directory, "r7").requireFailure()).contains("not a request id");
-            assertThat(runCommand("abort", "--dir", directory, "r0000000000000001").requireFailure())
+            assertThat(runCommand("abort", "--dir", directory, "r7").requireFailure())
+                    .contains("not a request id");
+            assertThat(runCommand("abort", "--dir", directory, "r0000000000000001")
+                            .requireFailure())
                     .contains("has no command");
-            assertThat(runCommand("abort", "--dir", directory, requestId).requireSuccess()).contains("Aborted");
+            assertThat(runCommand("abort", "--dir", directory, requestId).requireSuccess())
+                    .contains("Aborted");
 
             await().atMost(TIMEOUT).untilAsserted(() -> {
                 assertThat(payouts).containsExactly(0L, 5L);
                 assertThatThrownBy(() -> callCredit(cluster)).hasMessageContaining("aborted by an operator");
             });
-            assertThat(runCommand("abort", "--dir", directory, requestId).requireFailure()).contains("it has ended");
+            assertThat(runCommand("abort", "--dir", directory, requestId).requireFailure())
+                    .contains("it has ended");
             assertThat(runCommand("children", "list", "--dir", directory).out()).contains(requestId, "interrupted");
             assertThat(runCommand("audit", "--dir", directory).requireSuccess()).contains("request.abort", requestId);
         }

@@ -88,7 +88,8 @@ final class BaseStore implements AutoCloseable {
         }
         BaseFiles.restore(checkpointDirectory, storeName, files, directory);
         Progress progress = PROGRESS_CODEC.decode(runRead(database -> database.get(PROGRESS_KEY)));
-        if (progress.layoutVersion != StoreLayout.FORMAT_VERSION && progress.layoutVersion != StoreLayout.UNPAIRED_FORMAT_VERSION) {
+        if (progress.layoutVersion != StoreLayout.FORMAT_VERSION
+                && progress.layoutVersion != StoreLayout.UNPAIRED_FORMAT_VERSION) {
             throw new IOException("the base states have the unsupported layout version " + progress.layoutVersion);
         }
         foldedOffset = progress.foldedOffset;

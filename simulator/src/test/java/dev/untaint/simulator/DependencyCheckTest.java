@@ -1,7 +1,4 @@
 package dev.untaint.simulator;
-import dev.untaint.simulator.environment.Envelope;
-import dev.untaint.core.record.StreamRecord;
-import dev.untaint.core.message.InspectionMessage;
 
 import static dev.untaint.simulator.EffectScenario.callKey;
 import static dev.untaint.simulator.EffectScenario.emitPayout;
@@ -19,13 +16,16 @@ import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.coordinator.ContainmentStatus;
 import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.message.InspectionMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.shard.stream.ShardOptions;
 import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.cluster.ClusterOptions;
+import dev.untaint.simulator.environment.Envelope;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.Instruction;
@@ -345,33 +345,38 @@ class DependencyCheckTest {
 
     @Test
     void effectIsExecutedOnceAnAbandonedKeyedCommandIsAborted() {
-Program program = Program.createCommand(A, set(5), callKey(B, GET), callKey(C, GET));
-scenario.getShard(B).getProcess().crash();
-scenario.waitForOutcome(submitWithKey(program));
-restartShard(B);
-runDependentCommand();
-assertExecutedCount(0);
+        Program program = Program.createCommand(A, set(5), callKey(B, GET), callKey(C, GET));
+        scenario.getShard(B).getProcess().crash();
+        scenario.waitForOutcome(submitWithKey(program));
+        restartShard(B);
+        runDependentCommand();
+        assertExecutedCount(0);
 
-var abort = new InspectionMessage.AbortCommand(1, getStatus().blockingRequestIds().getFirst());
-Scenario.Hold results = scenario.holdMessages(envelope -> envelope.message() instanceof InspectionMessage.AbortResult);
-scenario.getCluster().getNetwork().inject(new Envelope(NodeIds.ofLogNode(0, 0), scenario.getShard(A).getNodeId(), abort));
+        var abort = new InspectionMessage.AbortCommand(
+                1, getStatus().blockingRequestIds().getFirst());
+        Scenario.Hold results =
+                scenario.holdMessages(envelope -> envelope.message() instanceof InspectionMessage.AbortResult);
+        scenario.getCluster()
+                .getNetwork()
+                .inject(new Envelope(
+                        NodeIds.ofLogNode(0, 0), scenario.getShard(A).getNodeId(), abort));
 
-assertThat(results.waitForMessage().message()).isEqualTo(new InspectionMessage.AbortResult(1, true, ""));
-assertExecutedCount(1);
-assertThat(scenario.waitForOutcome(submitWithKey(program))).isEqualTo(Outcome.OUTCOME_UNKNOWN);
-assertThat(scenario.listDurableRecords(B, StreamRecord.Step.class)).isEmpty();
-}
+        assertThat(results.waitForMessage().message()).isEqualTo(new InspectionMessage.AbortResult(1, true, ""));
+        assertExecutedCount(1);
+        assertThat(scenario.waitForOutcome(submitWithKey(program))).isEqualTo(Outcome.OUTCOME_UNKNOWN);
+        assertThat(scenario.listDurableRecords(B, StreamRecord.Step.class)).isEmpty();
+    }
 
-@Test
-@ExpectedFailure(message = "(?s).*executed effects.*")
-void effectWaitsForACallThatArrivesAfterItsCallerHasTimedOut() {
-Scenario.Hold calls = scenario.holdMessages(envelope -> envelope.message() instanceof CallMessage.Invoke);
-scenario.waitForOutcome(scenario.startCommand(USER, A, EMIT, callKey(C, GET)));
-scenario.runFor(2_000);
-calls.release();
+    @Test
+    @ExpectedFailure(message = "(?s).*executed effects.*")
+    void effectWaitsForACallThatArrivesAfterItsCallerHasTimedOut() {
+        Scenario.Hold calls = scenario.holdMessages(envelope -> envelope.message() instanceof CallMessage.Invoke);
+        scenario.waitForOutcome(scenario.startCommand(USER, A, EMIT, callKey(C, GET)));
+        scenario.runFor(2_000);
+        calls.release();
 
-assertExecutedCount(0);
-}
+        assertExecutedCount(0);
+    }
 
     @Test
     void effectIsExecutedWhileAnotherServiceReportsFalseRunningRequests() {

@@ -82,15 +82,18 @@ class PlantedBugTest {
     }
 
     @Test
-void verdictWithoutDependentsBreaksContainment() {
-assertDetected("containment", "depended on an unfinished command",
-plantFilter(envelope -> envelope.message() instanceof StreamMessage.HoldVerdict verdict
-? envelope.withMessage(new StreamMessage.HoldVerdict(verdict.checkId(), verdict.taintedRequestIds(), new long[0]))
-: envelope));
-}
+    void verdictWithoutDependentsBreaksContainment() {
+        assertDetected(
+                "containment",
+                "depended on an unfinished command",
+                plantFilter(envelope -> envelope.message() instanceof StreamMessage.HoldVerdict verdict
+                        ? envelope.withMessage(new StreamMessage.HoldVerdict(
+                                verdict.checkId(), verdict.taintedRequestIds(), new long[0]))
+                        : envelope));
+    }
 
-@Test
-void lostCompensationBreaksExactness() {
+    @Test
+    void lostCompensationBreaksExactness() {
         assertDetected(
                 "P2",
                 "FINAL_VALUES",

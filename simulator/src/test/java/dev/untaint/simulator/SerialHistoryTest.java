@@ -20,7 +20,7 @@ class SerialHistoryTest {
         // A batch of deletions stays whole, since a recovery repeats one until the entries are gone.
         run.getSimulation()
                 .getCluster()
-                .getShards()
+                .getShardNodes()
                 .getFirst()
                 .getNewestInstance()
                 .store()

@@ -54,7 +54,8 @@ final class Tampering {
                 true,
                 invoke.input(),
                 invoke.callBudget(),
-                invoke.timestamp(), invoke.replayable()));
+                invoke.timestamp(),
+                invoke.replayable()));
     }
 
     static Envelope removeFeedItems(Envelope envelope, Class<? extends FeedItem> type) {
@@ -119,8 +120,11 @@ final class Tampering {
                 setup.selector(),
                 setup.retainedFromMillis() + 1_000,
                 setup.leaders(),
-                setup.scope(), setup.pins(), setup.engine());
-        return new ControlMessage.RunDirective(run.id(), changed, run.round(), run.phase(), run.attempt(), run.engine());
+                setup.scope(),
+                setup.pins(),
+                setup.engine());
+        return new ControlMessage.RunDirective(
+                run.id(), changed, run.round(), run.phase(), run.attempt(), run.engine());
     }
 
     /** Makes each shard report that it runs no request. */

@@ -15,27 +15,54 @@ import tools.jackson.databind.JsonNode;
 /** {@code untaint repair release}. */
 @Command(name = "release", description = "Executes held effects of the worklist that are not signed off.")
 final class ReleaseCommand implements Callable<Integer> {
-private record Request(String note, @Nullable List<String> effectIds, @Nullable String service, @Nullable String type, @Nullable String status, boolean all) {}
+    private record Request(
+            String note,
+            @Nullable List<String> effectIds,
+            @Nullable String service,
+            @Nullable String type,
+            @Nullable String status,
+            boolean all) {}
 
-@Mixin ConnectionOptions options;
+    @Mixin
+    ConnectionOptions options;
 
-@Option(names = "--all", description = "All held effects of the repair.") boolean all;
+    @Option(names = "--all", description = "All held effects of the repair.")
+    boolean all;
 
-@Mixin EffectFilter filter;
+    @Mixin
+    EffectFilter filter;
 
-@Option(names = "--effect-id", paramLabel = "ID", split = SelectorOptions.ID_SEPARATOR, splitSynopsisLabel = ",", description = "Single held effects. Repeatable.")
-@Nullable List<String> effectIds;
+    @Option(
+            names = "--effect-id",
+            paramLabel = "ID",
+            split = SelectorOptions.ID_SEPARATOR,
+            splitSynopsisLabel = ",",
+            description = "Single held effects. Repeatable.")
+    @Nullable List<String> effectIds;
 
-@Option(names = "--note", required = true, paramLabel = "TEXT", description = "Why they are released.") String note = "";
+    @Option(names = "--note", required = true, paramLabel = "TEXT", description = "Why they are released.")
+    String note = "";
 
-@Parameters(paramLabel = "ID") String id = "";
+    @Parameters(paramLabel = "ID")
+    String id = "";
 
-@Override
-public Integer call() throws InterruptedException {
-try (AdminClient admin = options.createAdminClient()) {
-// Waits for a worklist that is being computed.
-admin.getWorklistSummary(id);
-JsonNode response = admin.post(AdminClient.getRepairPath(id) + "/worklist/releases", new Request(note, effectIds, filter.service, filter.type, filter.status, all));
-if (options.json) { options.printJson(response); } else { options.getOut().printf("Released effects: %,d%n", response.path("released").asLong()); } }
-return ExitCode.OK; }
+    @Override
+    public Integer call() throws InterruptedException {
+        try (AdminClient admin = options.createAdminClient()) {
+            // Waits for a worklist that is being computed.
+            admin.getWorklistSummary(id);
+            JsonNode response = admin.post(
+                    AdminClient.getRepairPath(id) + "/worklist/releases",
+                    new Request(note, effectIds, filter.service, filter.type, filter.status, all));
+            if (options.json) {
+                options.printJson(response);
+            } else {
+                options.getOut()
+                        .printf(
+                                "Released effects: %,d%n",
+                                response.path("released").asLong());
+            }
+        }
+        return ExitCode.OK;
+    }
 }

@@ -20,7 +20,13 @@ import tools.jackson.databind.JsonNode;
 @Command(
         name = "repair",
         description = "Plans, applies and inspects repairs. A repair runs on the server.",
-        subcommands = {ExplainCommand.class, ExportCommand.class, WorklistCommand.class, SignOffCommand.class, ReleaseCommand.class})
+        subcommands = {
+            ExplainCommand.class,
+            ExportCommand.class,
+            WorklistCommand.class,
+            SignOffCommand.class,
+            ReleaseCommand.class
+        })
 public final class RepairCommand {
     private static final int MAX_NAMED_IDS = 100;
 

@@ -14,8 +14,6 @@ import java.util.Objects;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a run for each set of containments that must be traced, for one term of the coordinator. Owner thread only.

@@ -125,7 +125,9 @@ final class MetadataResumption {
                 0,
                 commit.selectorEndMillis(),
                 new Repair.Plan(counts, 0, null),
-                new Repair.Committed(commit.epoch(), found.attempt(), counts, true), 0, null,
+                new Repair.Committed(commit.epoch(), found.attempt(), counts, true),
+                0,
+                null,
                 run == null ? RepairKind.REMOVE : run.kind(),
                 run == null ? 0 : run.targetRepairId(),
                 closure == null ? List.of() : closure.pins());

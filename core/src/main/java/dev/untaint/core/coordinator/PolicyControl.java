@@ -86,7 +86,8 @@ public final class PolicyControl {
         return new ControlMessage.PolicyDirective(
                 getPolicy(),
                 List.copyOf(watches.subList(Math.max(0, watches.size() - MAX_WATCHES), watches.size())),
-                containmentRuns.findClearance(), new PinControl(state, groups).createCheck());
+                containmentRuns.findClearance(),
+                new PinControl(state, groups).createCheck());
     }
 
     public ContainmentStatus getContainmentStatus() {

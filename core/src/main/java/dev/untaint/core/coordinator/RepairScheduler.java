@@ -2,8 +2,8 @@ package dev.untaint.core.coordinator;
 
 import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.cluster.Stamp;
-import dev.untaint.core.message.ControlMessage.FinishReport;
 import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.message.ControlMessage.FinishReport;
 import dev.untaint.core.repair.Confirmation;
 import dev.untaint.core.repair.EngineSetup;
 import dev.untaint.core.repair.TraceCounts;

@@ -1,9 +1,9 @@
 package dev.untaint.core.coordinator;
 
 import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.ControlMessage.RunPhase;
 import dev.untaint.core.message.ControlMessage.RunReport;
-import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.repair.TraceCounts;
 import dev.untaint.core.replay.job.PassDecision;
 import java.util.ArrayList;

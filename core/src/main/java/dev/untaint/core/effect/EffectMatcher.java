@@ -1,7 +1,6 @@
 package dev.untaint.core.effect;
 
 import dev.untaint.core.record.EffectPairing;
-
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -42,7 +41,9 @@ final class EffectMatcher {
     }
 
     private record MatchKey(
-            EffectPairing.Kind kind, long requestId, @Nullable ByteBuffer payload) {}
+            EffectPairing.Kind kind,
+            long requestId,
+            @Nullable ByteBuffer payload) {}
 
     private EffectMatcher() {}
 
@@ -72,9 +73,11 @@ final class EffectMatcher {
         }
         int pairCount = 0;
         for (EffectCandidate candidate : effects) {
-            ArrayDeque<EmitCandidate> queue = candidate.partner != null || (!candidate.isAttempted && stage != Stage.REQUEST_AND_PAYLOAD) ? null
-                    : queues.get(
-                            stage.createKey(candidate.kind, candidate.effect.requestId(), candidate.effect.payload()));
+            ArrayDeque<EmitCandidate> queue =
+                    candidate.partner != null || (!candidate.isAttempted && stage != Stage.REQUEST_AND_PAYLOAD)
+                            ? null
+                            : queues.get(stage.createKey(
+                                    candidate.kind, candidate.effect.requestId(), candidate.effect.payload()));
             if (queue != null && !queue.isEmpty()) {
                 candidate.partner = queue.removeFirst();
                 candidate.partner.isPaired = true;

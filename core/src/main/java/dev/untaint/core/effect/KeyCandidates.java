@@ -1,8 +1,5 @@
 package dev.untaint.core.effect;
 
-import java.util.function.Predicate;
-import dev.untaint.core.store.StoredEffect;
-
 import dev.untaint.core.record.CallId;
 import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.record.EffectStatus;
@@ -10,6 +7,7 @@ import dev.untaint.core.record.Op;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.store.PairingLayout;
 import dev.untaint.core.store.Store;
+import dev.untaint.core.store.StoredEffect;
 import dev.untaint.core.store.Table;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
@@ -19,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * What the repair has recorded before a crash is left out.
  */
 final class KeyCandidates {
-    
 
     final List<EffectCandidate> effects = new ArrayList<>();
     final List<EmitCandidate> emits = new ArrayList<>();
@@ -36,7 +34,7 @@ final class KeyCandidates {
     final List<EffectPairing> lostEmits = new ArrayList<>();
 
     private final LongOpenHashSet removedRequestIds = new LongOpenHashSet(0);
-private final Predicate<Op.Emit> mayHaveLostAttempt;
+    private final Predicate<Op.Emit> mayHaveLostAttempt;
 
     private final Store store;
     private final IrreversibleIndex irreversible;
@@ -44,8 +42,13 @@ private final Predicate<Op.Emit> mayHaveLostAttempt;
     private final String key;
     private final LongOpenHashSet seenEffectIds = new LongOpenHashSet(0);
 
-    KeyCandidates(Store store, IrreversibleIndex irreversible, Predicate<Op.Emit> mayHaveLostAttempt, String key, List<FeedItem.EffectItem> items) {
-this.mayHaveLostAttempt = mayHaveLostAttempt;
+    KeyCandidates(
+            Store store,
+            IrreversibleIndex irreversible,
+            Predicate<Op.Emit> mayHaveLostAttempt,
+            String key,
+            List<FeedItem.EffectItem> items) {
+        this.mayHaveLostAttempt = mayHaveLostAttempt;
         this.store = store;
         this.irreversible = irreversible;
         this.key = key;
@@ -55,13 +58,16 @@ this.mayHaveLostAttempt = mayHaveLostAttempt;
         for (FeedItem.EffectItem item : items) {
             if (item instanceof FeedItem.MemberEffect member) {
                 removedRequestIds.add(member.requestId());
-                addOriginal(
-                        member, null);
+                addOriginal(member, null);
             } else if (item instanceof FeedItem.CallEmits call) {
                 long requestId = call.request().id();
                 calls.add(call);
-                if (call.isRemoved()) { removedRequestIds.add(requestId); }
-                call.originals().forEach(original -> addOriginal(new FeedItem.MemberEffect(key, requestId, original), call.callId()));
+                if (call.isRemoved()) {
+                    removedRequestIds.add(requestId);
+                }
+                call.originals()
+                        .forEach(original ->
+                                addOriginal(new FeedItem.MemberEffect(key, requestId, original), call.callId()));
             }
         }
         addEmits(calls);
@@ -74,37 +80,50 @@ this.mayHaveLostAttempt = mayHaveLostAttempt;
     private void addStoredEffect(EffectPairing stored) {
         EffectPairing.Effect effect = stored.effect();
         seenEffectIds.add(stored.getEffectId());
-        if (effect != null && stored.source().epoch() != epoch && !stored.status().isReversed()) {
-EffectPairing.Emit emit = stored.emit();
-addEffect(stored.kind(), effect, stored.getEmitPayload()).previousEmitId = emit == null ? null : emit.getId();
-}}
+        if (effect != null
+                && stored.source().epoch() != epoch
+                && !stored.status().isReversed()) {
+            EffectPairing.Emit emit = stored.emit();
+            addEffect(stored.kind(), effect, stored.getEmitPayload()).previousEmitId =
+                    emit == null ? null : emit.getId();
+        }
+    }
 
-private void addOriginal(FeedItem.MemberEffect original, @Nullable String callId) {
-long id = original.effectId();
-if (!seenEffectIds.add(id)) { return; }
-PairingLayout.StatusMarker marker = PairingLayout.readMarker(store, id);
-// The tracer's members are in no earlier closure.
-if (callId != null && irreversible.containsEffect(id)) {
-addEffect(original.getKind(), original.createEffect(false), null);
-} else if (marker == null || marker.status() == EffectStatus.UNCHANGED || hasEntry(Table.ATTEMPT, id)) {
-EffectCandidate candidate = addEffect(original.getKind(), original.createEffect(false), original.payload());
-candidate.ownCallId = callId;
-candidate.isRecordedAsUnchanged = marker != null && marker.epoch() == epoch;
-} else if (!marker.status().isReversed()) {
-addEffect(original.getKind(), original.createEffect(marker.status() == EffectStatus.UNKNOWN), null);
-}}
+    private void addOriginal(FeedItem.MemberEffect original, @Nullable String callId) {
+        long id = original.effectId();
+        if (!seenEffectIds.add(id)) {
+            return;
+        }
+        PairingLayout.StatusMarker marker = PairingLayout.readMarker(store, id);
+        // The tracer's members are in no earlier closure.
+        if (callId != null && irreversible.containsEffect(id)) {
+            addEffect(original.getKind(), original.createEffect(false), null);
+        } else if (marker == null || marker.status() == EffectStatus.UNCHANGED || hasEntry(Table.ATTEMPT, id)) {
+            EffectCandidate candidate = addEffect(original.getKind(), original.createEffect(false), original.payload());
+            candidate.ownCallId = callId;
+            candidate.isRecordedAsUnchanged = marker != null && marker.epoch() == epoch;
+        } else if (!marker.status().isReversed()) {
+            addEffect(original.getKind(), original.createEffect(marker.status() == EffectStatus.UNKNOWN), null);
+        }
+    }
 
-private boolean hasEntry(Table table, long effectId) { return store.get(table.createKey(effectId)) != null; }
+    private boolean hasEntry(Table table, long effectId) {
+        return store.get(table.createKey(effectId)) != null;
+    }
 
-private EffectCandidate addEffect(EffectPairing.Kind kind, EffectPairing.Effect effect, byte @Nullable [] previousPayload) {
-var candidate = new EffectCandidate(kind, effect, previousPayload);
-// An execution deletes both entries, and may do so between the reads.
-boolean hasAttempt = hasEntry(Table.ATTEMPT, effect.id());
-byte[] stored = store.get(Table.EFFECT.createKey(effect.id()));
-candidate.isInOutbox = hasAttempt || stored != null;
-candidate.isAttempted = hasAttempt || stored == null || mayHaveLostAttempt.test(StoredEffect.CODEC.decode(stored).emit());
-effects.add(candidate);
-return candidate; }
+    private EffectCandidate addEffect(
+            EffectPairing.Kind kind, EffectPairing.Effect effect, byte @Nullable [] previousPayload) {
+        var candidate = new EffectCandidate(kind, effect, previousPayload);
+        // An execution deletes both entries, and may do so between the reads.
+        boolean hasAttempt = hasEntry(Table.ATTEMPT, effect.id());
+        byte[] stored = store.get(Table.EFFECT.createKey(effect.id()));
+        candidate.isInOutbox = hasAttempt || stored != null;
+        candidate.isAttempted = hasAttempt
+                || stored == null
+                || mayHaveLostAttempt.test(StoredEffect.CODEC.decode(stored).emit());
+        effects.add(candidate);
+        return candidate;
+    }
 
     private void addEmits(List<FeedItem.CallEmits> calls) {
         Set<CallId> changedCalls = new HashSet<>();
@@ -130,12 +149,12 @@ return candidate; }
                         call.callId(),
                         index,
                         corrected.payload(),
-                        
                         corrected.timestamp(),
                         corrected.tieOrder(),
                         0);
                 if (!recordedIds.contains(emit.getId())) {
-                    emits.add(new EmitCandidate(new EffectPairing.Kind(corrected.type(), corrected.delayMillis()), emit, false));
+                    emits.add(new EmitCandidate(
+                            new EffectPairing.Kind(corrected.type(), corrected.delayMillis()), emit, false));
                 }
             }
         }

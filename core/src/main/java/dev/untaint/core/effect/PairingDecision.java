@@ -7,9 +7,7 @@ import dev.untaint.core.record.EffectPairing;
  *
  * @param isProvisional the status is a forecast: it depends on an attempt, a compensator or a deployment
  */
-public record PairingDecision(
-        EffectPairing pairing,
-        boolean isProvisional) {
+public record PairingDecision(EffectPairing pairing, boolean isProvisional) {
     /** Returns about the size of the records that carry it out. */
     public long estimateBytes() {
         return 2 * pairing.estimateBytes();

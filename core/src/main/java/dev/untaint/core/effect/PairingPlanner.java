@@ -1,11 +1,9 @@
 package dev.untaint.core.effect;
 
-import dev.untaint.core.record.Op;
-import java.util.function.Predicate;
-
 import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Op;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.step.ServiceCode;
 import dev.untaint.core.store.Store;
@@ -14,6 +12,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +20,12 @@ import org.jspecify.annotations.Nullable;
  * result is final if {@code store} has all records before the activation, and the key's effects have been held since.
  * Thread-safe.
  */
-public record PairingPlanner(Store store, ServiceCode code, IrreversibleIndex irreversible, Predicate<Op.Emit> mayHaveLostAttempt, long timeMillis) {
+public record PairingPlanner(
+        Store store,
+        ServiceCode code,
+        IrreversibleIndex irreversible,
+        Predicate<Op.Emit> mayHaveLostAttempt,
+        long timeMillis) {
     /**
      * Returns what changes for {@code key}. The lost emits are first, and must be recorded first, since a new emit may
      * have the id of one. Listed effects are in the order of their ids.
@@ -41,7 +45,7 @@ public record PairingPlanner(Store store, ServiceCode code, IrreversibleIndex ir
                 decisions.add(decision);
             }
         }
-        
+
         for (EmitCandidate candidate : candidates.emits) {
             if (!candidate.isPaired && candidate.emit.heldId() == Ids.NONE) {
                 decisions.add(decideEmit(key, candidate.kind, candidate.emit, EffectStatus.HELD, true));
@@ -66,13 +70,22 @@ public record PairingPlanner(Store store, ServiceCode code, IrreversibleIndex ir
                 && emit.request().id() == old.requestId()
                 && emit.callId().equals(candidate.ownCallId)) {
             var pairing = new EffectPairing(key, createSource(), candidate.kind, old, null, status, true, null);
-            return candidate.isRecordedAsUnchanged ? null : new PairingDecision(pairing, false); }
-if (!hasNewPartner(candidate)) { return null; }
-boolean isProvisional = emit == null && (status == EffectStatus.COMPENSATED || (candidate.isAttempted && (candidate.isInOutbox || !code.hasEffectType(candidate.kind.type()))));
-return new PairingDecision(new EffectPairing(key, createSource(), candidate.kind, old, emit, status, true, planReconciliation(candidate)), isProvisional);
-}
+            return candidate.isRecordedAsUnchanged ? null : new PairingDecision(pairing, false);
+        }
+        if (!hasNewPartner(candidate)) {
+            return null;
+        }
+        boolean isProvisional = emit == null
+                && (status == EffectStatus.COMPENSATED
+                        || (candidate.isAttempted
+                                && (candidate.isInOutbox || !code.hasEffectType(candidate.kind.type()))));
+        return new PairingDecision(
+                new EffectPairing(
+                        key, createSource(), candidate.kind, old, emit, status, true, planReconciliation(candidate)),
+                isProvisional);
+    }
 
-private EffectStatus decideStatus(EffectCandidate candidate) {
+    private EffectStatus decideStatus(EffectCandidate candidate) {
         if (candidate.partner != null) {
             if (Arrays.equals(candidate.partner.emit.payload(), candidate.effect.payload())) {
                 return EffectStatus.UNCHANGED;
@@ -92,8 +105,6 @@ private EffectStatus decideStatus(EffectCandidate candidate) {
                 ? candidate.previousPayload != null
                 : !partner.isStored || !partner.emit.getId().equals(candidate.previousEmitId);
     }
-
-    
 
     private EffectPairing.@Nullable Reconciliation planReconciliation(EffectCandidate candidate) {
         byte[] payload = candidate.partner == null ? null : candidate.partner.emit.payload();

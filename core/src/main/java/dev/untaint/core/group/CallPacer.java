@@ -24,8 +24,8 @@ final class CallPacer {
     }
 
     long getMillisSinceCall() {
- return term.node.getMonotonicMillis() - callEndMillis;
- }
+        return term.node.getMonotonicMillis() - callEndMillis;
+    }
 
     /** Returns whether the next call must wait. A reconciliation then follows the end of the pause. */
     boolean isPausing(WorkShare share) {

@@ -16,7 +16,6 @@ import dev.untaint.core.message.CutoverCodecs;
 import dev.untaint.core.message.Message;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.repair.Closure;
-import dev.untaint.core.trace.Tracer;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;

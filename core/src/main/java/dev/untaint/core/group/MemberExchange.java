@@ -2,13 +2,12 @@ package dev.untaint.core.group;
 
 import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.ControlMessage.BatchCount;
 import dev.untaint.core.message.ControlMessage.MemberInventory;
 import dev.untaint.core.message.ControlMessage.MemberSource;
-import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.repair.MemberBatch;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -2,9 +2,9 @@ package dev.untaint.core.group;
 
 import dev.untaint.core.cluster.LayoutState;
 import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.ControlMessage.GroupDirective;
 import dev.untaint.core.message.ControlMessage.RunDirective;
-import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.message.StreamSummary;
 import dev.untaint.core.repair.LiveLoad;

@@ -1,10 +1,9 @@
 package dev.untaint.core.group;
 
-import dev.untaint.core.record.EffectPairing;
-
 import dev.untaint.core.history.History;
 import dev.untaint.core.history.Index;
 import dev.untaint.core.history.Terms;
+import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.repair.Closure;
@@ -75,7 +74,7 @@ public record RetainedWorklists(List<Entry> entries, int incompleteEpoch) {
     private static boolean isNeeded(StreamRecord record) {
         return switch (record) {
             case StreamRecord.IrreversibleEffects _, StreamRecord.EffectReleased _ -> true;
-case StreamRecord.EffectsPaired paired -> paired.pairings().stream().anyMatch(EffectPairing::isReported);
+            case StreamRecord.EffectsPaired paired -> paired.pairings().stream().anyMatch(EffectPairing::isReported);
             case StreamRecord.EffectResolved resolved -> !resolved.status().isReversed();
             case StreamRecord.Withheld withheld ->
                 withheld.kind().needsSignOff() || withheld.kind() == WithheldKind.UNCHANGED_EFFECT;

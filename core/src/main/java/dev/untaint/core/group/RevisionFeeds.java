@@ -131,7 +131,7 @@ final class RevisionFeeds implements RunDriver {
                     term.loop.requestRun();
                 },
                 error -> {
- failureMillis = term.node.getMonotonicMillis();
+                    failureMillis = term.node.getMonotonicMillis();
                     failure =
                             "log group " + term.node.getGroup() + " cannot read the revisions of its shards: " + error;
                     term.loop.requestRun();

@@ -1,6 +1,6 @@
 package dev.untaint.core.group;
-import dev.untaint.core.message.StreamMessage;
 
+import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.repair.WorkShare;
 import java.util.Collection;
 
@@ -29,5 +29,5 @@ interface RunDriver {
     /** Returns the memory to the budget. The caller drops this driver. */
     void releaseMemory();
 
-default void onEvaluated(int shardId, StreamMessage.Evaluated response) {}
+    default void onEvaluated(int shardId, StreamMessage.Evaluated response) {}
 }

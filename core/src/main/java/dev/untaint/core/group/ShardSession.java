@@ -2,9 +2,9 @@ package dev.untaint.core.group;
 
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.message.StreamMessage.ShardDirective;
 import dev.untaint.core.message.StreamMessage.ShardStatus;
-import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.repair.LiveLoad;
 import dev.untaint.core.repair.Pin;
 import dev.untaint.core.repair.WorkShare;
@@ -174,7 +174,9 @@ final class ShardSession {
                     layout,
                     term.state.getPolicy(),
                     workShare,
-term.state.getStreamLineages().getLossMillis(shard.id()), term.state.listExpiredScopes(state.summary().finishedEpoch()), replay);
+                    term.state.getStreamLineages().getLossMillis(shard.id()),
+                    term.state.listExpiredScopes(state.summary().finishedEpoch()),
+                    replay);
             directiveMillis = now;
             term.node.send(shard.id(), directive);
         }

@@ -1,5 +1,4 @@
 package dev.untaint.core.group;
-import dev.untaint.core.repair.MemberBatch;
 
 import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.cluster.Leases;
@@ -12,6 +11,7 @@ import dev.untaint.core.message.StreamMessage.Append;
 import dev.untaint.core.message.StreamMessage.OpenStream;
 import dev.untaint.core.record.RecordView;
 import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.MemberBatch;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -304,7 +304,11 @@ final class StreamSession {
                 droppedIds.add(item.request().id());
             }
         }
-        int replayEpoch = closures.stream().filter(Closure::isReplay).mapToInt(Closure::epoch).max().orElse(0);
+        int replayEpoch = closures.stream()
+                .filter(Closure::isReplay)
+                .mapToInt(Closure::epoch)
+                .max()
+                .orElse(0);
         int expiredEpoch = lookup.epoch();
         for (Closure closure : closures.reversed()) {
             expiredEpoch -= closure.epoch() == expiredEpoch ? 1 : 0;
@@ -312,7 +316,11 @@ final class StreamSession {
         term.node.send(
                 shard.id(),
                 new StreamMessage.LookupResult(
-                        lookup.lookupId(), undoneIds.toLongArray(), expiredEpoch, droppedIds.toLongArray(), replayEpoch));
+                        lookup.lookupId(),
+                        undoneIds.toLongArray(),
+                        expiredEpoch,
+                        droppedIds.toLongArray(),
+                        replayEpoch));
     }
 
     /** The newest of {@code closures}, which are in epoch order, that has or matches the request decides. */

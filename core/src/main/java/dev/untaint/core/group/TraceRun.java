@@ -45,7 +45,6 @@ abstract class TraceRun {
     /** A handover carries a shard's bases of all closures in one log entry. */
     private static final long MAX_RETAINED_BASE_BYTES = 16 << 20;
 
-
     final GroupTerm term;
     final RunSetup setup;
 
@@ -148,7 +147,6 @@ abstract class TraceRun {
         }
     }
 
-
     private void logRound() {
         Object times = drainTimes();
         if (setup.scope() == null && directive.phase() != RunPhase.PREPARE && (isStaging() || directive.round() == 1)) {
@@ -222,8 +220,8 @@ abstract class TraceRun {
                 term.node.maxClosureSize(),
                 false,
                 setup.scope(),
- setup.scope() == null, // A containment must not wait for a shard, and may hold too much.
- setup.pins());
+                setup.scope() == null, // A containment must not wait for a shard, and may hold too much.
+                setup.pins());
     }
 
     /** Starts the current round if all shards are ready for it. */
@@ -278,7 +276,9 @@ abstract class TraceRun {
                 List.copyOf(batches),
                 Math.min(getOutput().firstOffset(), getEndOffset()),
                 getEndOffset(),
-                createBases(), term.node.getClusterMillisOrUnknown(), setup.pins(),
+                createBases(),
+                term.node.getClusterMillisOrUnknown(),
+                setup.pins(),
                 null);
     }
 

@@ -1,7 +1,7 @@
 package dev.untaint.core.group;
-import dev.untaint.core.message.StreamMessage;
 
 import dev.untaint.core.cluster.MemoryBudget;
+import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.WorkShare;
@@ -156,9 +156,11 @@ final class TracerDriver implements RunDriver {
     }
 
     @Override
-public void onEvaluated(int shardId, StreamMessage.Evaluated response) { evaluations.onResponse(shardId, response); }
+    public void onEvaluated(int shardId, StreamMessage.Evaluated response) {
+        evaluations.onResponse(shardId, response);
+    }
 
-/** It is true between calls, and so at least once in each round. */
+    /** It is true between calls, and so at least once in each round. */
     boolean canLookUpMembers() {
         return !running && tracer != null;
     }

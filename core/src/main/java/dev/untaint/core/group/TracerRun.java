@@ -1,6 +1,4 @@
 package dev.untaint.core.group;
-import dev.untaint.core.repair.MemberBatch;
-import org.jspecify.annotations.Nullable;
 
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
@@ -10,11 +8,13 @@ import dev.untaint.core.message.ControlMessage.RunDirective;
 import dev.untaint.core.message.ControlMessage.RunPhase;
 import dev.untaint.core.message.ControlMessage.RunSetup;
 import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.trace.closure.TraceOutput;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,13 +1,12 @@
 package dev.untaint.core.history;
 
 import dev.untaint.core.record.EffectPairing;
-import java.util.List;
-import dev.untaint.core.store.PairingLayout;
-
 import dev.untaint.core.record.QueryReads;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.store.PairingLayout;
 import dev.untaint.core.store.StoreLayout;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -34,14 +33,21 @@ public record KeyFilter(Predicate<String> isSelected) {
     public @Nullable StreamRecord convertForNewShard(StreamRecord record) {
         return switch (record) {
             // The source keeps its lines in the reports of earlier repairs.
-            case StreamRecord.EffectResolved resolved -> new StreamRecord.EffectStatusCopied(resolved.epoch(), resolved.effectId(), resolved.status());
-case StreamRecord.IrreversibleEffects batch -> new StreamRecord.BaseEntries(List.of(PairingLayout.createBatchEntry(batch).key()), List.of(batch.batch()));
-case StreamRecord.EffectsPaired paired -> new StreamRecord.EffectsPaired(paired.epoch(), paired.pairings().stream().filter(pairing -> isSelected.test(pairing.key())).map(EffectPairing::withoutListing).toList());
-case StreamRecord.EffectReleased released -> isSelected.test(released.pairing().key()) ? released : null;
-            case StreamRecord.Resubmitted _,
-                    StreamRecord.Withheld _,
-                    
-                    StreamRecord.CommandTimedOut _ -> null;
+            case StreamRecord.EffectResolved resolved ->
+                new StreamRecord.EffectStatusCopied(resolved.epoch(), resolved.effectId(), resolved.status());
+            case StreamRecord.IrreversibleEffects batch ->
+                new StreamRecord.BaseEntries(
+                        List.of(PairingLayout.createBatchEntry(batch).key()), List.of(batch.batch()));
+            case StreamRecord.EffectsPaired paired ->
+                new StreamRecord.EffectsPaired(
+                        paired.epoch(),
+                        paired.pairings().stream()
+                                .filter(pairing -> isSelected.test(pairing.key()))
+                                .map(EffectPairing::withoutListing)
+                                .toList());
+            case StreamRecord.EffectReleased released ->
+                isSelected.test(released.pairing().key()) ? released : null;
+            case StreamRecord.Resubmitted _, StreamRecord.Withheld _, StreamRecord.CommandTimedOut _ -> null;
             case StreamRecord.RepairFinished finished -> new StreamRecord.RepairFinished(finished.epoch(), new long[0]);
             case StreamRecord.BaseEntries entries -> filterEntries(entries);
             default -> filterRecord(record);

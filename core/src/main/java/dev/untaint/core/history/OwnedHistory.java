@@ -173,7 +173,8 @@ public final class OwnedHistory extends ForwardingHistory {
             if (record == null) {
                 return null;
             }
-            ByteSlice key = record.isStep() || record.isCompensated() || record.isReplayRecord() ? record.getKey() : null;
+            ByteSlice key =
+                    record.isStep() || record.isCompensated() || record.isReplayRecord() ? record.getKey() : null;
             return isVisible(key, streamId, position) ? record : null;
         }
 

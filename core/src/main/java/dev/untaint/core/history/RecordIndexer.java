@@ -1,11 +1,11 @@
 package dev.untaint.core.history;
 
-import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.OpCursor;
 import dev.untaint.core.record.RecordView;
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.TraceId;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;

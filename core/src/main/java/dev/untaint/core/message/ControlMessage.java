@@ -98,7 +98,9 @@ public sealed interface ControlMessage extends Message {
             Selector selector,
             long retainedFromMillis,
             List<Leader> leaders,
-@Nullable ContainmentScope scope, List<Pin> pins, @Nullable EngineSetup engine) {
+            @Nullable ContainmentScope scope,
+            List<Pin> pins,
+            @Nullable EngineSetup engine) {
         public RunSetup withRepairId(long otherRepairId) {
             return new RunSetup(otherRepairId, epoch, selector, retainedFromMillis, leaders, scope, pins, engine);
         }
@@ -267,7 +269,8 @@ public sealed interface ControlMessage extends Message {
     @Tag(51)
     record CopyReply(long transferId, long pageIndex, long timeMillis, CopyPage page) implements ControlMessage {}
 
-    record PolicyDirective(Policy policy, List<Watch> watches, @Nullable Clearance clearance, PinCheck pinCheck) {
+    record PolicyDirective(
+            Policy policy, List<Watch> watches, @Nullable Clearance clearance, PinCheck pinCheck) {
         public static final PolicyDirective EMPTY = new PolicyDirective(Policy.EMPTY, List.of(), null, PinCheck.NONE);
     }
 
@@ -299,7 +302,9 @@ public sealed interface ControlMessage extends Message {
             long version,
             List<String> laggingShards,
             HoldReport holds,
-@EncodedName("worklistEffects") long worklistDigest, List<Long> activeRepairIds, PinReport pins) {}
+            @EncodedName("worklistEffects") long worklistDigest,
+            List<Long> activeRepairIds,
+            PinReport pins) {}
 
     /**
      * What the containments hold in a group's shards.

@@ -1,9 +1,8 @@
 package dev.untaint.core.message;
 
-import dev.untaint.core.record.EffectPairing;
-
 import dev.untaint.core.codec.Tag;
 import dev.untaint.core.record.ChildSummary;
+import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.record.InterruptedRequest;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
@@ -75,14 +74,14 @@ public sealed interface InspectionMessage extends ShardMessage {
     record HeldEffect(String key, long effectId) {}
 
     /** Ends an interrupted command with an idempotency key, durably. */
-@Tag(173)
-record AbortCommand(long inspectionId, long requestId) implements InspectionMessage {}
+    @Tag(173)
+    record AbortCommand(long inspectionId, long requestId) implements InspectionMessage {}
 
-/** {@code refusal} is empty if the command was aborted. Only the owner of its key has {@code isFound}. */
-@Tag(174)
-record AbortResult(long inspectionId, boolean isFound, String refusal) implements Answer {}
+    /** {@code refusal} is empty if the command was aborted. Only the owner of its key has {@code isFound}. */
+    @Tag(174)
+    record AbortResult(long inspectionId, boolean isFound, String refusal) implements Answer {}
 
-record WaitingChild(ChildSummary child, CallMessage.WaitCause cause, String reason) {}
+    record WaitingChild(ChildSummary child, CallMessage.WaitCause cause, String reason) {}
 
     /** Asks for the clean values of a key's fields, and for the rules that the key breaks with them in place. */
     record KeyPreview(String key, List<FeedItem.Compensation> compensations) {}

@@ -204,7 +204,10 @@ public sealed interface StreamMessage extends ShardMessage {
             ShardLayout layout,
             Policy policy,
             WorkShare workShare,
-long lossMillis, List<ExpiredScope> expiredScopes, ReplayDirective replay) implements FromGroup {
+            long lossMillis,
+            List<ExpiredScope> expiredScopes,
+            ReplayDirective replay)
+            implements FromGroup {
         /** Creates the directive of a group that has lost nothing, and has no run of the replay engine. */
         public ShardDirective(
                 Stamp stamp,
@@ -216,7 +219,19 @@ long lossMillis, List<ExpiredScope> expiredScopes, ReplayDirective replay) imple
                 ShardLayout layout,
                 Policy policy,
                 WorkShare workShare) {
-            this(stamp, writerEpoch, epoch, commits, fence, feed, layout, policy, workShare, 0, List.of(), ReplayDirective.NONE);
+            this(
+                    stamp,
+                    writerEpoch,
+                    epoch,
+                    commits,
+                    fence,
+                    feed,
+                    layout,
+                    policy,
+                    workShare,
+                    0,
+                    List.of(),
+                    ReplayDirective.NONE);
         }
     }
 
@@ -349,7 +364,9 @@ long lossMillis, List<ExpiredScope> expiredScopes, ReplayDirective replay) imple
      * @param droppedChildIds those of {@code undoneRequestIds} that are no members, because their senders have expired
      */
     @Tag(12)
-    record LookupResult(long lookupId, long[] undoneRequestIds, int expiredEpoch, long[] droppedChildIds, int replayEpoch) implements FromGroup {
+    record LookupResult(
+            long lookupId, long[] undoneRequestIds, int expiredEpoch, long[] droppedChildIds, int replayEpoch)
+            implements FromGroup {
         public LookupResult(long lookupId, long[] undoneRequestIds, int expiredEpoch) {
             this(lookupId, undoneRequestIds, expiredEpoch, new long[0], 0);
         }

@@ -1,9 +1,8 @@
 package dev.untaint.core.record;
 
-import dev.untaint.core.codec.Evolvable;
-
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.codec.Evolvable;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -22,13 +21,21 @@ import org.jspecify.annotations.Nullable;
  * @param reconciliation present if a reconciler books the change
  */
 @Evolvable
-public record EffectPairing(String key, Source source, Kind kind, @Nullable Effect effect, @Nullable Emit emit, EffectStatus status, boolean isListed, @Nullable Reconciliation reconciliation) {
+public record EffectPairing(
+        String key,
+        Source source,
+        Kind kind,
+        @Nullable Effect effect,
+        @Nullable Emit emit,
+        EffectStatus status,
+        boolean isListed,
+        @Nullable Reconciliation reconciliation) {
     public static final Codec<EffectPairing> CODEC = Codecs.get(EffectPairing.class);
 
     private static final int OVERHEAD_BYTES = 128;
 
     /** An effect is paired only with an emit of its key and kind. */
-public record Kind(String type, long delayMillis) {}
+    public record Kind(String type, long delayMillis) {}
 
     /** Says when the pairing was made: by the repair of {@code epoch}, or {@code isLate} after it had finished. */
     public record Source(int epoch, long timeMillis, boolean isLate) {}
@@ -51,15 +58,13 @@ public record Kind(String type, long delayMillis) {}
             String callId,
             long index,
             byte[] payload,
-            
+
             long timestamp,
             byte[] tieOrder,
             long heldId) {
         public Emit withHeldId(long id) {
             return new Emit(request, callId, index, payload, timestamp, tieOrder, id);
         }
-
-        
 
         /** Returns the effect that a release creates. */
         public Effect toHeldEffect() {
@@ -69,8 +74,6 @@ public record Kind(String type, long delayMillis) {}
         public EmitId getId() {
             return new EmitId(request.id(), callId, index);
         }
-
-        
     }
 
     /** Identifies an {@link Emit} within its key. */
@@ -94,11 +97,22 @@ public record Kind(String type, long delayMillis) {}
         return effect != null ? effect.id : Objects.requireNonNull(emit).heldId;
     }
 
-    public String type() { return kind.type; }
+    public String type() {
+        return kind.type;
+    }
 
-/** Returns the entry that the release of this held emit adds to the outbox. */
-public Op.Emit createReleasedEmit() { return new Op.Emit(getEffectId(), kind.type, Objects.requireNonNull(emit).payload,
-  Math.max(0, Timestamps.getTimeMillis(emit.timestamp) + kind.delayMillis - Ids.getTimeMillis(getEffectId()))); }
+    /** Returns the entry that the release of this held emit adds to the outbox. */
+    public Op.Emit createReleasedEmit() {
+        return new Op.Emit(
+                getEffectId(),
+                kind.type,
+                Objects.requireNonNull(emit).payload,
+                Math.max(
+                        0,
+                        Timestamps.getTimeMillis(emit.timestamp)
+                                + kind.delayMillis
+                                - Ids.getTimeMillis(getEffectId())));
+    }
 
     public byte @Nullable [] getEmitPayload() {
         return emit == null ? null : emit.payload;
@@ -120,7 +134,6 @@ public Op.Emit createReleasedEmit() { return new Op.Emit(getEffectId(), kind.typ
                 + key.length()
                 + (effect == null ? 0 : effect.payload.length)
                 + (emit == null ? 0 : emit.payload.length + emit.callId.length() + emit.tieOrder.length)
-                
                 + (previousPayload == null ? 0 : previousPayload.length);
     }
 
@@ -139,10 +152,7 @@ public Op.Emit createReleasedEmit() { return new Op.Emit(getEffectId(), kind.typ
     /** Only for an effect without an emit. */
     public EffectPairing withRemovalStatus(EffectStatus other) {
         Effect old = Objects.requireNonNull(effect);
-        var resolved = new Effect(
-                old.id,
-                old.requestId,
-                old.payload, other == EffectStatus.UNKNOWN);
+        var resolved = new Effect(old.id, old.requestId, old.payload, other == EffectStatus.UNKNOWN);
         return new EffectPairing(key, source, kind, resolved, null, other, isListed, reconciliation);
     }
 }

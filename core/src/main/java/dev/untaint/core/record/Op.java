@@ -52,10 +52,19 @@ public sealed interface Op {
      * @param schema the hashed member names of the field's type, or none if {@code after} is not canonical JSON
      */
     @Tag(5)
-    record Apply(String field, Value before, String operation, Value argument, Value after, boolean usesStoredOrder, List<Long> schema) implements Write {
-public Apply(String field, Value before, String operation, Value argument, Value after, boolean usesStoredOrder) {
-this(field, before, operation, argument, after, usesStoredOrder, List.of());
-}
+    record Apply(
+            String field,
+            Value before,
+            String operation,
+            Value argument,
+            Value after,
+            boolean usesStoredOrder,
+            List<Long> schema)
+            implements Write {
+        public Apply(
+                String field, Value before, String operation, Value argument, Value after, boolean usesStoredOrder) {
+            this(field, before, operation, argument, after, usesStoredOrder, List.of());
+        }
 
         public Apply(String field, Value before, String operation, Value argument, Value after) {
             this(field, before, operation, argument, after, false);

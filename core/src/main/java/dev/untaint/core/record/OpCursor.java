@@ -1,14 +1,14 @@
 package dev.untaint.core.record;
 
-import java.util.stream.IntStream;
-import java.nio.LongBuffer;
-import java.nio.ByteBuffer;
 import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.codec.MalformedDataException;
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A flyweight over the operations of a {@link RecordView}, and their encoding. Not thread-safe. The changes of a
@@ -51,7 +51,7 @@ public final class OpCursor {
     private static final int AFTER_SHIFT = 6;
     private static final int TYPE_MASK = 3;
     private static final int STORED_ORDER = 4;
-private static final int HAS_SCHEMA = 8;
+    private static final int HAS_SCHEMA = 8;
     private static final int DERIVED = 1 << AFTER_SHIFT;
     private static final Codec<List<Op.DiscardedUpdate>> UPDATES_CODEC =
             Codecs.createListCodec(Codecs.get(Op.DiscardedUpdate.class));
@@ -73,8 +73,8 @@ private static final int HAS_SCHEMA = 8;
     private long number;
     private long createdId;
     private boolean usesStoredOrder;
-private final ByteSlice schema = new ByteSlice();
-private boolean hasSchema;
+    private final ByteSlice schema = new ByteSlice();
+    private boolean hasSchema;
 
     OpCursor(ByteReader reader) {
         this.reader = reader;
@@ -146,12 +146,15 @@ private boolean hasSchema;
             case Op.Apply apply -> {
                 ValueView.writeContent(writer, apply.before());
                 writer.writeString(apply.operation());
-                writer.writeByte(ValueView.getType(apply.argument()) | (apply.usesStoredOrder() ? STORED_ORDER : 0) | (apply.schema().isEmpty() ? 0 : HAS_SCHEMA));
-if (!apply.schema().isEmpty()) {
-ByteBuffer entries = ByteBuffer.allocate(Long.BYTES * apply.schema().size());
-apply.schema().forEach(entries::putLong);
-writer.writeBytes(entries.array());
-}
+                writer.writeByte(ValueView.getType(apply.argument())
+                        | (apply.usesStoredOrder() ? STORED_ORDER : 0)
+                        | (apply.schema().isEmpty() ? 0 : HAS_SCHEMA));
+                if (!apply.schema().isEmpty()) {
+                    ByteBuffer entries =
+                            ByteBuffer.allocate(Long.BYTES * apply.schema().size());
+                    apply.schema().forEach(entries::putLong);
+                    writer.writeBytes(entries.array());
+                }
                 ValueView.writeContent(writer, apply.argument());
                 ValueView.writeContent(writer, apply.after());
             }
@@ -282,7 +285,8 @@ writer.writeBytes(entries.array());
                         name.toString(),
                         argument.decode(),
                         after.decode(),
-                        usesStoredOrder, decodeSchema());
+                        usesStoredOrder,
+                        decodeSchema());
             case SEND ->
                 new Op.Send(
                         createdId, name.toString(), key.toString(), handler.toString(), payload.toByteArray(), number);
@@ -330,10 +334,10 @@ writer.writeBytes(entries.array());
                 int argumentType = reader.readByte();
                 usesStoredOrder = (argumentType & STORED_ORDER) != 0;
                 hasSchema = (argumentType & HAS_SCHEMA) != 0;
-if (hasSchema) {
-schema.read(reader);
-}
-argument.read(reader, argumentType & ~(STORED_ORDER | HAS_SCHEMA));
+                if (hasSchema) {
+                    schema.read(reader);
+                }
+                argument.read(reader, argumentType & ~(STORED_ORDER | HAS_SCHEMA));
                 after.read(reader, header >>> AFTER_SHIFT);
             }
             case SEND, EMIT -> {
@@ -349,11 +353,11 @@ argument.read(reader, argumentType & ~(STORED_ORDER | HAS_SCHEMA));
         }
     }
 
-private List<Long> decodeSchema() {
-if (!hasSchema) {
-return List.of();
-}
-LongBuffer entries = ByteBuffer.wrap(schema.toByteArray()).asLongBuffer();
-return IntStream.range(0, entries.limit()).mapToObj(entries::get).toList();
-}
+    private List<Long> decodeSchema() {
+        if (!hasSchema) {
+            return List.of();
+        }
+        LongBuffer entries = ByteBuffer.wrap(schema.toByteArray()).asLongBuffer();
+        return IntStream.range(0, entries.limit()).mapToObj(entries::get).toList();
+    }
 }

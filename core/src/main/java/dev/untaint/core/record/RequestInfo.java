@@ -16,14 +16,16 @@ public record RequestInfo(
         TraceId traceId,
         @Nullable Rerun rerun) {
     /** The principal of reconcilers and of their descendants. No client may have it. */
-public static final String RECONCILER_PRINCIPAL = "untaint:reconciler";
+    public static final String RECONCILER_PRINCIPAL = "untaint:reconciler";
 
-public RequestInfo(long id, long parentId, String principal, TraceId traceId) {
+    public RequestInfo(long id, long parentId, String principal, TraceId traceId) {
         this(id, parentId, principal, traceId, null);
     }
 
-/** Returns whether this is the one step of a reconciler, which nothing marks. */
-public boolean isReconciler() { return parentId == Ids.NONE && principal.equals(RECONCILER_PRINCIPAL); }
+    /** Returns whether this is the one step of a reconciler, which nothing marks. */
+    public boolean isReconciler() {
+        return parentId == Ids.NONE && principal.equals(RECONCILER_PRINCIPAL);
+    }
 
     /** Returns false for the descendants and the sender of a resubmitted request, too. */
     public boolean isResubmitted() {

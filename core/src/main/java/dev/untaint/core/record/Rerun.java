@@ -60,7 +60,9 @@ public record Rerun(
         @Since(7) long firstOriginalId) {
     /** Creates the value for a released child request, whose sender knows it as {@code sentId}. It replaces nothing. */
     public static Rerun createRedelivery(int epoch, long sentId, long requestId) {
-        return new Rerun(epoch, sentId, requestId, 0, List.of(), List.of(), requestId, List.of(), List.of(), List.of(), 0, List.of(), List.of(), List.of(), false, 0, 0, List.of(), 0, List.of(), Ids.NONE);
+        return new Rerun(
+                epoch, sentId, requestId, 0, List.of(), List.of(), requestId, List.of(), List.of(), List.of(), 0,
+                List.of(), List.of(), List.of(), false, 0, 0, List.of(), 0, List.of(), Ids.NONE);
     }
 
     /** Returns whether this is a result of {@link #createRedelivery}. No resubmitted request is its own sender. */
@@ -143,8 +145,8 @@ public record Rerun(
         if (childId == requestId) {
             return this;
         } else if (isRedelivery()) {
-return null;
-}
+            return null;
+        }
         ChildSite own = childSites.stream()
                 .filter(child -> child.childId == childId)
                 .findFirst()

@@ -1,8 +1,8 @@
 package dev.untaint.core.record;
 
-import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.codec.Codec;
+import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.codec.Tag;
 import java.util.ArrayList;
 import java.util.List;
@@ -315,16 +315,16 @@ public sealed interface StreamRecord {
     }
 
     /** Pairings that the repair of {@code epoch} has made, or that a keyed command's new run has made after it. */
-@Tag(60)
-record EffectsPaired(int epoch, List<EffectPairing> pairings) implements RepairRecord {}
+    @Tag(60)
+    record EffectsPaired(int epoch, List<EffectPairing> pairings) implements RepairRecord {}
 
-/** An emit that the repair of {@code epoch} has held enters the outbox, as the effect of {@code pairing}. */
-@Tag(61)
-record EffectReleased(int epoch, EffectPairing pairing) implements RepairRecord {}
+    /** An emit that the repair of {@code epoch} has held enters the outbox, as the effect of {@code pairing}. */
+    @Tag(61)
+    record EffectReleased(int epoch, EffectPairing pairing) implements RepairRecord {}
 
-/** Changes the store of a new shard like an {@link EffectResolved} of its source, and is in no report. */
-@Tag(62)
-record EffectStatusCopied(int epoch, long effectId, EffectStatus status) implements StreamRecord {}
+    /** Changes the store of a new shard like an {@link EffectResolved} of its source, and is in no report. */
+    @Tag(62)
+    record EffectStatusCopied(int epoch, long effectId, EffectStatus status) implements StreamRecord {}
 
-record FieldChange(String field, Value before, Value after) {}
+    record FieldChange(String field, Value before, Value after) {}
 }

@@ -26,7 +26,8 @@ public record Closure(
         long firstOffset,
         long endOffset,
         @Since(4) @Nullable FoldBases bases,
-        @Since(5) long cutoverMillis, @Since(9) List<Pin> pins,
+        @Since(5) long cutoverMillis,
+        @Since(9) List<Pin> pins,
         @Since(9) @Nullable EngineRun engineRun) {
     /** The result of {@link #findCause} for a request that no batch has. */
     public static final long NO_CAUSE = -1;
@@ -39,7 +40,8 @@ public record Closure(
             List<MemberBatch> batches,
             long firstOffset,
             long endOffset,
-            @Nullable FoldBases bases, long cutoverMillis) {
+            @Nullable FoldBases bases,
+            long cutoverMillis) {
         this(repairId, epoch, selector, batches, firstOffset, endOffset, bases, cutoverMillis, List.of(), null);
     }
 
@@ -57,7 +59,9 @@ public record Closure(
                 List.copyOf(otherBatches),
                 otherFirstOffset,
                 otherEndOffset,
-                bases, cutoverMillis, pins,
+                bases,
+                cutoverMillis,
+                pins,
                 engineRun);
     }
 
@@ -66,7 +70,8 @@ public record Closure(
     }
 
     public Closure withBases(FoldBases otherBases) {
-        return new Closure(repairId, epoch, selector, batches, firstOffset, endOffset, otherBases, cutoverMillis, pins, engineRun);
+        return new Closure(
+                repairId, epoch, selector, batches, firstOffset, endOffset, otherBases, cutoverMillis, pins, engineRun);
     }
 
     /** Returns this closure with nothing but its members in its batches. */
@@ -87,7 +92,8 @@ public record Closure(
     }
 
     public Closure withEngineRun(@Nullable EngineRun otherRun) {
-        return new Closure(repairId, epoch, selector, batches, firstOffset, endOffset, bases, cutoverMillis, pins, otherRun);
+        return new Closure(
+                repairId, epoch, selector, batches, firstOffset, endOffset, bases, cutoverMillis, pins, otherRun);
     }
 
     /** Returns the time of the oldest member, or the latest time that an id can have if there is no member. */

@@ -1,16 +1,15 @@
 package dev.untaint.core.repair;
 
-import dev.untaint.core.record.EffectPairing;
-import java.util.List;
-
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.codec.MalformedDataException;
+import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.FeedItem.MemberEffect;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -47,9 +46,22 @@ public final class EffectBatch {
         } else if (record instanceof StreamRecord.IrreversibleEffects(int epoch, byte[] batch)) {
             forEachEffect(batch, effect -> action.accept(effect.resolve(epoch, EffectStatus.IRREVERSIBLE)));
         } else if (record instanceof StreamRecord.EffectsPaired(int epoch, List<EffectPairing> pairings)) {
-for (EffectPairing pairing : pairings) { EffectPairing.Effect effect = pairing.effect();
-if (effect != null && pairing.isReported() && pairing.emit() == null && pairing.status() != EffectStatus.UNCHANGED) {
-action.accept(new StreamRecord.EffectResolved(epoch, effect.id(), effect.requestId(), pairing.type(), effect.payload(), pairing.status())); } } }
+            for (EffectPairing pairing : pairings) {
+                EffectPairing.Effect effect = pairing.effect();
+                if (effect != null
+                        && pairing.isReported()
+                        && pairing.emit() == null
+                        && pairing.status() != EffectStatus.UNCHANGED) {
+                    action.accept(new StreamRecord.EffectResolved(
+                            epoch,
+                            effect.id(),
+                            effect.requestId(),
+                            pairing.type(),
+                            effect.payload(),
+                            pairing.status()));
+                }
+            }
+        }
     }
 
     /** Throws {@link MalformedDataException} if {@code batch} is not a result of {@link #drain}. */
@@ -68,7 +80,8 @@ action.accept(new StreamRecord.EffectResolved(epoch, effect.id(), effect.request
                     requestId,
                     reader.readString(),
                     reader.readBytes(),
-                    version == 1 ? "" : reader.readString(), version == 1 ? 0 : reader.readUnsigned()));
+                    version == 1 ? "" : reader.readString(),
+                    version == 1 ? 0 : reader.readUnsigned()));
         }
     }
 
@@ -91,7 +104,7 @@ action.accept(new StreamRecord.EffectResolved(epoch, effect.id(), effect.request
         writer.writeString(effect.type());
         writer.writeBytes(effect.payload());
         writer.writeString(effect.key());
-writer.writeUnsigned(effect.delayMillis());
+        writer.writeUnsigned(effect.delayMillis());
         previousRequestId = effect.requestId();
     }
 

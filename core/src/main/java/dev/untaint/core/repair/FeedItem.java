@@ -1,18 +1,15 @@
 package dev.untaint.core.repair;
 
-import dev.untaint.core.record.EffectPairing;
-import dev.untaint.core.record.Op;
-import dev.untaint.core.record.RequestInfo;
-
-import dev.untaint.core.record.Rerun;
-import dev.untaint.core.record.RequestInfo;
-import dev.untaint.core.record.Op;
-import dev.untaint.core.record.KeyedRun;
-import dev.untaint.core.record.Ids;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.codec.Tag;
+import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.KeyedRun;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import java.util.List;
@@ -79,7 +76,12 @@ public sealed interface FeedItem {
      */
     @Tag(10)
     record CallEmits(
-            String key, RequestInfo request, String callId, List<Op.Emit> originals, List<CorrectedEmit> emits, boolean isRemoved)
+            String key,
+            RequestInfo request,
+            String callId,
+            List<Op.Emit> originals,
+            List<CorrectedEmit> emits,
+            boolean isRemoved)
             implements EffectItem {}
 
     /** The repair no longer changes the call of an earlier {@link CallEmits}. */
@@ -96,17 +98,26 @@ public sealed interface FeedItem {
 
     /** An effect that a member emitted on this shard, whatever became of it. A feed has it once. */
     @Tag(3)
-    record MemberEffect(long effectId, long requestId, String type, byte[] payload, String key, long delayMillis) implements EffectItem {
-/** Creates an effect whose key and delay are not known. */
-public MemberEffect(long effectId, long requestId, String type, byte[] payload) { this(effectId, requestId, type, payload, "", 0); }
+    record MemberEffect(long effectId, long requestId, String type, byte[] payload, String key, long delayMillis)
+            implements EffectItem {
+        /** Creates an effect whose key and delay are not known. */
+        public MemberEffect(long effectId, long requestId, String type, byte[] payload) {
+            this(effectId, requestId, type, payload, "", 0);
+        }
 
-public MemberEffect(String key, long requestId, Op.Emit emit) { this(emit.effectId(), requestId, emit.type(), emit.payload(), key, emit.delayMillis()); }
+        public MemberEffect(String key, long requestId, Op.Emit emit) {
+            this(emit.effectId(), requestId, emit.type(), emit.payload(), key, emit.delayMillis());
+        }
 
-public EffectPairing.Kind getKind() { return new EffectPairing.Kind(type, delayMillis); }
+        public EffectPairing.Kind getKind() {
+            return new EffectPairing.Kind(type, delayMillis);
+        }
 
-public EffectPairing.Effect createEffect(boolean isAbandoned) { return new EffectPairing.Effect(effectId, requestId, payload, isAbandoned); }
+        public EffectPairing.Effect createEffect(boolean isAbandoned) {
+            return new EffectPairing.Effect(effectId, requestId, payload, isAbandoned);
+        }
 
-public StreamRecord.EffectResolved resolve(int epoch, EffectStatus status) {
+        public StreamRecord.EffectResolved resolve(int epoch, EffectStatus status) {
             return new StreamRecord.EffectResolved(epoch, effectId, requestId, type, payload, status);
         }
     }
@@ -118,16 +129,17 @@ public StreamRecord.EffectResolved resolve(int epoch, EffectStatus status) {
      * @param resultShapes what {@link #listResultShapes} returns for its recorded result, if it has no schema
      * @param schema that of its record
      */
-    record OperationCall(String operation, Value argument, boolean usesStoredOrder, List<Long> resultShapes, List<Long> schema) {
-/** The schema of a failed step's operation, whose canonical result is only compared. */
-public static final List<Long> UNRECORDED_SCHEMA = List.of(-1L);
+    record OperationCall(
+            String operation, Value argument, boolean usesStoredOrder, List<Long> resultShapes, List<Long> schema) {
+        /** The schema of a failed step's operation, whose canonical result is only compared. */
+        public static final List<Long> UNRECORDED_SCHEMA = List.of(-1L);
 
         /** No service can give an operation this name. */
         private static final String ADD = "";
 
-public OperationCall(String operation, Value argument, boolean usesStoredOrder, List<Long> resultShapes) {
-this(operation, argument, usesStoredOrder, resultShapes, List.of());
-}
+        public OperationCall(String operation, Value argument, boolean usesStoredOrder, List<Long> resultShapes) {
+            this(operation, argument, usesStoredOrder, resultShapes, List.of());
+        }
 
         public OperationCall(String operation, Value argument) {
             this(operation, argument, true, List.of());
@@ -173,8 +185,7 @@ this(operation, argument, usesStoredOrder, resultShapes, List.of());
             RequestInfo sender,
             Op.Send send,
             long dueMillis,
-            @Nullable KeyedRun keyedRun)
-            implements DeliveryChange {
+            @Nullable KeyedRun keyedRun) implements DeliveryChange {
         /**
          * Returns the child's id, negated for a self-delivery. The engine withdraws a self-delivery once it finds the
          * sender, and that withdrawal may follow the sender's delivery in the same feed.
@@ -211,6 +222,4 @@ this(operation, argument, usesStoredOrder, resultShapes, List.of());
     /** Withdraws the earlier {@link Delivery} whose {@link Delivery#getItemId} is {@code childId}. */
     @Tag(5)
     record DeliveryWithdrawal(long childId) implements DeliveryChange {}
-
-
 }

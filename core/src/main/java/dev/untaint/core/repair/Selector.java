@@ -181,7 +181,8 @@ public record Selector(
 
     /** Evaluates all components but {@code include}. */
     public boolean matchesTerms(RequestInfo request) {
-        if ((principal != null && !principal.equals(request.principal())) || request.isReconciler()
+        if ((principal != null && !principal.equals(request.principal()))
+                || request.isReconciler()
                 || (traceIds != null && Collections.binarySearch(traceIds, request.traceId()) < 0)) {
             return false;
         }

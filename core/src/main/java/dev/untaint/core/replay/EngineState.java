@@ -1,9 +1,9 @@
 package dev.untaint.core.replay;
 
-import dev.untaint.core.repair.Finding;
 import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.record.Timestamps;
 import dev.untaint.core.repair.FieldBase;
+import dev.untaint.core.repair.Finding;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.ReplayCounts;
 import dev.untaint.core.repair.TraceCounts;
@@ -299,16 +299,19 @@ final class EngineState {
     private TraceCounts createCounts() {
         int weight = context.job.group() == 0 ? 1 : 0;
         return new TraceCounts(
-                members.getMarkedCount(),
-                members.getMemberCount(),
-                partitions.sum(partition -> partition.fieldRevisions.getDirtyCount()),
-                partitions.sum(partition -> partition.queue.effectCount),
-                new ReplayCounts(
-                        partitions.sum(partition -> partition.queue.rerunRequests),
-                        partitions.sum(partition -> partition.queue.changedResponses),
-                        weight * members.getStoppedCount(),
-                        weight * members.getRestoredCount(),
-                        weight * members.getUnsentCount(),
-                        partitions.sum(partition -> partition.queue.deliveryCount))).plusFindings(Finding.Kind.MARKED_PINNED_WRITES, partitions.sum(partition -> partition.queue.markedPinnedWrites));
+                        members.getMarkedCount(),
+                        members.getMemberCount(),
+                        partitions.sum(partition -> partition.fieldRevisions.getDirtyCount()),
+                        partitions.sum(partition -> partition.queue.effectCount),
+                        new ReplayCounts(
+                                partitions.sum(partition -> partition.queue.rerunRequests),
+                                partitions.sum(partition -> partition.queue.changedResponses),
+                                weight * members.getStoppedCount(),
+                                weight * members.getRestoredCount(),
+                                weight * members.getUnsentCount(),
+                                partitions.sum(partition -> partition.queue.deliveryCount)))
+                .plusFindings(
+                        Finding.Kind.MARKED_PINNED_WRITES,
+                        partitions.sum(partition -> partition.queue.markedPinnedWrites));
     }
 }

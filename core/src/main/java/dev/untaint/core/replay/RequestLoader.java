@@ -61,7 +61,8 @@ final class RequestLoader {
                 new TraceJob(job.selector(), job.epoch(), List.of(), 0, 0, Long.MAX_VALUE, false, job.scope(), false),
                 context.history,
                 context.topology);
-        retention = new RetentionCheck(job); markedSearch = new MarkedSearch(markedContext, retention);
+        retention = new RetentionCheck(job);
+        markedSearch = new MarkedSearch(markedContext, retention);
         records = new RecordReader(context);
     }
 

@@ -1,9 +1,8 @@
 package dev.untaint.core.shard;
 
-import dev.untaint.core.record.RequestInfo;
-
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.step.HandlerInfo;
 import dev.untaint.core.step.Limits;
@@ -47,7 +46,9 @@ public record IngressRequest(
         limits.checkName("handler name", handler);
         limits.checkInput("input", input);
         limits.checkName("principal", principal);
-if (principal.equals(RequestInfo.RECONCILER_PRINCIPAL)) { throw new StepException(Outcome.INVALID_REQUEST, "the principal " + principal + " is reserved"); }
+        if (principal.equals(RequestInfo.RECONCILER_PRINCIPAL)) {
+            throw new StepException(Outcome.INVALID_REQUEST, "the principal " + principal + " is reserved");
+        }
         if (idempotencyKey != null) {
             checkIdempotencyKey(idempotencyKey, limits);
         }

@@ -1,18 +1,18 @@
 package dev.untaint.core.shard;
-import dev.untaint.core.replay.executor.ReplayExecutor;
-import dev.untaint.core.shard.call.OutgoingCalls;
-import dev.untaint.core.shard.repair.TaskRunner;
 
 import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.message.StreamSummary;
+import dev.untaint.core.replay.executor.ReplayExecutor;
 import dev.untaint.core.shard.call.CallComponents;
+import dev.untaint.core.shard.call.OutgoingCalls;
 import dev.untaint.core.shard.key.KeyCache;
 import dev.untaint.core.shard.outbox.Effects;
 import dev.untaint.core.shard.outbox.Outbox;
 import dev.untaint.core.shard.repair.FeedStore;
 import dev.untaint.core.shard.repair.RepairFollower;
+import dev.untaint.core.shard.repair.TaskRunner;
 import dev.untaint.core.shard.stream.IdGenerator;
 import dev.untaint.core.shard.stream.RecoveredState;
 import dev.untaint.core.shard.stream.Recovery;
@@ -43,7 +43,7 @@ final class Session extends SessionScope {
     final CallComponents calls;
     final Ingress ingress;
     final Inspector inspector;
-final TaskRunner tasks;
+    final TaskRunner tasks;
     private long notBeforeMillis;
     private long lastServingMillis;
     private long deadlineCheckMillis;
@@ -68,8 +68,12 @@ final TaskRunner tasks;
         calls = new CallComponents(this, context, cache, outbox, effects, repair);
         ingress = new Ingress(this, context);
         inspector = new Inspector(this, context);
-var executor = new ReplayExecutor(context.code, context.options.limits(), target -> OutgoingCalls.findOwner(context, target.service(), target.key(), target.handler(), target.input()));
-tasks = new TaskRunner(this, context, executor::execute);
+        var executor = new ReplayExecutor(
+                context.code,
+                context.options.limits(),
+                target -> OutgoingCalls.findOwner(
+                        context, target.service(), target.key(), target.handler(), target.input()));
+        tasks = new TaskRunner(this, context, executor::execute);
     }
 
     /** {@code idFloorMillis} is the latest time that an id of another process may have. */
@@ -102,8 +106,8 @@ tasks = new TaskRunner(this, context, executor::execute);
 
     @Override
     protected void onRecovered(RecoveredState state) {
-        Runnable restoreEffects =
-                () -> effects.restore(() -> calls.deferredEffects.restore(() -> calls.reconciliations.restore(() -> finishRecovery(state))));
+        Runnable restoreEffects = () -> effects.restore(
+                () -> calls.deferredEffects.restore(() -> calls.reconciliations.restore(() -> finishRecovery(state))));
         outbox.restore(
                 state,
                 () -> calls.inbox.markers.restore(state, () -> outbox.interruptedChildren.restore(restoreEffects)));

@@ -1,8 +1,7 @@
 package dev.untaint.core.shard;
 
-import dev.untaint.core.record.EffectPairing;
-
 import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.repair.LiveLoad;
 import dev.untaint.core.repair.Policy;
 import dev.untaint.core.repair.WorkShare;
@@ -76,13 +75,17 @@ final class SessionUpcalls implements OutboxHost, RepairHost {
     }
 
     @Override
-    public void addReconciliation(EffectPairing pairing) { session.calls.reconciliations.add(pairing); }
+    public void addReconciliation(EffectPairing pairing) {
+        session.calls.reconciliations.add(pairing);
+    }
 
-@Override
-public int getDueReconciliationCount() { return session.calls.reconciliations.getRepairDueCount(); }
+    @Override
+    public int getDueReconciliationCount() {
+        return session.calls.reconciliations.getRepairDueCount();
+    }
 
-@Override
-public void onActivation() {
+    @Override
+    public void onActivation() {
         session.calls.holds.onActivation();
     }
 
@@ -131,9 +134,13 @@ public void onActivation() {
         return session.recovery.getPageCount();
     }
 
-@Override
-public void onReplayDirective(StreamMessage.ReplayDirective directive) { session.calls.replayGate.onDirective(directive); }
+    @Override
+    public void onReplayDirective(StreamMessage.ReplayDirective directive) {
+        session.calls.replayGate.onDirective(directive);
+    }
 
-@Override
-public StreamMessage.ReplayStatus createReplayStatus() { return session.calls.replayGate.createStatus(); }
+    @Override
+    public StreamMessage.ReplayStatus createReplayStatus() {
+        return session.calls.replayGate.createStatus();
+    }
 }

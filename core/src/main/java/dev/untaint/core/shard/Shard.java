@@ -139,14 +139,16 @@ public final class Shard {
                 session.onCallMessage(senderNodeId, call);
             } else if (message instanceof InspectionMessage.Inspect question) {
                 session.inspector.onInspect(senderNodeId, question);
-            } else if (message instanceof InspectionMessage.PreviewPairings request) { session.repair.pairingRequests.onPreview(senderNodeId, request);
-} else if (message instanceof InspectionMessage.ReleaseEffects request) { session.repair.pairingRequests.onRelease(senderNodeId, request);
-} else if (message instanceof InspectionMessage.ListChildren question) {
+            } else if (message instanceof InspectionMessage.PreviewPairings request) {
+                session.repair.pairingRequests.onPreview(senderNodeId, request);
+            } else if (message instanceof InspectionMessage.ReleaseEffects request) {
+                session.repair.pairingRequests.onRelease(senderNodeId, request);
+            } else if (message instanceof InspectionMessage.ListChildren question) {
                 session.outbox.interruptedChildren.onListChildren(senderNodeId, question);
             } else if (message instanceof InspectionMessage.DismissChildren order) {
                 session.outbox.interruptedChildren.onDismissChildren(senderNodeId, order);
-} else if (message instanceof InspectionMessage.AbortCommand abort) {
-session.calls.aborts.onAbortCommand(senderNodeId, abort);
+            } else if (message instanceof InspectionMessage.AbortCommand abort) {
+                session.calls.aborts.onAbortCommand(senderNodeId, abort);
             } else if (message instanceof StreamMessage.FromGroup fromGroup
                     && NodeIds.isLogNode(senderNodeId)
                     && phase != Phase.STOPPED) {
@@ -389,7 +391,7 @@ session.calls.aborts.onAbortCommand(senderNodeId, abort);
         session.close(reason);
         session.calls.queryBuffer.flush();
         session.clock.releaseReservation();
-session.stream.release();
+        session.stream.release();
         enterPhase(Phase.RELEASING, RELEASE_TIMEOUT_MILLIS);
     }
 
@@ -459,10 +461,12 @@ session.stream.release();
             case StreamMessage.Evaluate request -> session.inspector.onEvaluate(request);
             case StreamMessage.Fetched fetched -> session.recovery.onFetched(fetched);
             case StreamMessage.FeedChunk chunk when phase != Phase.RELEASING -> session.repair.onChunk(chunk);
-            case StreamMessage.RevisionChunk chunk when phase != Phase.RELEASING -> session.repair.revisions.onChunk(chunk);
-case StreamMessage.OutputResult result when phase != Phase.RELEASING -> session.repair.lookups.outputs.onResult(result);
-case StreamMessage.TaskRequest request -> session.tasks.onMessage(senderNodeId, request);
-case StreamMessage.RecentMembers members -> session.repair.lookups.onRecentMembers(members);
+            case StreamMessage.RevisionChunk chunk
+            when phase != Phase.RELEASING -> session.repair.revisions.onChunk(chunk);
+            case StreamMessage.OutputResult result
+            when phase != Phase.RELEASING -> session.repair.lookups.outputs.onResult(result);
+            case StreamMessage.TaskRequest request -> session.tasks.onMessage(senderNodeId, request);
+            case StreamMessage.RecentMembers members -> session.repair.lookups.onRecentMembers(members);
             case StreamMessage.LookupResult result
             when phase != Phase.RELEASING -> session.repair.lookups.onResult(result);
             default -> {

@@ -1,8 +1,8 @@
 package dev.untaint.core.step;
 
-import dev.untaint.core.record.JsonMarker;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.untaint.core.record.JsonMarker;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Value;
 import java.util.ArrayList;
@@ -177,6 +177,8 @@ public final class DefaultMembers {
 
     private static Value mapValue(Value value, UnaryOperator<byte[]> mapper) {
         // An added member does not reorder a set of canonical JSON.
-return value instanceof Value.Bytes(byte[] json) ? new Value.Bytes(JsonMarker.isMarked(json) ? removeFrom(json) : mapper.apply(json)) : value;
+        return value instanceof Value.Bytes(byte[] json)
+                ? new Value.Bytes(JsonMarker.isMarked(json) ? removeFrom(json) : mapper.apply(json))
+                : value;
     }
 }

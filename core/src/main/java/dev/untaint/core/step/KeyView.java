@@ -1,10 +1,10 @@
 package dev.untaint.core.step;
 
-import java.util.List;
 import dev.untaint.core.record.Op;
-import org.jspecify.annotations.Nullable;
 import dev.untaint.core.record.Value;
+import java.util.List;
 import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
 
 /** The fields of one key before a step. They do not change while the step runs. */
 public interface KeyView {
@@ -19,8 +19,8 @@ public interface KeyView {
     /** Returns the number of fields. If that exceeds {@code limit}, it may return a lower one that does too. */
     int countFields(long limit);
 
-/** If the step repeats a recorded one, returns its write of {@code field} after {@code previousOps}. */
-default Op.@Nullable Write findRecordedWrite(String field, List<Op> previousOps) {
-return null;
-}
+    /** If the step repeats a recorded one, returns its write of {@code field} after {@code previousOps}. */
+    default Op.@Nullable Write findRecordedWrite(String field, List<Op> previousOps) {
+        return null;
+    }
 }

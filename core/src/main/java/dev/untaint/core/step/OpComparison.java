@@ -14,8 +14,11 @@ public final class OpComparison {
     public static boolean isSameAction(Op left, Op right) {
         return switch (left) {
             case Op.Get get -> right instanceof Op.Get other && get.field().equals(other.field());
-            case Op.DerivedRead read -> right instanceof Op.DerivedRead other && read.field().equals(other.field()) && read.updates().equals(other.updates());
-case Op.GetAll _, Op.AtLeast _ -> left.equals(right);
+            case Op.DerivedRead read ->
+                right instanceof Op.DerivedRead other
+                        && read.field().equals(other.field())
+                        && read.updates().equals(other.updates());
+            case Op.GetAll _, Op.AtLeast _ -> left.equals(right);
             case Op.Put put ->
                 right instanceof Op.Put other
                         && put.field().equals(other.field())

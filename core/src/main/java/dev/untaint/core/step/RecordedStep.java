@@ -119,16 +119,19 @@ public final class RecordedStep implements KeyView {
                 return operations.hasOperation(name);
             }
 
-@Override
-public List<Long> getSchema(String name) {
-return operations.getSchema(name);
-}
+            @Override
+            public List<Long> getSchema(String name) {
+                return operations.getSchema(name);
+            }
 
             // If the step diverges, findMismatch compares the other components.
             @Override
             public Value applyOperation(String name, Value current, Value argument) {
                 Op.Apply recorded = recordedOps.hasNext() ? recordedOps.next() : null;
-                return recorded == null || (recorded.usesStoredOrder() && recorded.schema().isEmpty() == getSchema(name).isEmpty())
+                return recorded == null
+                                || (recorded.usesStoredOrder()
+                                        && recorded.schema().isEmpty()
+                                                == getSchema(name).isEmpty())
                         ? operations.applyOperation(name, current, argument)
                         : recorded.after();
             }
@@ -171,8 +174,8 @@ return operations.getSchema(name);
         return withheldIds.contains(emit.effectId());
     }
 
-@Override
-public Op.@Nullable Write findRecordedWrite(String field, List<Op> previousOps) {
-return previousOps.size() < ops.size() && ops.get(previousOps.size()) instanceof Op.Write write ? write : null;
-}
+    @Override
+    public Op.@Nullable Write findRecordedWrite(String field, List<Op> previousOps) {
+        return previousOps.size() < ops.size() && ops.get(previousOps.size()) instanceof Op.Write write ? write : null;
+    }
 }

@@ -1,9 +1,8 @@
 package dev.untaint.core.step;
 
-import java.util.Set;
-
 import dev.untaint.core.record.Value;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -77,19 +76,27 @@ public interface ServiceCode extends Operations {
 
     boolean hasCompensator(String type);
 
-/** Returns the names of the fields that the service pins. */
-default List<String> getPinnedFields() { return List.of(); }
+    /** Returns the names of the fields that the service pins. */
+    default List<String> getPinnedFields() {
+        return List.of();
+    }
 
-/** Returns the effect types that have a reconciler. Also called from background threads. */
-default Set<String> getReconciledTypes() { return Set.of(); }
+    /** Returns the effect types that have a reconciler. Also called from background threads. */
+    default Set<String> getReconciledTypes() {
+        return Set.of();
+    }
 
-default boolean hasReconciler(String type) { return getReconciledTypes().contains(type); }
+    default boolean hasReconciler(String type) {
+        return getReconciledTypes().contains(type);
+    }
 
-/** The payloads of an attempted effect's emits before and after a repair. Null stands for no emit. */
-record PayloadChange(long effectId, String type, byte @Nullable [] before, byte @Nullable [] after) {}
+    /** The payloads of an attempted effect's emits before and after a repair. Null stands for no emit. */
+    record PayloadChange(long effectId, String type, byte @Nullable [] before, byte @Nullable [] after) {}
 
-/** Like {@link #createExecution}, for the one step of a reconciler that the service has. It must not read. */
-default Execution createReconciliation(Invocation invocation, PayloadChange change) { throw new UnsupportedOperationException("effect type " + change.type + " has no reconciler"); }
+    /** Like {@link #createExecution}, for the one step of a reconciler that the service has. It must not read. */
+    default Execution createReconciliation(Invocation invocation, PayloadChange change) {
+        throw new UnsupportedOperationException("effect type " + change.type + " has no reconciler");
+    }
 
     /** Like {@link #executeEffect}, for the compensator. */
     void compensateEffect(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion);

@@ -1,10 +1,10 @@
 package dev.untaint.core.step;
 
 import dev.untaint.core.record.Op;
-import org.jspecify.annotations.Nullable;
 import dev.untaint.core.record.Value;
 import java.util.List;
 import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One step of a call, which holds the lock of its key. The handler may use it from any one thread, but {@link #end}
@@ -51,8 +51,8 @@ public interface StepContext {
     /** Ends the step. It does nothing if the execution has been aborted. */
     void end(StepResult result);
 
-/** Returns the recorded write that the next write of {@code field} repeats, or null in a new step. */
-default Op.@Nullable Write findRecordedWrite(String field) {
-return null;
-}
+    /** Returns the recorded write that the next write of {@code field} repeats, or null in a new step. */
+    default Op.@Nullable Write findRecordedWrite(String field) {
+        return null;
+    }
 }

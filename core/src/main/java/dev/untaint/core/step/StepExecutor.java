@@ -176,10 +176,10 @@ public final class StepExecutor implements StepContext {
         });
     }
 
-@Override
-public synchronized Op.@Nullable Write findRecordedWrite(String field) {
-return key.findRecordedWrite(field, ops);
-}
+    @Override
+    public synchronized Op.@Nullable Write findRecordedWrite(String field) {
+        return key.findRecordedWrite(field, ops);
+    }
 
     @Override
     public void put(String field, Value value) {
@@ -206,8 +206,18 @@ return key.findRecordedWrite(field, ops);
             limits.checkValue(argument);
             Value before = readValue(field);
             Op.Apply op = new Op.Apply(
-                    field, before, operation, argument, applyOperation(field, operation, before, argument), true, parameters.operations().getSchema(operation));
-return addWrite(op, Long.BYTES * op.schema().size() + Limits.countUtf8Bytes(operation) + Limits.getValueBytes(argument));
+                    field,
+                    before,
+                    operation,
+                    argument,
+                    applyOperation(field, operation, before, argument),
+                    true,
+                    parameters.operations().getSchema(operation));
+            return addWrite(
+                    op,
+                    Long.BYTES * op.schema().size()
+                            + Limits.countUtf8Bytes(operation)
+                            + Limits.getValueBytes(argument));
         });
     }
 
@@ -215,7 +225,13 @@ return addWrite(op, Long.BYTES * op.schema().size() + Limits.countUtf8Bytes(oper
     public long send(String service, String childKey, String handler, byte[] input, long delayMillis) {
         return runCommandOp(() -> {
                     sink.checkSend(service, childKey, handler, input);
-                    Op.Send op = new Op.Send(checkId(sink.createChildId(service, childKey, handler, checkDelay(delayMillis))), service, childKey, handler, input, delayMillis);
+                    Op.Send op = new Op.Send(
+                            checkId(sink.createChildId(service, childKey, handler, checkDelay(delayMillis))),
+                            service,
+                            childKey,
+                            handler,
+                            input,
+                            delayMillis);
                     return addOp(
                             op,
                             Limits.countUtf8Bytes(service)
@@ -230,7 +246,7 @@ return addWrite(op, Long.BYTES * op.schema().size() + Limits.countUtf8Bytes(oper
     public long emit(String type, byte[] payload, long delayMillis) {
         return runCommandOp(() -> {
             limits.checkInput("payload", payload);
-checkDelay(delayMillis);
+            checkDelay(delayMillis);
             Op.Emit op = countOp(
                     new Op.Emit(checkId(sink.createEffectId(type)), type, payload, delayMillis),
                     Limits.countUtf8Bytes(type) + payload.length);
@@ -294,9 +310,9 @@ checkDelay(delayMillis);
     private static long checkDelay(long delayMillis) {
         Limits.check("delay", delayMillis, "max_delay_millis", Limits.MAX_DELAY_MILLIS);
         return delayMillis;
-}
+    }
 
-private static long checkId(long id) {
+    private static long checkId(long id) {
         if (id == Ids.NONE) {
             throw new StepException(Outcome.UNAVAILABLE, "the shard has used up its reserved ids");
         }

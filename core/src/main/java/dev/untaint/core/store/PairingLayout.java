@@ -1,11 +1,9 @@
 package dev.untaint.core.store;
 
-import dev.untaint.core.codec.Evolvable;
-import java.util.Objects;
-
 import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.codec.Evolvable;
 import dev.untaint.core.record.ByteSlice;
 import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.record.EffectStatus;
@@ -13,6 +11,7 @@ import dev.untaint.core.record.StreamRecord;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +35,7 @@ public final class PairingLayout {
     private static final Codec<StatusMarker> MARKER_CODEC = Codecs.get(StatusMarker.class);
 
     /** The repair of {@code epoch} has removed the effect's emit, or left the effect with the emit that created it. */
-@Evolvable
+    @Evolvable
     public record StatusMarker(int epoch, EffectStatus status) {}
 
     private PairingLayout() {}
@@ -61,13 +60,9 @@ public final class PairingLayout {
         return readEntry(store, createEffectKey(key, effectId), EffectPairing.CODEC);
     }
 
-    
-
     public static @Nullable StatusMarker readMarker(Store store, long effectId) {
         return readEntry(store, Table.EFFECT_STATUS.createKey(effectId), MARKER_CODEC);
     }
-
-    
 
     /** Returns the one entry of a batch, so that the sweep costs the store nothing per effect. */
     public static Mutation createBatchEntry(StreamRecord.IrreversibleEffects record) {
@@ -89,21 +84,24 @@ public final class PairingLayout {
         if (status.isReversed()) {
             sink.accept(new Mutation(Table.UNREVERSED_EFFECT.createKey(effectId), null));
         }
-        
-            sink.accept(new Mutation(
-                    Table.EFFECT_STATUS.createKey(effectId), MARKER_CODEC.encode(new StatusMarker(epoch, status))));
+
+        sink.accept(new Mutation(
+                Table.EFFECT_STATUS.createKey(effectId), MARKER_CODEC.encode(new StatusMarker(epoch, status))));
     }
 
     static void addRelease(StreamRecord.EffectReleased record, Consumer<Mutation> sink) {
-addPairing(record.pairing(), sink);
-sink.accept(new Mutation(Table.EFFECT.createKey(record.pairing().getEffectId()), StoredEffect.CODEC.encode(createReleasedEffect(record.pairing()))));
-}
+        addPairing(record.pairing(), sink);
+        sink.accept(new Mutation(
+                Table.EFFECT.createKey(record.pairing().getEffectId()),
+                StoredEffect.CODEC.encode(createReleasedEffect(record.pairing()))));
+    }
 
-public static StoredEffect createReleasedEffect(EffectPairing pairing) {
-return new StoredEffect(pairing.key(), Objects.requireNonNull(pairing.emit()).request(), pairing.createReleasedEmit());
-}
+    public static StoredEffect createReleasedEffect(EffectPairing pairing) {
+        return new StoredEffect(
+                pairing.key(), Objects.requireNonNull(pairing.emit()).request(), pairing.createReleasedEmit());
+    }
 
-static void addPairing(EffectPairing pairing, Consumer<Mutation> sink) {
+    static void addPairing(EffectPairing pairing, Consumer<Mutation> sink) {
         EffectPairing.Reconciliation reconciliation = pairing.reconciliation();
         EffectPairing.Effect effect = pairing.effect();
         EffectPairing.Emit emit = pairing.emit();
@@ -111,7 +109,7 @@ static void addPairing(EffectPairing pairing, Consumer<Mutation> sink) {
             sink.accept(new Mutation(Table.RECONCILIATION.createKey(reconciliation.requestId()), null));
             return;
         }
-        
+
         if (effect != null && emit == null) {
             addStatus(pairing.source().epoch(), effect.id(), pairing.status(), sink);
             if (pairing.status() == EffectStatus.UNCHANGED) {
@@ -130,8 +128,6 @@ static void addPairing(EffectPairing pairing, Consumer<Mutation> sink) {
             sink.accept(new Mutation(Table.RECONCILIATION.createKey(reconciliation.requestId()), value));
         }
     }
-
-    
 
     private static byte[] createEffectKey(String key, long effectId) {
         ByteWriter writer = startKey(Table.PAIRED_EFFECT, key);

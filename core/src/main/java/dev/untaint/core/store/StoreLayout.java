@@ -1,12 +1,11 @@
 package dev.untaint.core.store;
 
-import dev.untaint.core.record.EffectPairing;
-
 import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.record.ChildSummary;
+import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.InterruptedRequest;
 import dev.untaint.core.record.Op;
@@ -30,8 +29,8 @@ public final class StoreLayout {
     /** Changes whenever the layout does. */
     public static final int FORMAT_VERSION = 4;
 
-/** A store of this version lacks only the entries of {@link PairingLayout}, which only repairs create. */
-public static final int UNPAIRED_FORMAT_VERSION = 3;
+    /** A store of this version lacks only the entries of {@link PairingLayout}, which only repairs create. */
+    public static final int UNPAIRED_FORMAT_VERSION = 3;
 
     public static final Codec<Long> NUMBER_CODEC = Codecs.get(Long.class);
 
@@ -65,8 +64,12 @@ public static final int UNPAIRED_FORMAT_VERSION = 3;
                     StreamRecord.QueryDiscarded _,
                     StreamRecord.CommandTimedOut _,
                     StreamRecord.Withheld _,
-                    StreamRecord.Revised _, StreamRecord.Resubmitted _ -> {}
-case StreamRecord.SendAdded added -> sink.accept(new Mutation(Table.SEND.createKey(added.send().childId()), StoredSend.CODEC.encode(StoredSend.create(added))));
+                    StreamRecord.Revised _,
+                    StreamRecord.Resubmitted _ -> {}
+            case StreamRecord.SendAdded added ->
+                sink.accept(new Mutation(
+                        Table.SEND.createKey(added.send().childId()),
+                        StoredSend.CODEC.encode(StoredSend.create(added))));
             case StreamRecord.SendCompleted completed -> sink.accept(createDeletion(Table.SEND, completed.childId()));
             case StreamRecord.ChildFinished finished ->
                 sink.accept(createMarker(finished.childId(), finished.dueMillis(), finished.outcome()));
@@ -98,11 +101,14 @@ case StreamRecord.SendAdded added -> sink.accept(new Mutation(Table.SEND.createK
             case StreamRecord.EffectAttempted attempted ->
                 sink.accept(new Mutation(Table.ATTEMPT.createKey(attempted.effectId()), new byte[0]));
             case StreamRecord.EffectExecuted executed -> removeEffect(executed.effectId(), sink);
-            case StreamRecord.EffectResolved resolved -> PairingLayout.addStatus(resolved.epoch(), resolved.effectId(), resolved.status(), sink);
-case StreamRecord.EffectStatusCopied copied -> PairingLayout.addStatus(copied.epoch(), copied.effectId(), copied.status(), sink);
-case StreamRecord.IrreversibleEffects batch -> sink.accept(PairingLayout.createBatchEntry(batch));
-case StreamRecord.EffectsPaired paired -> paired.pairings().forEach(pairing -> PairingLayout.addPairing(pairing, sink));
-case StreamRecord.EffectReleased released -> PairingLayout.addRelease(released, sink);
+            case StreamRecord.EffectResolved resolved ->
+                PairingLayout.addStatus(resolved.epoch(), resolved.effectId(), resolved.status(), sink);
+            case StreamRecord.EffectStatusCopied copied ->
+                PairingLayout.addStatus(copied.epoch(), copied.effectId(), copied.status(), sink);
+            case StreamRecord.IrreversibleEffects batch -> sink.accept(PairingLayout.createBatchEntry(batch));
+            case StreamRecord.EffectsPaired paired ->
+                paired.pairings().forEach(pairing -> PairingLayout.addPairing(pairing, sink));
+            case StreamRecord.EffectReleased released -> PairingLayout.addRelease(released, sink);
             case StreamRecord.Activation activation -> {
                 sink.accept(createNumber(Table.REPAIR, REPAIR_EPOCH, activation.epoch()));
                 sink.accept(createNumber(Table.REPAIR, REPAIR_CHANGED_FIELDS, 0));
@@ -141,8 +147,10 @@ case StreamRecord.EffectReleased released -> PairingLayout.addRelease(released, 
         if (entryKey[0] == Table.FIELD.getTag()) {
             return new ByteReader(entryKey, 1, entryKey.length - 1).readString();
         }
-        if (PairingLayout.isKeyedEntry(entryKey)) { return EffectPairing.CODEC.decode(value).key(); }
-if (JournalLayout.isJournalEntry(entryKey)) {
+        if (PairingLayout.isKeyedEntry(entryKey)) {
+            return EffectPairing.CODEC.decode(value).key();
+        }
+        if (JournalLayout.isJournalEntry(entryKey)) {
             return new ByteReader(value).readString();
         }
         return entryKey[0] == Table.EFFECT.getTag()
@@ -180,8 +188,6 @@ if (JournalLayout.isJournalEntry(entryKey)) {
             }
         }
     }
-
-    
 
     private static void deleteEntries(StreamRecord.EntriesDeleted deleted, Consumer<Mutation> sink) {
         for (byte[] key : deleted.keys()) {

@@ -1,5 +1,4 @@
 package dev.untaint.core.store;
-import dev.untaint.core.record.StreamRecord;
 
 import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.codec.ByteWriter;
@@ -8,6 +7,7 @@ import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.StreamRecord;
 import org.jspecify.annotations.Nullable;
 
 /** A child request in the outbox. {@code epoch} is that of the step that sent it. */
@@ -46,9 +46,11 @@ public record StoredSend(
         this(sender, epoch, send, null);
     }
 
-    public static StoredSend create(StreamRecord.SendAdded added) { return new StoredSend(added.sender(), added.epoch(), added.send(), added.keyedRun()); }
+    public static StoredSend create(StreamRecord.SendAdded added) {
+        return new StoredSend(added.sender(), added.epoch(), added.send(), added.keyedRun());
+    }
 
-public RequestInfo getChild() {
+    public RequestInfo getChild() {
         return sender.createChild(send.childId());
     }
 }

@@ -27,8 +27,12 @@ public enum Table {
     UNREVERSED_EFFECT('X'),
     OPEN_STEP('N'),
     DEFERRED_EMIT('D'),
-/** What repairs have done about effects. See {@link PairingLayout}. */
-PAIRED_EFFECT('P'), PAIRED_EMIT('H'), RECONCILIATION('Z'), IRREVERSIBLE_BATCH('B'), EFFECT_STATUS('G'),
+    /** What repairs have done about effects. See {@link PairingLayout}. */
+    PAIRED_EFFECT('P'),
+    PAIRED_EMIT('H'),
+    RECONCILIATION('Z'),
+    IRREVERSIBLE_BATCH('B'),
+    EFFECT_STATUS('G'),
     /** By one of the {@code CLOCK_} constants of {@link StoreLayout}: a number. */
     CLOCK('L'),
     /** By the timestamp of its deployment: a version of the service, in UTF-8. */

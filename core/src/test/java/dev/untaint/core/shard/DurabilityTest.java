@@ -253,7 +253,8 @@ class DurabilityTest extends ShardFixture {
                 false,
                 NO_INPUT,
                 100,
-                0, false));
+                0,
+                false));
     }
 
     private void assertCallerConfirm(long callId, boolean durable) {

@@ -25,23 +25,28 @@ class EffectPairingTest extends PairingFixture {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void pendingEffectIsKeptOrCancelledButNeverAltered(boolean crashes) {
-Emitter emitter = emit("k", "email", 5_000, "a", "b");
+        Emitter emitter = emit("k", "email", 5_000, "a", "b");
 
-assertThat(repair(emitter.createRerun("a", "x"))).containsExactly("UNCHANGED a -", "CANCELLED b -", "HELD - x");
-if (crashes) { crashAndRestart(); }
-assertThat(service.executions).isEmpty();
-advance(5_000);
+        assertThat(repair(emitter.createRerun("a", "x"))).containsExactly("UNCHANGED a -", "CANCELLED b -", "HELD - x");
+        if (crashes) {
+            crashAndRestart();
+        }
+        assertThat(service.executions).isEmpty();
+        advance(5_000);
 
-assertThat(listExecutedPayloads()).containsExactly("a");
-assertThat(service.executions.getFirst().effectId()).isEqualTo(emitter.getEffectId()); }
+        assertThat(listExecutedPayloads()).containsExactly("a");
+        assertThat(service.executions.getFirst().effectId()).isEqualTo(emitter.getEffectId());
+    }
 
-@Test
-void emitIsPairedNeitherAcrossDelaysNorWithAnotherRequestsPendingEffect() {
-Emitter deposit = execute("k", "email", "a");
-Emitter instalment = emit("k", "email", HOUR_MILLIS, "b");
-Emitter other = emit("k", "email", HOUR_MILLIS, "a");
+    @Test
+    void emitIsPairedNeitherAcrossDelaysNorWithAnotherRequestsPendingEffect() {
+        Emitter deposit = execute("k", "email", "a");
+        Emitter instalment = emit("k", "email", HOUR_MILLIS, "b");
+        Emitter other = emit("k", "email", HOUR_MILLIS, "a");
 
-assertThat(repair(deposit.createRemoval(), instalment.createRerun("a"), other.createRemoval())).containsExactly("IRREVERSIBLE a -", "CANCELLED b -", "CANCELLED a -", "HELD - a"); }
+        assertThat(repair(deposit.createRemoval(), instalment.createRerun("a"), other.createRemoval()))
+                .containsExactly("IRREVERSIBLE a -", "CANCELLED b -", "CANCELLED a -", "HELD - a");
+    }
 
     /** The queue had a, b and c, and the attack deleted a. */
     @ParameterizedTest
@@ -193,8 +198,6 @@ assertThat(repair(deposit.createRemoval(), instalment.createRerun("a"), other.cr
                 .containsExactly("CHANGED a x", "CANCELLED b -", "HELD - y", "HELD - z")
                 .isEqualTo(repair(calls.toArray(FeedItem[]::new)));
     }
-
-    
 
     private long getHeldId() {
         return streamRows()

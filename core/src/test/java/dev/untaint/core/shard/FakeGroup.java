@@ -34,6 +34,7 @@ final class FakeGroup {
     final List<InspectionMessage.Answer> answers = new ArrayList<>();
     final List<Long> inspectionIds = new ArrayList<>();
     final List<StreamMessage.Lookup> lookups = new ArrayList<>();
+    final List<StreamMessage.RunMessage> runMessages = new ArrayList<>();
     final Set<Long> undoneIds = new HashSet<>();
     StreamSummary summary = StreamSummary.EMPTY;
     int leaderReplica;
@@ -75,7 +76,10 @@ final class FakeGroup {
         if (message instanceof InspectionMessage.Inspected answer) {
             inspectionIds.add(answer.inspectionId());
             return;
-        } else if (message instanceof InspectionMessage.Answer answer) { answers.add(answer); return; }
+        } else if (message instanceof InspectionMessage.Answer answer) {
+            answers.add(answer);
+            return;
+        }
         if (NodeIds.getReplica(nodeId) != leaderReplica) {
             shard.accept(nodeId, new StreamMessage.NotLeader(leaderReplica));
             return;
@@ -93,6 +97,8 @@ final class FakeGroup {
             case StreamMessage.PolicyRequest request ->
                 throw new IllegalStateException("no policy explains " + request);
             case StreamMessage.Evaluated _ -> {}
+            case StreamMessage.RunMessage forRun -> runMessages.add(forRun);
+            case StreamMessage.OutputLookup lookup -> throw new AssertionError("no replay explains " + lookup);
             case StreamMessage.Lookup lookup -> {
                 lookups.add(lookup);
                 if (answersLookups) {

@@ -1,15 +1,13 @@
 package dev.untaint.core.shard;
 
 import dev.untaint.core.record.Outcome;
-import dev.untaint.core.step.ServiceCode.PayloadChange;
-import java.util.Set;
-
 import dev.untaint.core.record.Value;
 import dev.untaint.core.step.CallTarget;
 import dev.untaint.core.step.Execution;
 import dev.untaint.core.step.HandlerInfo;
 import dev.untaint.core.step.Invocation;
 import dev.untaint.core.step.ServiceCode;
+import dev.untaint.core.step.ServiceCode.PayloadChange;
 import dev.untaint.core.step.StepContext;
 import dev.untaint.core.step.StepException;
 import dev.untaint.core.step.StepResult;
@@ -21,6 +19,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +35,7 @@ public final class FakeService implements ServiceCode {
     record Attempt(long effectId, Consumer<Boolean> onCompletion) {}
 
     final List<Attempt> executions = new ArrayList<>();
-final List<String> executedPayloads = new ArrayList<>();
+    final List<String> executedPayloads = new ArrayList<>();
     final List<Attempt> compensations = new ArrayList<>();
     final List<Invocation> invocations = new ArrayList<>();
     boolean hasMaxOperation = true;
@@ -150,7 +149,7 @@ final List<String> executedPayloads = new ArrayList<>();
 
     @Override
     public void executeEffect(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion) {
-executedPayloads.add(new String(payload, StandardCharsets.UTF_8));
+        executedPayloads.add(new String(payload, StandardCharsets.UTF_8));
         executions.add(new Attempt(effectId, onCompletion));
     }
 
@@ -182,8 +181,8 @@ executedPayloads.add(new String(payload, StandardCharsets.UTF_8));
         return payload == null ? "0" : new String(payload, StandardCharsets.UTF_8);
     }
 
-@Override
-public boolean hasCompensator(String type) {
+    @Override
+    public boolean hasCompensator(String type) {
         return hasEffectTypes && type.equals("reservation");
     }
 

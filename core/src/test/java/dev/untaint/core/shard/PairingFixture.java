@@ -40,8 +40,7 @@ abstract class PairingFixture extends ShardFixture {
         /** Returns the tracer's item for the first emit. */
         FeedItem createMember() {
             Op.Emit emit = listEmits().getFirst();
-            return new FeedItem.MemberEffect(
-                    step.key(), step.request().id(), emit);
+            return new FeedItem.MemberEffect(step.key(), step.request().id(), emit);
         }
 
         /** Returns the engine's item for a call that emits {@code payloads} instead. */
@@ -49,11 +48,7 @@ abstract class PairingFixture extends ShardFixture {
             Op.Emit first = listEmits().getFirst();
             List<FeedItem.CorrectedEmit> emits = Arrays.stream(payloads)
                     .map(payload -> new FeedItem.CorrectedEmit(
-                            first.type(),
-                            payload.getBytes(UTF_8),
-                            first.delayMillis(), 
-                            step.timestamp(),
-                            new byte[0]))
+                            first.type(), payload.getBytes(UTF_8), first.delayMillis(), step.timestamp(), new byte[0]))
                     .toList();
             return new FeedItem.CallEmits(step.key(), step.request(), "", listEmits(), emits, false);
         }
@@ -132,7 +127,7 @@ abstract class PairingFixture extends ShardFixture {
 
     static String formatRow(EffectPairing pairing) {
         EffectPairing.Effect effect = pairing.effect();
-return pairing.status() + " " + formatPayload(effect == null ? null : effect.payload()) + " "
+        return pairing.status() + " " + formatPayload(effect == null ? null : effect.payload()) + " "
                 + formatPayload(pairing.getEmitPayload());
     }
 

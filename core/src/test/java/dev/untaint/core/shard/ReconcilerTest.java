@@ -190,7 +190,7 @@ class ReconcilerTest extends PairingFixture {
     }
 
     @Test
-void newRunThatRepeatsAnEffectIsReconciled() {
+    void newRunThatRepeatsAnEffectIsReconciled() {
         definePayouts(new StepResult.Sleep(300), "99");
         submitKeyed("k", "pay");
         advance(50);
@@ -210,26 +210,25 @@ void newRunThatRepeatsAnEffectIsReconciled() {
         assertThat(listExecutedPayloads()).containsExactly("99");
     }
 
-    
-
     @Test
-void newRunThatTimesOutBehindTheRepairHasAnUnknownOutcome() {
-definePayouts(new StepResult.Sleep(300), "99");
-FeedItem reservation = execute("j", "reservation", "a").createMember();
-submitKeyed("k", "pay");
-advance(50);
-service.executions.getLast().onCompletion().accept(true);
-Emitter aborted = new Emitter(getSteps().getLast());
-group.undoneIds.add(aborted.getRequest().id());
-commitRepair(aborted.createMember(), reservation);
-advance(500);
+    void newRunThatTimesOutBehindTheRepairHasAnUnknownOutcome() {
+        definePayouts(new StepResult.Sleep(300), "99");
+        FeedItem reservation = execute("j", "reservation", "a").createMember();
+        submitKeyed("k", "pay");
+        advance(50);
+        service.executions.getLast().onCompletion().accept(true);
+        Emitter aborted = new Emitter(getSteps().getLast());
+        group.undoneIds.add(aborted.getRequest().id());
+        commitRepair(aborted.createMember(), reservation);
+        advance(500);
 
-PendingResponse response = submitKeyed("k", "pay");
-advance(2 * options.timeoutMillis());
+        PendingResponse response = submitKeyed("k", "pay");
+        advance(2 * options.timeoutMillis());
 
-assertThat(getOutcome(response)).isEqualTo(Outcome.OUTCOME_UNKNOWN); }
+        assertThat(getOutcome(response)).isEqualTo(Outcome.OUTCOME_UNKNOWN);
+    }
 
-private void definePayouts(StepResult result, String... payloads) {
+    private void definePayouts(StepResult result, String... payloads) {
         service.define(
                 "pay",
                 step -> {

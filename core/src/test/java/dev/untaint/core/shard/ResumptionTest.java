@@ -206,7 +206,8 @@ class ResumptionTest extends ShardFixture {
     @Test
     void calleeRunsOnceWhileRunningThenByItsJournalThenByTheWatermark() {
         service.define("callee", createAdd(1, SLEEP), createAdd(10, createReturn("output")));
-        var invoke = new CallMessage.Invoke(1, delivery.request(), 0, "0", "k", "callee", false, true, NO_INPUT, 1, 0, false);
+        var invoke = new CallMessage.Invoke(
+                1, delivery.request(), 0, "0", "k", "callee", false, true, NO_INPUT, 1, 0, false);
         var attempt = new CallMessage.ResumableInvoke(invoke, 0, 50, null);
         receiveFromRemote(attempt);
         receiveFromRemote(attempt);
@@ -273,14 +274,16 @@ class ResumptionTest extends ShardFixture {
 
     private CallMessage.ResumableInvoke createCalleeAttempt(String input) {
         byte[] json = input.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
-        var invoke = new CallMessage.Invoke(1, delivery.request(), 0, "0", "k", "callee", false, true, json, 1, 0, false);
+        var invoke =
+                new CallMessage.Invoke(1, delivery.request(), 0, "0", "k", "callee", false, true, json, 1, 0, false);
         return new CallMessage.ResumableInvoke(invoke, 0, 50, null);
     }
 
     @Test
     void calleeWithoutOpsKeepsItsOutputAfterADeployment() {
         service.define("callee", _ -> createReturn("disabled"));
-        var invoke = new CallMessage.Invoke(1, delivery.request(), 0, "0", "k", "callee", false, true, NO_INPUT, 1, 0, false);
+        var invoke = new CallMessage.Invoke(
+                1, delivery.request(), 0, "0", "k", "callee", false, true, NO_INPUT, 1, 0, false);
         var attempt = new CallMessage.ResumableInvoke(invoke, 0, 50, null);
         receiveFromRemote(attempt);
         takeMessage(CallMessage.Reply.class);

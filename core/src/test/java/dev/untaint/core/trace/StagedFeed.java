@@ -31,8 +31,9 @@ final class StagedFeed {
                     assertThat(getFields(key).remove(field)).isNotNull();
                     compensationsByKey.remove(key, Map.of());
                 }
-                case FeedItem.CallEmits _, FeedItem.CallEmitsWithdrawal _ -> throw new AssertionError("the tracer sends no emits of calls");
-case FeedItem.MemberEffect effect ->
+                case FeedItem.CallEmits _, FeedItem.CallEmitsWithdrawal _ ->
+                    throw new AssertionError("the tracer sends no emits of calls");
+                case FeedItem.MemberEffect effect ->
                     assertThat(effects.put(effect.effectId(), effect.requestId()))
                             .isNull();
             }

@@ -14,8 +14,8 @@ interface CallSteps {
 
     default void setInExchange(boolean inExchange) {}
 
-/** The call has used a result that its record cannot restore. */
-default void markUnresumable() {}
+    /** The call has used a result that its record cannot restore. */
+    default void markUnresumable() {}
 
     static void checkThread(@Nullable Thread handlerThread) {
         if (Thread.currentThread() != handlerThread) {

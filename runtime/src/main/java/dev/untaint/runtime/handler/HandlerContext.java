@@ -12,7 +12,6 @@ import dev.untaint.api.ParallelCalls;
 import dev.untaint.api.QueryRef;
 import dev.untaint.api.Service;
 import dev.untaint.api.UntaintException;
-import dev.untaint.api.ValueType;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.step.Invocation;
@@ -22,8 +21,6 @@ import dev.untaint.core.step.StepResult;
 import dev.untaint.runtime.json.StoredJson;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -111,7 +108,8 @@ final class HandlerContext implements CommandContext {
 
     @Override
     public <T> void set(Field<T> field, T value) {
-        runOp(step -> step.put(field.name(), observedFields.encodeField(field, value, step.findRecordedWrite(field.name()))));
+        runOp(step ->
+                step.put(field.name(), observedFields.encodeField(field, value, step.findRecordedWrite(field.name()))));
     }
 
     @Override
@@ -128,7 +126,10 @@ final class HandlerContext implements CommandContext {
     @Override
     public <T, A> void apply(Field<T> field, Operation<T, A> operation, A argument) {
         runOp(step -> step.apply(
-                field.name(), operation.name(), ObservedFields.encodeArgument(operation.argumentType(), argument, step.findRecordedWrite(field.name()))));
+                field.name(),
+                operation.name(),
+                ObservedFields.encodeArgument(
+                        operation.argumentType(), argument, step.findRecordedWrite(field.name()))));
     }
 
     @Override

@@ -1,5 +1,4 @@
 package dev.untaint.runtime.handler;
-import java.util.function.BiConsumer;
 
 import dev.untaint.api.CommandContext;
 import dev.untaint.api.ErrorCode;
@@ -14,6 +13,7 @@ import dev.untaint.runtime.json.InputJson;
 import dev.untaint.runtime.json.JsonCodec;
 import dev.untaint.runtime.json.JsonFailures;
 import dev.untaint.runtime.json.StoredJson;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
@@ -33,7 +33,9 @@ final class HandlerInvoker {
 
     private final BiConsumer<String, Throwable> onException;
 
-HandlerInvoker(BiConsumer<String, Throwable> onException) { this.onException = onException; }
+    HandlerInvoker(BiConsumer<String, Throwable> onException) {
+        this.onException = onException;
+    }
 
     static boolean hasClient(RequestInfo request) {
         return request.parentId() == Ids.NONE && request.rerun() == null;

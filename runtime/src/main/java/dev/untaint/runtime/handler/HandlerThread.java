@@ -123,15 +123,18 @@ final class HandlerThread implements Execution, CallSteps {
         }
     }
 
-    @Override public void markUnresumable() {
+    @Override
+    public void markUnresumable() {
         resumable = false;
     }
 
-    @Override public void setInExchange(boolean inExchange) {
+    @Override
+    public void setInExchange(boolean inExchange) {
         this.inExchange = inExchange;
     }
 
-    @Override public StepContext getStep() {
+    @Override
+    public StepContext getStep() {
         StepContext current = step;
         CallSteps.checkThread(thread);
         if (aborted || current == null) {
@@ -140,7 +143,8 @@ final class HandlerThread implements Execution, CallSteps {
         return current;
     }
 
-    @Override public StepContext suspend(StepResult requestedResult) {
+    @Override
+    public StepContext suspend(StepResult requestedResult) {
         getStep();
         StepResult result = applyDeferral(requestedResult);
         endStep(result);

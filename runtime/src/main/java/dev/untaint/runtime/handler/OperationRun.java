@@ -44,8 +44,18 @@ final class OperationRun<T, A> {
     }
 
     private T runBody(boolean usesStoredOrder) {
-        T before = EarlierMapping.runForOperation(usesStoredOrder, () -> ValueCodec.decode(operation.valueType(), current, operation.name(), json, decoded -> replaced = decoded));
-        A input = EarlierMapping.runForOperation(usesStoredOrder, () -> ValueCodec.decode(operation.argumentType(), argument, operation.name(), json, OperationRun::refuseUnknownMembers));
+        T before = EarlierMapping.runForOperation(
+                usesStoredOrder,
+                () -> ValueCodec.decode(
+                        operation.valueType(), current, operation.name(), json, decoded -> replaced = decoded));
+        A input = EarlierMapping.runForOperation(
+                usesStoredOrder,
+                () -> ValueCodec.decode(
+                        operation.argumentType(),
+                        argument,
+                        operation.name(),
+                        json,
+                        OperationRun::refuseUnknownMembers));
         return operation.body().apply(before, Objects.requireNonNull(input));
     }
 

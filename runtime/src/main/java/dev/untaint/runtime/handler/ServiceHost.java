@@ -1,24 +1,19 @@
 package dev.untaint.runtime.handler;
-import dev.untaint.core.step.HandlerBatch;
-import dev.untaint.core.step.StepDriver;
 
-import java.util.stream.Collectors;
-import dev.untaint.core.step.ServiceCode.PayloadChange;
-import java.util.Set;
-
-import dev.untaint.runtime.json.StoredSchema;
 import dev.untaint.api.EffectDefinition;
 import dev.untaint.api.HandlerDefinition;
 import dev.untaint.api.HandlerOption;
-import dev.untaint.api.Operation;
 import dev.untaint.api.Service;
 import dev.untaint.api.ValueType;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.step.Execution;
+import dev.untaint.core.step.HandlerBatch;
 import dev.untaint.core.step.HandlerInfo;
 import dev.untaint.core.step.Invocation;
 import dev.untaint.core.step.LaterVersionException;
 import dev.untaint.core.step.ServiceCode;
+import dev.untaint.core.step.ServiceCode.PayloadChange;
+import dev.untaint.core.step.StepDriver;
 import dev.untaint.core.step.StepResult;
 import dev.untaint.metrics.MetricsPage;
 import dev.untaint.runtime.json.AddedMembers;
@@ -26,6 +21,7 @@ import dev.untaint.runtime.json.EarlierMapping;
 import dev.untaint.runtime.json.InputJson;
 import dev.untaint.runtime.json.JsonCodec;
 import dev.untaint.runtime.json.RecordedSetOrder;
+import dev.untaint.runtime.json.StoredSchema;
 import dev.untaint.transport.NodeEventLoop;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -33,9 +29,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Presents a {@link Service} to its shard. {@link ServiceCode} says which thread calls what. */
@@ -45,12 +43,12 @@ public final class ServiceHost implements ServiceCode {
     private final HandlerScheduler scheduler;
     private final ContextTickets tickets;
     private final EffectRunner effects;
-private final Set<String> reconciledTypes;
+    private final Set<String> reconciledTypes;
     private final SecureRandom seeds = new SecureRandom();
     private final HandlerInvoker invoker = new HandlerInvoker(new FailureLog()::record);
 
-/** It logs no exception, since most come from predictions that are then discarded. */
-private final HandlerInvoker replayInvoker = new HandlerInvoker((_, _) -> {});
+    /** It logs no exception, since most come from predictions that are then discarded. */
+    private final HandlerInvoker replayInvoker = new HandlerInvoker((_, _) -> {});
 
     private final CallMemory callMemory;
     private final Map<String, HandlerInfo> handlerInfos = new HashMap<>();
@@ -84,9 +82,12 @@ private final HandlerInvoker replayInvoker = new HandlerInvoker((_, _) -> {});
         this.service = service;
         this.loop = loop;
         this.scheduler = scheduler;
-service.operations().keySet().forEach(this::getSchema); // Refuses an unstorable type at the start.
+        service.operations().keySet().forEach(this::getSchema); // Refuses an unstorable type at the start.
         this.effects = new EffectRunner(service, loop, scheduler, EffectRunner.ATTEMPT_TIMEOUT_MILLIS);
-reconciledTypes = service.effects().values().stream().filter(definition -> definition.reconciler() != null).map(definition -> definition.type().name()).collect(Collectors.toUnmodifiableSet());
+        reconciledTypes = service.effects().values().stream()
+                .filter(definition -> definition.reconciler() != null)
+                .map(definition -> definition.type().name())
+                .collect(Collectors.toUnmodifiableSet());
         service.handlers().forEach((name, definition) -> {
             JsonCodec.prepare(definition.ref().inputType());
             boolean exposed = definition.options().contains(HandlerOption.PUBLIC)
@@ -157,21 +158,28 @@ reconciledTypes = service.effects().values().stream().filter(definition -> defin
     }
 
     @Override
-public void runHandler(Invocation invocation, StepDriver driver) {
-HandlerDefinition<?, ?> definition = Objects.requireNonNull(service.handlers().get(invocation.handler()));
-try (CallMemory.Account memory = callMemory.openChildAccount(invocation.handler(), invocation.callPath())) {
-ReplayedSteps steps = new ReplayedSteps(driver);
-steps.endStep(replayInvoker.invoke(definition, invocation, memory, new HandlerContext(service, invocation, steps, tickets, memory)));
-}
-}
+    public void runHandler(Invocation invocation, StepDriver driver) {
+        HandlerDefinition<?, ?> definition =
+                Objects.requireNonNull(service.handlers().get(invocation.handler()));
+        try (CallMemory.Account memory = callMemory.openChildAccount(invocation.handler(), invocation.callPath())) {
+            ReplayedSteps steps = new ReplayedSteps(driver);
+            steps.endStep(replayInvoker.invoke(
+                    definition, invocation, memory, new HandlerContext(service, invocation, steps, tickets, memory)));
+        }
+    }
 
-@Override
-public void runBatch(HandlerBatch batch, Runnable onCompletion) { ReplayThreads.SHARED.submit(batch, () -> loop.execute(onCompletion)); }
+    @Override
+    public void runBatch(HandlerBatch batch, Runnable onCompletion) {
+        ReplayThreads.SHARED.submit(batch, () -> loop.execute(onCompletion));
+    }
 
-@Override
-public List<String> getPinnedFields() { return List.copyOf(service.pinnedFields()); }
+    @Override
+    public List<String> getPinnedFields() {
+        return List.copyOf(service.pinnedFields());
+    }
 
-@Override public boolean hasOperation(String name) {
+    @Override
+    public boolean hasOperation(String name) {
         return service.operations().containsKey(name);
     }
 
@@ -182,21 +190,22 @@ public List<String> getPinnedFields() { return List.copyOf(service.pinnedFields(
 
     @Override
     public Value reapplyOperation(String name, Value current, Value argument, boolean usesStoredOrder) {
-return repeatOperation(() -> createRun(name, current, argument).repeatLegacy(usesStoredOrder));
-}
+        return repeatOperation(() -> createRun(name, current, argument).repeatLegacy(usesStoredOrder));
+    }
 
-@Override
-public Value reapplyWithSchema(String name, Value current, Value argument, List<Long> recordedSchema) {
-return repeatOperation(() -> createRun(name, current, argument).repeatCanonical(recordedSchema));
-}
+    @Override
+    public Value reapplyWithSchema(String name, Value current, Value argument, List<Long> recordedSchema) {
+        return repeatOperation(() -> createRun(name, current, argument).repeatCanonical(recordedSchema));
+    }
 
-@Override
-public List<Long> getSchema(String name) {
-ValueType<?> type = Objects.requireNonNull(service.operations().get(name)).valueType();
-return type.encoding() == ValueType.Encoding.JSON ? StoredSchema.listEntries(type.javaType()) : List.of();
-}
+    @Override
+    public List<Long> getSchema(String name) {
+        ValueType<?> type =
+                Objects.requireNonNull(service.operations().get(name)).valueType();
+        return type.encoding() == ValueType.Encoding.JSON ? StoredSchema.listEntries(type.javaType()) : List.of();
+    }
 
-private static Value repeatOperation(Supplier<Value> evaluation) {
+    private static Value repeatOperation(Supplier<Value> evaluation) {
         return ScopedValue.where(ValueCodec.ON_LATER_VERSION, reason -> {
                     throw new LaterVersionException(reason);
                 })
@@ -241,16 +250,27 @@ private static Value repeatOperation(Supplier<Value> evaluation) {
     }
 
     @Override
-    public Set<String> getReconciledTypes() { return reconciledTypes; }
+    public Set<String> getReconciledTypes() {
+        return reconciledTypes;
+    }
 
-@Override
-public Execution createReconciliation(Invocation invocation, PayloadChange change) {
-HandlerDefinition<?, ?> definition = ReconcilerStep.createDefinition(service, invocation.handler(), change);
-CallMemory.Account memory = callMemory.openChildAccount(invocation.handler(), invocation.callPath());
-return new HandlerThread(scheduler, loop, thread -> invoker.invoke(definition, invocation, memory, new HandlerContext(service, invocation, thread, tickets, memory)), memory); }
+    @Override
+    public Execution createReconciliation(Invocation invocation, PayloadChange change) {
+        HandlerDefinition<?, ?> definition = ReconcilerStep.createDefinition(service, invocation.handler(), change);
+        CallMemory.Account memory = callMemory.openChildAccount(invocation.handler(), invocation.callPath());
+        return new HandlerThread(
+                scheduler,
+                loop,
+                thread -> invoker.invoke(
+                        definition,
+                        invocation,
+                        memory,
+                        new HandlerContext(service, invocation, thread, tickets, memory)),
+                memory);
+    }
 
-@Override
-public boolean hasEffectType(String type) {
+    @Override
+    public boolean hasEffectType(String type) {
         return service.effects().containsKey(type);
     }
 
@@ -265,7 +285,7 @@ public boolean hasEffectType(String type) {
         effects.compensate(effectId, type, payload, onCompletion);
     }
 
-private OperationRun<?, ?> createRun(String name, Value current, Value argument) {
-return new OperationRun<>(Objects.requireNonNull(service.operations().get(name)), current, argument);
-}
+    private OperationRun<?, ?> createRun(String name, Value current, Value argument) {
+        return new OperationRun<>(Objects.requireNonNull(service.operations().get(name)), current, argument);
+    }
 }

@@ -1,20 +1,19 @@
 package dev.untaint.runtime.handler;
 
-import dev.untaint.core.repair.FeedItem.OperationCall;
-import java.util.List;
-import dev.untaint.runtime.json.UnstorableValueException;
-import dev.untaint.runtime.json.CanonicalJson.Decoded;
-import dev.untaint.runtime.json.CanonicalJson;
 import dev.untaint.api.HandlerFailedException;
 import dev.untaint.api.Value.Bytes;
 import dev.untaint.api.Value.Int64;
 import dev.untaint.api.ValueType;
 import dev.untaint.core.record.Value;
-import dev.untaint.runtime.json.JsonCodec;
+import dev.untaint.core.repair.FeedItem.OperationCall;
+import dev.untaint.runtime.json.CanonicalJson;
+import dev.untaint.runtime.json.CanonicalJson.Decoded;
 import dev.untaint.runtime.json.JsonFailures;
 import dev.untaint.runtime.json.StoredJson;
 import dev.untaint.runtime.json.UnknownMembers;
+import dev.untaint.runtime.json.UnstorableValueException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -34,38 +33,41 @@ final class ValueCodec {
     private ValueCodec() {}
 
     /** Throws {@link HandlerFailedException} for an object that would not read back. */
-static <T> Value encodeVerified(ValueType<T> type, T object) {
-return encodeVerified(type, object, new CanonicalJson(), null);
-}
+    static <T> Value encodeVerified(ValueType<T> type, T object) {
+        return encodeVerified(type, object, new CanonicalJson(), null);
+    }
 
-/** Also throws if the write may drop a member of {@code replaced}, which {@code json} has decoded. */
-static <T> Value encodeVerified(ValueType<T> type, T object, CanonicalJson json, @Nullable Decoded replaced) {
-return type.encoding() == ValueType.Encoding.JSON && object != null
-? toValue(json.encode(object, type.javaType(), replaced, true))
-: encodeLegacy(type, object);
-}
+    /** Also throws if the write may drop a member of {@code replaced}, which {@code json} has decoded. */
+    static <T> Value encodeVerified(ValueType<T> type, T object, CanonicalJson json, @Nullable Decoded replaced) {
+        return type.encoding() == ValueType.Encoding.JSON && object != null
+                ? toValue(json.encode(object, type.javaType(), replaced, true))
+                : encodeLegacy(type, object);
+    }
 
-/** Encodes the result of a repeated operation, unless the version with {@code recordedSchema} may differ. */
-static <T> Value encodeRepeated(ValueType<T> type, T object, CanonicalJson json, @Nullable Decoded replaced, List<Long> recordedSchema) {
-CanonicalJson.Encoded encoded = json.encode(Objects.requireNonNull(object), type.javaType(), replaced, false);
-Value value = toValue(encoded);
-if (!recordedSchema.equals(OperationCall.UNRECORDED_SCHEMA) && !encoded.matchesSchema(type.javaType(), recordedSchema)) {
-refuseVersion("the operation creates an object in " + type.javaType().getSimpleName()
-+ " that had other members when it was recorded; deploy a version with those members,"
-+ " or declare the removed ones with @JsonIgnoreProperties");
-}
-return value;
-}
+    /** Encodes the result of a repeated operation, unless the version with {@code recordedSchema} may differ. */
+    static <T> Value encodeRepeated(
+            ValueType<T> type, T object, CanonicalJson json, @Nullable Decoded replaced, List<Long> recordedSchema) {
+        CanonicalJson.Encoded encoded = json.encode(Objects.requireNonNull(object), type.javaType(), replaced, false);
+        Value value = toValue(encoded);
+        if (!recordedSchema.equals(OperationCall.UNRECORDED_SCHEMA)
+                && !encoded.matchesSchema(type.javaType(), recordedSchema)) {
+            refuseVersion(
+                    "the operation creates an object in " + type.javaType().getSimpleName()
+                            + " that had other members when it was recorded; deploy a version with those members,"
+                            + " or declare the removed ones with @JsonIgnoreProperties");
+        }
+        return value;
+    }
 
-private static Value toValue(CanonicalJson.Encoded encoded) {
-if (!encoded.lostNames().isEmpty()) {
-refuseLoss(encoded.lostNames());
-}
-return new Value.Bytes(encoded.json());
-}
+    private static Value toValue(CanonicalJson.Encoded encoded) {
+        if (!encoded.lostNames().isEmpty()) {
+            refuseLoss(encoded.lostNames());
+        }
+        return new Value.Bytes(encoded.json());
+    }
 
-/** Encodes like the releases before canonical JSON, to repeat what they have recorded. Only JSON differs. */
-static <T> Value encodeLegacy(ValueType<T> type, T object) {
+    /** Encodes like the releases before canonical JSON, to repeat what they have recorded. Only JSON differs. */
+    static <T> Value encodeLegacy(ValueType<T> type, T object) {
         Objects.requireNonNull(object, "value must not be null");
         return switch (type.encoding()) {
             case INT64 -> new Value.Int((Long) object);
@@ -91,12 +93,12 @@ static <T> Value encodeLegacy(ValueType<T> type, T object) {
                 : value;
     }
 
-static void refuseLoss(Set<String> names) {
+    static void refuseLoss(Set<String> names) {
         refuseVersion("the write would drop the members " + names + ", which this version lacks;"
                 + " deploy a version that has them, or declare them with @JsonIgnoreProperties");
-}
+    }
 
-private static void refuseVersion(String reason) {
+    private static void refuseVersion(String reason) {
         reportLaterVersion(reason);
         throw new HandlerFailedException(reason);
     }
@@ -109,11 +111,12 @@ private static void refuseVersion(String reason) {
 
     /** Returns null for an absent value, and throws {@link HandlerFailedException} for one of another type. */
     static <T> @Nullable T decode(ValueType<T> type, Value value, String name) {
-return decode(type, value, name, new CanonicalJson(), _ -> {});
-}
+        return decode(type, value, name, new CanonicalJson(), _ -> {});
+    }
 
-/** {@code onDecoded} gets a JSON value, for a later write over it. */
-static <T> @Nullable T decode(ValueType<T> type, Value value, String name, CanonicalJson json, Consumer<Decoded> onDecoded) {
+    /** {@code onDecoded} gets a JSON value, for a later write over it. */
+    static <T> @Nullable T decode(
+            ValueType<T> type, Value value, String name, CanonicalJson json, Consumer<Decoded> onDecoded) {
         Object object = switch (value) {
             case Value.Absent _ -> null;
             case Value.Int(long number) -> decodeInteger(type, number, name);
@@ -138,23 +141,24 @@ static <T> @Nullable T decode(ValueType<T> type, Value value, String name, Canon
         };
     }
 
-    private static @Nullable Object decodeBytes(ValueType<?> type, byte[] bytes, String name, CanonicalJson json, Consumer<Decoded> onDecoded) {
+    private static @Nullable Object decodeBytes(
+            ValueType<?> type, byte[] bytes, String name, CanonicalJson json, Consumer<Decoded> onDecoded) {
         try {
             return switch (type.encoding()) {
                 case INT64 -> throw createMismatch(name, type, "it holds a byte string");
                 case STRING -> decodeString(bytes, name);
                 case BYTES -> bytes.clone();
                 case JSON -> {
-Decoded decoded = json.decode(bytes, type.javaType());
-onDecoded.accept(decoded);
-yield decoded.getValue();
-}
+                    Decoded decoded = json.decode(bytes, type.javaType());
+                    onDecoded.accept(decoded);
+                    yield decoded.getValue();
+                }
                 case UNTYPED -> new Bytes(bytes.clone());
             };
         } catch (UnstorableValueException e) {
-FAILURES.record("Cannot decode '" + name + "'", e);
-throw createMismatch(name, type, String.valueOf(e.getMessage()));
-} catch (JacksonException e) {
+            FAILURES.record("Cannot decode '" + name + "'", e);
+            throw createMismatch(name, type, String.valueOf(e.getMessage()));
+        } catch (JacksonException e) {
             if (isUnknownConstant(e)) {
                 reportLaterVersion("'" + name + "' has an enum constant or a subtype that this version lacks");
             }

@@ -5,8 +5,7 @@ import tools.jackson.core.exc.StreamConstraintsException;
 
 /** Stops a generator whose JSON no message could carry, before it fills the heap. Not thread-safe. */
 final class BoundedOutput extends ByteArrayOutputStream {
-    static final long MAX_BYTES =
-            Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8);
+    static final long MAX_BYTES = Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 8);
 
     @Override
     public synchronized void write(byte[] bytes, int offset, int length) {

@@ -40,7 +40,8 @@ public final class CanonicalJson {
         /** Returns the stored members that this version lacks. */
         public Set<String> listUnknownNames() {
             Set<String> names = new TreeSet<>(droppedNames.get());
-            partialSources.forEach(source -> names.addAll(source.unknownMembers().keySet()));
+            partialSources.forEach(
+                    source -> names.addAll(source.unknownMembers().keySet()));
             return names;
         }
     }
@@ -66,7 +67,8 @@ public final class CanonicalJson {
     public Decoded decode(byte[] json, Class<?> type) {
         if (!JsonMarker.isMarked(json)) {
             // An unknown member has the accessors' mapping, so canonical JSON cannot keep it.
-            return new Decoded(JsonCodec.decode(json, type), List.of(), () -> UnknownMembers.listDroppedNames(json, type));
+            return new Decoded(
+                    JsonCodec.decode(json, type), List.of(), () -> UnknownMembers.listDroppedNames(json, type));
         }
         String text = JsonCodec.decodeText(json);
         try (JsonParser parser = JsonCodec.MAPPER.createParser(text.toCharArray())) {
@@ -87,14 +89,18 @@ public final class CanonicalJson {
     public Encoded encode(Object value, Class<?> type, @Nullable Decoded replaced, boolean verifies) {
         JavaType javaType = JsonCodec.MAPPER.constructType(type);
         Source root = replaced == null ? null : sources.get(replaced.value);
-        boolean inheritsRoot = root != null && root.type() == value.getClass() && sources.putIfAbsent(value, root) == null;
+        boolean inheritsRoot =
+                root != null && root.type() == value.getClass() && sources.putIfAbsent(value, root) == null;
         try {
             var writer = new CanonicalWriter(sources);
             byte[] json = encodeText(writer.writeValue(value, javaType, null), javaType);
-            if (verifies && !writeFields(value, javaType).equals(writeFields(new CanonicalJson().decode(json, type).value, javaType))) {
+            if (verifies
+                    && !writeFields(value, javaType)
+                            .equals(writeFields(new CanonicalJson().decode(json, type).value, javaType))) {
                 throw new UnstorableValueException("a constructor or a container changes it");
             }
-            return new Encoded(json, replaced == null ? Set.of() : listLostNames(replaced, writer), writer.changedEntries);
+            return new Encoded(
+                    json, replaced == null ? Set.of() : listLostNames(replaced, writer), writer.changedEntries);
         } catch (JacksonException e) {
             throw StoredJson.createFailure(type, JsonFailures.describeWithoutValue(e));
         } catch (UnstorableValueException e) {
@@ -110,7 +116,8 @@ public final class CanonicalJson {
     private static Set<String> listLostNames(Decoded replaced, CanonicalWriter writer) {
         Set<String> names = new TreeSet<>(replaced.droppedNames.get());
         for (Source source : replaced.partialSources) {
-            if (writer.constructedClasses.contains(source.type()) && !writer.writtenSources.contains(source.storedJson().toString())) {
+            if (writer.constructedClasses.contains(source.type())
+                    && !writer.writtenSources.contains(source.storedJson().toString())) {
                 names.addAll(source.unknownMembers().keySet());
             }
         }
@@ -123,7 +130,10 @@ public final class CanonicalJson {
 
     /** A scalar type has the same JSON in all releases, and so no marker. UTF-8 has no unpaired surrogates. */
     private static byte[] encodeText(String json, JavaType type) {
-        String escaped = UNPAIRED_SURROGATE.matcher(json).replaceAll(match -> "\\\\u%04X".formatted((int) match.group().charAt(0)));
-        return (StoredKind.classifyType(type) == StoredKind.SCALAR ? escaped : escaped + JsonMarker.SUFFIX).getBytes(UTF_8);
+        String escaped = UNPAIRED_SURROGATE
+                .matcher(json)
+                .replaceAll(match -> "\\\\u%04X".formatted((int) match.group().charAt(0)));
+        return (StoredKind.classifyType(type) == StoredKind.SCALAR ? escaped : escaped + JsonMarker.SUFFIX)
+                .getBytes(UTF_8);
     }
 }

@@ -73,7 +73,10 @@ final class CanonicalReader {
         parser.nextToken();
         requireToken(JsonToken.END_ARRAY, type);
         if (value != null && !typeId.equals(Subtypes.getTypeId(value, type, field))) {
-            sources.computeIfPresent(value, (_, source) -> new Source(source.type, source.storedJson, source.knownJson, source.unknownMembers, typeId));
+            sources.computeIfPresent(
+                    value,
+                    (_, source) -> new Source(
+                            source.type, source.storedJson, source.knownJson, source.unknownMembers, typeId));
         }
         return value;
     }
@@ -86,7 +89,11 @@ final class CanonicalReader {
                 Object content = readValue(StoredKind.getContentType(type), member);
                 yield type.hasRawClass(Optional.class) ? Optional.ofNullable(content) : new AtomicReference<>(content);
             }
-            case ARRAY -> isNull ? null : readElements(type, member).toArray((Object[]) Array.newInstance(type.getRawClass().componentType(), 0));
+            case ARRAY ->
+                isNull
+                        ? null
+                        : readElements(type, member).toArray((Object[])
+                                Array.newInstance(type.getRawClass().componentType(), 0));
             case COLLECTION -> isNull ? null : readElements(type, member);
             case MAP -> isNull ? null : readMap(type, member);
             case OBJECT -> isNull ? null : readObject(type);
@@ -109,7 +116,9 @@ final class CanonicalReader {
             hasDuplicates |= !elements.add(readValue(StoredKind.getContentType(type), member));
         }
         if (hasDuplicates) {
-            partialSources.subList(firstSourceIndex, partialSources.size()).forEach(source -> droppedNames.addAll(source.unknownMembers.keySet()));
+            partialSources
+                    .subList(firstSourceIndex, partialSources.size())
+                    .forEach(source -> droppedNames.addAll(source.unknownMembers.keySet()));
         }
         return elements;
     }
@@ -131,7 +140,9 @@ final class CanonicalReader {
         if (keyType.isTypeOrSuperTypeOf(String.class)) {
             return name;
         }
-        JavaType mapType = JsonCodec.MAPPER.getTypeFactory().constructMapType(Map.class, keyType, JsonCodec.MAPPER.constructType(Integer.class));
+        JavaType mapType = JsonCodec.MAPPER
+                .getTypeFactory()
+                .constructMapType(Map.class, keyType, JsonCodec.MAPPER.constructType(Integer.class));
         Map<Object, Integer> map = JsonCodec.MAPPER.convertValue(Map.of(name, 0), mapType);
         return map.keySet().iterator().next();
     }
@@ -172,7 +183,9 @@ final class CanonicalReader {
         var source = new Source(
                 value.getClass(),
                 CharBuffer.wrap(json, startOffset, getTokenOffset() + 1),
-                isExact ? null : CanonicalWriter.joinMembers(new CanonicalWriter(sources).writeMembers(value, storedClass)),
+                isExact
+                        ? null
+                        : CanonicalWriter.joinMembers(new CanonicalWriter(sources).writeMembers(value, storedClass)),
                 Map.copyOf(unknownMembers),
                 null);
         sources.put(value, source);
@@ -185,7 +198,10 @@ final class CanonicalReader {
     private Object createPlainObject(StoredClass storedClass) {
         Object value = storedClass.createInstance(new HashMap<>());
         for (AnnotatedField field : storedClass.backReferences) {
-            enclosingObjects.stream().filter(field.getRawType()::isInstance).findFirst().ifPresent(owner -> field.setValue(value, owner));
+            enclosingObjects.stream()
+                    .filter(field.getRawType()::isInstance)
+                    .findFirst()
+                    .ifPresent(owner -> field.setValue(value, owner));
         }
         return value;
     }
@@ -202,7 +218,8 @@ final class CanonicalReader {
 
     private void requireToken(JsonToken expected, JavaType type) {
         if (!parser.hasToken(expected)) {
-            throw new UnstorableValueException("expected %s for %s, but found %s".formatted(expected, type.getRawClass().getSimpleName(), parser.currentToken()));
+            throw new UnstorableValueException("expected %s for %s, but found %s"
+                    .formatted(expected, type.getRawClass().getSimpleName(), parser.currentToken()));
         }
     }
 }

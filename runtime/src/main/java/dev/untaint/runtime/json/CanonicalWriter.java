@@ -58,18 +58,22 @@ final class CanonicalWriter {
             return countLength("null");
         }
         if (++depth > StreamReadConstraints.DEFAULT_MAX_DEPTH) {
-            throw new UnstorableValueException("it has a cycle, or its nesting depth exceeds " + StreamReadConstraints.DEFAULT_MAX_DEPTH);
+            throw new UnstorableValueException(
+                    "it has a cycle, or its nesting depth exceeds " + StreamReadConstraints.DEFAULT_MAX_DEPTH);
         }
         AnnotatedField field = member == null ? null : member.field();
         String json;
         if (Subtypes.isPolymorphic(type, field)) {
             Source source = sources.get(value);
-            String typeId = source == null || source.typeId() == null ? Subtypes.getTypeId(value, type, field) : source.typeId();
+            String typeId = source == null || source.typeId() == null
+                    ? Subtypes.getTypeId(value, type, field)
+                    : source.typeId();
             JavaType subtype = Subtypes.resolveTypeId(typeId, type, field);
             boolean isObject = StoredKind.classifyType(subtype) == StoredKind.OBJECT;
             String content = StoredKind.classifyType(subtype) == StoredKind.COLLECTION
-? writeElements((Iterable<?>) value, subtype, type, null) : writeContent(value, subtype, isObject ? member : null);
-json = "[" + quoteName(typeId) + "," + content + "]";
+                    ? writeElements((Iterable<?>) value, subtype, type, null)
+                    : writeContent(value, subtype, isObject ? member : null);
+            json = "[" + quoteName(typeId) + "," + content + "]";
         } else {
             json = writeContent(value, type, member);
         }
@@ -80,10 +84,13 @@ json = "[" + quoteName(typeId) + "," + content + "]";
     private String writeContent(Object value, JavaType type, @Nullable Member member) {
         return switch (StoredKind.classifyType(type)) {
             case SCALAR -> countLength(writeScalar(value, type.getRawClass()));
-            case REFERENCE -> writeValue(
-                    value instanceof Optional<?> optional ? optional.orElse(null) : ((AtomicReference<?>) value).get(),
-                    StoredKind.getContentType(type),
-                    member);
+            case REFERENCE ->
+                writeValue(
+                        value instanceof Optional<?> optional
+                                ? optional.orElse(null)
+                                : ((AtomicReference<?>) value).get(),
+                        StoredKind.getContentType(type),
+                        member);
             case ARRAY -> writeElements(Arrays.asList((Object[]) value), type, type, member);
             case COLLECTION -> writeElements((Iterable<?>) value, type, type, member);
             case MAP -> writeMap((Map<?, ?>) value, type, member);
@@ -102,7 +109,8 @@ json = "[" + quoteName(typeId) + "," + content + "]";
     private String writeElements(Iterable<?> elements, JavaType type, JavaType declaredType, @Nullable Member member) {
         if ((elements instanceof PriorityQueue<?> queue && (queue.comparator() != null || type.isAbstract()))
                 || elements instanceof PriorityBlockingQueue) {
-            throw new UnstorableValueException("a priority queue needs the natural order and the declared type PriorityQueue");
+            throw new UnstorableValueException(
+                    "a priority queue needs the natural order and the declared type PriorityQueue");
         }
         List<SortingSerializer.Entry> entries = new ArrayList<>();
         boolean isSorted = elements instanceof Set && !declaredType.isTypeOrSubTypeOf(SequencedCollection.class);
@@ -114,21 +122,26 @@ json = "[" + quoteName(typeId) + "," + content + "]";
         if (isSorted) {
             entries.sort(SortingSerializer.ORDER);
         }
-        return entries.stream().map(SortingSerializer.Entry::json).collect(Collectors.joining(",", countLength("["), "]"));
+        return entries.stream()
+                .map(SortingSerializer.Entry::json)
+                .collect(Collectors.joining(",", countLength("["), "]"));
     }
 
     @SuppressWarnings("unchecked")
     private String writeMap(Map<?, ?> map, JavaType type, @Nullable Member member) {
         List<MapEntry> entries = new ArrayList<>();
         map.forEach((key, value) -> entries.add(new MapEntry(
-                key, countLength(writeKey(key, type.getKeyType())) + ":" + writeValue(value, type.getContentType(), member))));
+                key,
+                countLength(writeKey(key, type.getKeyType())) + ":"
+                        + writeValue(value, type.getContentType(), member))));
         if (!type.isTypeOrSubTypeOf(SequencedMap.class)) {
             // The natural order of a service's own class or enum can change with a deployment.
             JavaType keyType = type.getKeyType();
             boolean hasNaturalOrder = keyType.isTypeOrSubTypeOf(Comparable.class)
                     && !keyType.isEnumType()
                     && StoredKind.classifyType(keyType) == StoredKind.SCALAR;
-            Comparator<MapEntry> byKey = (entry, other) -> hasNaturalOrder ? ((Comparable<Object>) entry.key).compareTo(other.key) : 0;
+            Comparator<MapEntry> byKey =
+                    (entry, other) -> hasNaturalOrder ? ((Comparable<Object>) entry.key).compareTo(other.key) : 0;
             entries.sort(byKey.thenComparing(MapEntry::json));
         }
         return entries.stream().map(MapEntry::json).collect(Collectors.joining(",", countLength("{"), "}"));
@@ -140,9 +153,14 @@ json = "[" + quoteName(typeId) + "," + content + "]";
         } else if (key instanceof String name) {
             return quoteName(name);
         }
-        String name = JsonCodec.MAPPER.valueToTree(Map.of(key, 0)).propertyNames().iterator().next();
+        String name = JsonCodec.MAPPER
+                .valueToTree(Map.of(key, 0))
+                .propertyNames()
+                .iterator()
+                .next();
         if (!keyType.isJavaLangObject() && !key.equals(CanonicalReader.readKey(name, keyType))) {
-            throw new UnstorableValueException("the mapping changes a map key of " + key.getClass().getSimpleName());
+            throw new UnstorableValueException(
+                    "the mapping changes a map key of " + key.getClass().getSimpleName());
         }
         return quoteName(name);
     }
@@ -150,7 +168,8 @@ json = "[" + quoteName(typeId) + "," + content + "]";
     private String writeObject(Object value, JavaType type, @Nullable Member parent) {
         if (value.getClass() != type.getRawClass()) {
             throw new UnstorableValueException("%s is a subtype of %s, which has no @JsonTypeInfo"
-                    .formatted(value.getClass().getSimpleName(), type.getRawClass().getSimpleName()));
+                    .formatted(
+                            value.getClass().getSimpleName(), type.getRawClass().getSimpleName()));
         }
         StoredClass storedClass = StoredClass.describeType(type);
         String scalar = storedClass.hasSerializer ? findScalarForm(value) : null;

@@ -30,7 +30,11 @@ import tools.jackson.databind.introspect.AnnotatedField;
 /** The fields of a record or a plain class, which are the members of its canonical JSON. Immutable. */
 final class StoredClass {
     /** {@code zeroValue} is the value of an omitted member: null, an empty optional, or a primitive's 0 or false. */
-    record Member(String name, AnnotatedField field, JavaType type, @Nullable Object zeroValue) {}
+    record Member(
+            String name,
+            AnnotatedField field,
+            JavaType type,
+            @Nullable Object zeroValue) {}
 
     private static final Map<JavaType, StoredClass> CLASSES = new ConcurrentHashMap<>();
     private static final Objenesis OBJENESIS = new ObjenesisStd(false);
@@ -56,7 +60,8 @@ final class StoredClass {
     private StoredClass(JavaType javaType) {
         type = javaType.getRawClass();
         BeanDescription bean = JsonCodec.MAPPER._serializationContext().introspectBeanDescription(javaType);
-        hasSerializer = bean.findJsonValueAccessor() != null || bean.getClassInfo().hasAnnotation(JsonSerialize.class);
+        hasSerializer =
+                bean.findJsonValueAccessor() != null || bean.getClassInfo().hasAnnotation(JsonSerialize.class);
         ignoredNames.addAll(bean.getIgnoredPropertyNames());
         JsonIgnoreProperties ignored = bean.getClassInfo().getAnnotation(JsonIgnoreProperties.class);
         if (ignored != null) {
@@ -65,8 +70,10 @@ final class StoredClass {
         bean.getClassInfo().fields().forEach(this::addField);
         RecordComponent[] components = type.isRecord() ? type.getRecordComponents() : new RecordComponent[0];
         componentNames = Arrays.stream(components).map(RecordComponent::getName).toList();
-        Class<?>[] parameterTypes = Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
-        zeroComponents = Arrays.stream(parameterTypes).map(StoredClass::getZeroValue).toArray();
+        Class<?>[] parameterTypes =
+                Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
+        zeroComponents =
+                Arrays.stream(parameterTypes).map(StoredClass::getZeroValue).toArray();
         constructor = Arrays.stream(type.getDeclaredConstructors())
                 .filter(candidate -> Arrays.equals(candidate.getParameterTypes(), parameterTypes))
                 .filter(Constructor::trySetAccessible)
@@ -133,7 +140,8 @@ final class StoredClass {
         for (Class<?> owner = type; owner != null; owner = owner.getSuperclass()) {
             for (Field field : owner.getDeclaredFields()) {
                 if (!Modifier.isStatic(field.getModifiers()) && !names.add(field.getName())) {
-                    throw new UnstorableValueException(type.getSimpleName() + " has two fields named " + field.getName());
+                    throw new UnstorableValueException(
+                            type.getSimpleName() + " has two fields named " + field.getName());
                 }
             }
         }

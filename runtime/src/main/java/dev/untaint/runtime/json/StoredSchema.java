@@ -32,10 +32,10 @@ public final class StoredSchema {
 
     private StoredSchema(Class<?> type) {
         JavaType root = JsonCodec.MAPPER.constructType(type);
-if (StoredKind.classifyType(root) != StoredKind.SCALAR) {
-entries.add(computeEntry(null, ""));
-addEntries(root, null, new HashSet<>());
-}
+        if (StoredKind.classifyType(root) != StoredKind.SCALAR) {
+            entries.add(computeEntry(null, ""));
+            addEntries(root, null, new HashSet<>());
+        }
         entryList = List.copyOf(entries);
     }
 
@@ -71,7 +71,9 @@ addEntries(root, null, new HashSet<>());
             return;
         }
         for (JavaType subtype : Subtypes.listSubtypes(type, parent == null ? null : parent.field())) {
-            if (StoredKind.classifyType(subtype) == StoredKind.OBJECT && !subtype.isAbstract() && visited.add(new Position(subtype, parent))) {
+            if (StoredKind.classifyType(subtype) == StoredKind.OBJECT
+                    && !subtype.isAbstract()
+                    && visited.add(new Position(subtype, parent))) {
                 StoredClass storedClass = StoredClass.describeType(subtype);
                 storedClass.ignoredNames.forEach(name -> ignoredEntries.add(computeEntry(parent, name)));
                 for (Member member : storedClass.members) {

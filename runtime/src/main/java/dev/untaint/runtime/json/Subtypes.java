@@ -19,7 +19,8 @@ final class Subtypes {
     private static final ClassValue<Boolean> IS_POLYMORPHIC = new ClassValue<>() {
         @Override
         protected Boolean computeValue(Class<?> type) {
-            return JsonCodec.MAPPER._serializationContext().findTypeSerializer(JsonCodec.MAPPER.constructType(type)) != null;
+            return JsonCodec.MAPPER._serializationContext().findTypeSerializer(JsonCodec.MAPPER.constructType(type))
+                    != null;
         }
     };
 
@@ -29,12 +30,14 @@ final class Subtypes {
         StoredKind kind = StoredKind.classifyType(type);
         return (kind == StoredKind.OBJECT || kind == StoredKind.SCALAR)
                 && !type.isPrimitive()
-                && (IS_POLYMORPHIC.get(type.getRawClass()) || (field != null && field.hasAnnotation(JsonTypeInfo.class)));
+                && (IS_POLYMORPHIC.get(type.getRawClass())
+                        || (field != null && field.hasAnnotation(JsonTypeInfo.class)));
     }
 
     static String getTypeId(Object value, JavaType type, @Nullable AnnotatedField field) {
         SerializationContext context = JsonCodec.MAPPER._serializationContext();
-        TypeSerializer serializer = field == null ? context.findTypeSerializer(type) : context.findPropertyTypeSerializer(type, field);
+        TypeSerializer serializer =
+                field == null ? context.findTypeSerializer(type) : context.findPropertyTypeSerializer(type, field);
         String typeId = serializer == null || serializer.getTypeIdResolver() == null
                 ? null
                 : serializer.getTypeIdResolver().idFromValue(context, value);
@@ -53,7 +56,9 @@ final class Subtypes {
                     .findFirst()
                     .orElse(null);
         } else {
-            TypeDeserializer deserializer = field == null ? context.findTypeDeserializer(type) : context.findPropertyTypeDeserializer(type, field);
+            TypeDeserializer deserializer = field == null
+                    ? context.findTypeDeserializer(type)
+                    : context.findPropertyTypeDeserializer(type, field);
             subtype = deserializer.getTypeIdResolver().typeFromId(context, typeId);
             Class<?> defaultClass = deserializer.getDefaultImpl();
             if (subtype == null && defaultClass != null && type.isTypeOrSuperTypeOf(defaultClass)) {

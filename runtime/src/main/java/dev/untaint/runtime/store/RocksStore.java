@@ -1,12 +1,11 @@
 package dev.untaint.runtime.store;
 
-import dev.untaint.core.store.Table;
-
 import dev.untaint.core.store.CorruptStoreException;
 import dev.untaint.core.store.FailedStoreException;
 import dev.untaint.core.store.Mutation;
 import dev.untaint.core.store.Store;
 import dev.untaint.core.store.StoreLayout;
+import dev.untaint.core.store.Table;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -45,7 +44,7 @@ public final class RocksStore implements Store, AutoCloseable {
 
     private final Path directory;
     private final byte[] identity;
-private final byte[] unpairedIdentity;
+    private final byte[] unpairedIdentity;
     private final ReceiptFile receiptFile;
     private final DatabaseFiles files;
     private final StoreFailures failures;
@@ -61,9 +60,9 @@ private final byte[] unpairedIdentity;
     public RocksStore(Path directory, String clusterId, int shardId) {
         this.directory = directory;
         identity = createIdentity(StoreLayout.FORMAT_VERSION, shardId, clusterId);
-unpairedIdentity = createIdentity(StoreLayout.UNPAIRED_FORMAT_VERSION, shardId, clusterId);
-// A receipt does not depend on the layout, and must outlive the rebuild of an upgraded store.
-receiptFile = new ReceiptFile(directory, unpairedIdentity);
+        unpairedIdentity = createIdentity(StoreLayout.UNPAIRED_FORMAT_VERSION, shardId, clusterId);
+        // A receipt does not depend on the layout, and must outlive the rebuild of an upgraded store.
+        receiptFile = new ReceiptFile(directory, unpairedIdentity);
         files = new DatabaseFiles(directory, receiptFile.getPath());
         failures = new StoreFailures(directory);
         if (receiptFile.isForeign()) {
@@ -230,12 +229,17 @@ receiptFile = new ReceiptFile(directory, unpairedIdentity);
         }
     }
 
-    private static byte[] createIdentity(int formatVersion, int shardId, String clusterId) { return (formatVersion + "/" + shardId + "/" + clusterId).getBytes(StandardCharsets.UTF_8); }
+    private static byte[] createIdentity(int formatVersion, int shardId, String clusterId) {
+        return (formatVersion + "/" + shardId + "/" + clusterId).getBytes(StandardCharsets.UTF_8);
+    }
 
-private boolean isUsable(RocksDB opened, byte[] storedIdentity) throws RocksDBException {
-return Arrays.equals(storedIdentity, identity) || (Arrays.equals(storedIdentity, unpairedIdentity) && opened.get(Table.REPAIR.createKey(StoreLayout.REPAIR_EPOCH)) == null); }
+    private boolean isUsable(RocksDB opened, byte[] storedIdentity) throws RocksDBException {
+        return Arrays.equals(storedIdentity, identity)
+                || (Arrays.equals(storedIdentity, unpairedIdentity)
+                        && opened.get(Table.REPAIR.createKey(StoreLayout.REPAIR_EPOCH)) == null);
+    }
 
-private void removeDatabase(Runnable removal) {
+    private void removeDatabase(Runnable removal) {
         lock.writeLock().lock();
         try {
             if (!closed) {

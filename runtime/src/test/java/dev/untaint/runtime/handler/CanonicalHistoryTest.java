@@ -42,17 +42,23 @@ class CanonicalHistoryTest {
 
     record Seat1(int number) implements Seat<Seat1> {
         @Override
-        public Seat1 withNumber(int number) { return new Seat1(number); }
+        public Seat1 withNumber(int number) {
+            return new Seat1(number);
+        }
     }
 
     record Seat2(int number, @Nullable String note) implements Seat<Seat2> {
         @Override
-        public Seat2 withNumber(int number) { return new Seat2(number, note); }
+        public Seat2 withNumber(int number) {
+            return new Seat2(number, note);
+        }
     }
 
     record Seat3(@Nullable String zone, @Nullable String note, int number) implements Seat<Seat3> {
         @Override
-        public Seat3 withNumber(int number) { return new Seat3(zone, note, number); }
+        public Seat3 withNumber(int number) {
+            return new Seat3(zone, note, number);
+        }
     }
 
     record Seat4(int number, @Nullable String aisle) implements Seat<Seat4> {
@@ -61,7 +67,9 @@ class CanonicalHistoryTest {
         }
 
         @Override
-        public Seat4 withNumber(int number) { return new Seat4(number, aisle); }
+        public Seat4 withNumber(int number) {
+            return new Seat4(number, aisle);
+        }
     }
 
     record Show1(Set<Seat1> free) {}
@@ -72,7 +80,8 @@ class CanonicalHistoryTest {
 
     record Show4(Set<Seat4> free) {}
 
-    private record Version(ServiceHost host, Set<String> textNames, BiFunction<Integer, @Nullable String, Value> encodeSeat) {}
+    private record Version(
+            ServiceHost host, Set<String> textNames, BiFunction<Integer, @Nullable String, Value> encodeSeat) {}
 
     /** A show, as the members of its seats. */
     private static final class Model {
@@ -81,7 +90,8 @@ class CanonicalHistoryTest {
         /** Returns false, and changes nothing, if the operation would drop a member. */
         boolean applyOperation(String name, Version version, int number, @Nullable String text) {
             Map<String, String> seat = new TreeMap<>();
-            boolean isUsed = seats.stream().anyMatch(other -> String.valueOf(number).equals(other.get("number")));
+            boolean isUsed =
+                    seats.stream().anyMatch(other -> String.valueOf(number).equals(other.get("number")));
             if (name.equals("buy") && !seats.isEmpty()) {
                 seats.removeFirst();
                 return true;
@@ -107,11 +117,17 @@ class CanonicalHistoryTest {
         }
 
         Value toValue() {
-            return new Value.Bytes(seats.stream().map(Model::formatSeat).collect(Collectors.joining(",", "{\"free\":[", "]} ")).getBytes(UTF_8));
+            return new Value.Bytes(seats.stream()
+                    .map(Model::formatSeat)
+                    .collect(Collectors.joining(",", "{\"free\":[", "]} "))
+                    .getBytes(UTF_8));
         }
 
         private static String formatSeat(Map<String, String> seat) {
-            return seat.entrySet().stream().map(member -> "'" + member.getKey() + "':" + member.getValue()).collect(Collectors.joining(",", "{", "}")).replace('\'', '"');
+            return seat.entrySet().stream()
+                    .map(member -> "'" + member.getKey() + "':" + member.getValue())
+                    .collect(Collectors.joining(",", "{", "}"))
+                    .replace('\'', '"');
         }
     }
 
@@ -119,7 +135,14 @@ class CanonicalHistoryTest {
     private final List<Version> versions = List.of(
             createVersion(Show1.class, Show1::new, Show1::free, Seat1.class, (number, _) -> new Seat1(number)),
             createVersion(Show2.class, Show2::new, Show2::free, Seat2.class, Seat2::new, "note"),
-            createVersion(Show3.class, Show3::new, Show3::free, Seat3.class, (number, text) -> new Seat3(text, text, number), "note", "zone"),
+            createVersion(
+                    Show3.class,
+                    Show3::new,
+                    Show3::free,
+                    Seat3.class,
+                    (number, text) -> new Seat3(text, text, number),
+                    "note",
+                    "zone"),
             createVersion(Show4.class, Show4::new, Show4::free, Seat4.class, Seat4::new, "aisle"));
 
     @AfterEach
@@ -155,7 +178,8 @@ class CanonicalHistoryTest {
         return repairCount;
     }
 
-    private void checkHistory(int seed, boolean hasRollbacks, boolean recordsSchema) throws CleanValues.EvaluationException {
+    private void checkHistory(int seed, boolean hasRollbacks, boolean recordsSchema)
+            throws CleanValues.EvaluationException {
         var random = new SplittableRandom(seed);
         var model = new Model();
         Value base = model.toValue();
@@ -169,27 +193,51 @@ class CanonicalHistoryTest {
             Value argument = version.encodeSeat.apply(number, text);
             Value before = model.toValue();
             if (model.applyOperation(name, version, number, text)) {
-                assertThat(version.host.applyOperation(name, before, argument)).as("the live value of seed %d", seed).isEqualTo(model.toValue());
-                calls.add(new OperationCall(name, argument, true, List.of(), recordsSchema ? version.host.getSchema(name) : OperationCall.UNRECORDED_SCHEMA));
+                assertThat(version.host.applyOperation(name, before, argument))
+                        .as("the live value of seed %d", seed)
+                        .isEqualTo(model.toValue());
+                calls.add(new OperationCall(
+                        name,
+                        argument,
+                        true,
+                        List.of(),
+                        recordsSchema ? version.host.getSchema(name) : OperationCall.UNRECORDED_SCHEMA));
             } else {
-                assertThatThrownBy(() -> version.host.applyOperation(name, before, argument)).hasMessageContaining("would drop the members");
+                assertThatThrownBy(() -> version.host.applyOperation(name, before, argument))
+                        .hasMessageContaining("would drop the members");
             }
             if (random.nextInt(4) == 0) {
                 versionIndex = hasRollbacks ? random.nextInt(versions.size()) : Math.min(versionIndex + 1, 2);
             }
         }
-        Compensation repaired = CleanValues.evaluate(versions.get(versionIndex).host, new Compensation("key", "show", 0, base, calls));
+        Compensation repaired =
+                CleanValues.evaluate(versions.get(versionIndex).host, new Compensation("key", "show", 0, base, calls));
         assertThat(repaired.base()).as("the repaired value of seed %d", seed).isEqualTo(model.toValue());
     }
 
-    private <T, S extends Seat<S>> Version createVersion(Class<T> showType, Function<Set<S>, T> createShow, Function<T, Set<S>> getSeats, Class<S> seatType, BiFunction<Integer, @Nullable String, S> createSeat, String... textNames) {
+    private <T, S extends Seat<S>> Version createVersion(
+            Class<T> showType,
+            Function<Set<S>, T> createShow,
+            Function<T, Set<S>> getSeats,
+            Class<S> seatType,
+            BiFunction<Integer, @Nullable String, S> createSeat,
+            String... textNames) {
         Service.Builder service = Service.named("shop");
         for (String name : Set.copyOf(OPERATIONS)) {
-            service.operation(new Operation<>(name, ValueType.json(showType), ValueType.json(seatType),
-                    (show, seat) -> createShow.apply(changeSeats(name, getSeats.apply(Objects.requireNonNull(show)), seat))));
+            service.operation(new Operation<>(
+                    name,
+                    ValueType.json(showType),
+                    ValueType.json(seatType),
+                    (show, seat) ->
+                            createShow.apply(changeSeats(name, getSeats.apply(Objects.requireNonNull(show)), seat))));
         }
         return new Version(
-                new ServiceHost(service.build(), loop, new DefaultScheduler(), new ContextTickets(0, loop, null, _ -> null), false),
+                new ServiceHost(
+                        service.build(),
+                        loop,
+                        new DefaultScheduler(),
+                        new ContextTickets(0, loop, null, _ -> null),
+                        false),
                 Set.of(textNames),
                 (number, text) -> ValueCodec.encodeVerified(ValueType.json(seatType), createSeat.apply(number, text)));
     }

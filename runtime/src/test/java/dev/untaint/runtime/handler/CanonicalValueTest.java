@@ -44,14 +44,17 @@ class CanonicalValueTest {
 
     record Card(String number) {
         @Override
-        public String number() { return "****" + number.substring(4); }
+        public String number() {
+            return "****" + number.substring(4);
+        }
     }
 
     record Deadlines(Queue<Long> times) {}
 
     record Recent(SequencedCollection<String> ids) {}
 
-    record Appointment(@JsonFormat(pattern = "yyyy-MM-dd HH:mm:ssXXX") ZonedDateTime time) {}
+    record Appointment(
+            @JsonFormat(pattern = "yyyy-MM-dd HH:mm:ssXXX") ZonedDateTime time) {}
 
     record Box<T>(Optional<T> content, Map<Long, T> byId) {}
 
@@ -66,9 +69,12 @@ class CanonicalValueTest {
 
     static final class Member {
         final String name;
+
         @Nullable List<String> roles = List.of("admin");
 
-        Member(String name) { this.name = name; }
+        Member(String name) {
+            this.name = name;
+        }
     }
 
     @JsonIgnoreProperties("removed")
@@ -82,7 +88,8 @@ class CanonicalValueTest {
     void storesFieldsWhateverTheirAccessorsAndFormats() {
         assertReadsBack(Card.class, new Card("12345678"));
         assertReadsBack(Appointment.class, new Appointment(ZonedDateTime.parse("2027-01-09T10:00+01:00[Europe/Oslo]")));
-        assertThat(readBack(Recent.class, new Recent(new LinkedHashSet<>(List.of("zoe", "ada")))).ids).containsExactly("zoe", "ada");
+        assertThat(readBack(Recent.class, new Recent(new LinkedHashSet<>(List.of("zoe", "ada")))).ids)
+                .containsExactly("zoe", "ada");
         var member = new Member("ada");
         member.roles = null;
         assertThat(readBack(Member.class, member)).usingRecursiveComparison().isEqualTo(member);
@@ -92,10 +99,14 @@ class CanonicalValueTest {
     void storesGenericTypesAndSubtypes() {
         var card = new Card("12345678");
         for (Optional<Card> content : List.of(Optional.of(card), Optional.<Card>empty())) {
-            assertReadsBack(Shelf.class, new Shelf(new Box<>(content, Map.of(10L, card, 9L, card)), new ValueCodecTest.Name("a")));
+            assertReadsBack(
+                    Shelf.class,
+                    new Shelf(new Box<>(content, Map.of(10L, card, 9L, card)), new ValueCodecTest.Name("a")));
         }
         List<RankedJob> jobs = List.of(new RankedJob(5, 2), new RankedJob(0, 1));
-        assertReadsBack(AnnotatedListBoard.class, new AnnotatedListBoard(List.of(new ListBacklog(jobs), new SetBacklog(Set.copyOf(jobs)))));
+        assertReadsBack(
+                AnnotatedListBoard.class,
+                new AnnotatedListBoard(List.of(new ListBacklog(jobs), new SetBacklog(Set.copyOf(jobs)))));
         assertReadsBack(ValueBoard.class, new ValueBoard(new ValueBacklog(new JobValues(jobs))));
         assertReadsBack(WrapperBoard.class, new WrapperBoard(new ListBacklog(jobs)));
         assertReadsBack(CollectionBacklog.class, new DefaultBacklog(jobs));
@@ -105,7 +116,8 @@ class CanonicalValueTest {
     @Test
     void refusesAValueThatChangesWhenItIsRead() {
         assertThatThrownBy(() -> readBack(Title.class, new Title("H&M"))).hasMessageContaining("would not read back");
-        assertThatThrownBy(() -> readBack(Deadlines.class, new Deadlines(new PriorityQueue<>(List.of(1L, 5L, 3L))))).hasMessageContaining("priority queue");
+        assertThatThrownBy(() -> readBack(Deadlines.class, new Deadlines(new PriorityQueue<>(List.of(1L, 5L, 3L)))))
+                .hasMessageContaining("priority queue");
     }
 
     @Test
@@ -114,8 +126,12 @@ class CanonicalValueTest {
         String bob = "{'extra':{'x':[-0.0]},'flag':true,'name':'b'}";
         String stored = "{'age':1E+3,'paid':[],'pending':[%s,%s],'tax':-0.0,'text':'a','z':true} ";
 
-        assertThat(rewriteValue(stored.formatted(ada, bob), value -> new Payouts(value.pending.subList(1, 2), Set.of(value.pending.getFirst())), null))
-                .isEqualTo(createJson(stored.replace("[],'pending':[%s,", "[%s],'pending':[").formatted(ada, bob)));
+        assertThat(rewriteValue(
+                        stored.formatted(ada, bob),
+                        value -> new Payouts(value.pending.subList(1, 2), Set.of(value.pending.getFirst())),
+                        null))
+                .isEqualTo(createJson(
+                        stored.replace("[],'pending':[%s,", "[%s],'pending':[").formatted(ada, bob)));
     }
 
     @Test
@@ -127,14 +143,16 @@ class CanonicalValueTest {
                 "{'pending':[],'paid':[],'iban':'A'}")) {
             assertThatThrownBy(() -> rewriteValue(stored, rename, null)).hasMessageContaining("[iban]");
         }
-        assertThat(rewriteValue("{'pending':[{'name':'a','removed':1}]} ", rename, null)).isEqualTo(createJson("{'pending':[{'name':'A'}]} "));
+        assertThat(rewriteValue("{'pending':[{'name':'a','removed':1}]} ", rename, null))
+                .isEqualTo(createJson("{'pending':[{'name':'A'}]} "));
     }
 
     @Test
     void onlyARepeatedWriteKeepsTheFormatOfAnEarlierRelease() {
         String legacy = "{'pending':[{'name':null}],'paid':[]}";
 
-        assertThat(rewriteValue(legacy, value -> value, new Op.Put("payouts", Value.ABSENT, createJson(legacy)))).isEqualTo(createJson(legacy));
+        assertThat(rewriteValue(legacy, value -> value, new Op.Put("payouts", Value.ABSENT, createJson(legacy))))
+                .isEqualTo(createJson(legacy));
         assertThat(rewriteValue(legacy, value -> value, null)).isEqualTo(createJson("{'paid':[],'pending':[{}]} "));
     }
 

@@ -88,7 +88,7 @@ class DeploymentTest {
     private static final QueryRef<Void, Seller> GET_SELLER = QueryRef.of("sellers", "get", Seller.class);
     private static final Field<Seller> SELLER = Field.json("seller", Seller.class);
     private static final Value LATER_SELLER = createJson("{'iban':'NO93','rate':1,'tier':'BASIC'} ");
-private static final Value LEGACY_SELLER = createJson("{'tier':'BASIC','rate':1,'iban':'NO93'}");
+    private static final Value LEGACY_SELLER = createJson("{'tier':'BASIC','rate':1,'iban':'NO93'}");
     private static final Value RAISED_SELLER = createJson("{'iban':'NO93','rate':2,'tier':'BASIC'} ");
     private static final String GOLD_SELLER = "{\"tier\":\"GOLD\",\"rate\":1}";
 
@@ -137,9 +137,12 @@ private static final Value LEGACY_SELLER = createJson("{'tier':'BASIC','rate':1,
                 .operation(new Operation<>("raise", SELLER.type(), ValueType.INT64, (seller, _) -> raiseRate(seller))));
 
         assertThat(host.applyOperation("raise", LATER_SELLER, new Value.Int(0))).isEqualTo(RAISED_SELLER);
-        assertThat(host.reapplyWithSchema("raise", LATER_SELLER, new Value.Int(0), host.getSchema("raise"))).isEqualTo(RAISED_SELLER);
-assertThat(host.reapplyOperation("raise", LEGACY_SELLER, new Value.Int(0), true)).isEqualTo(createJson("{'tier':'BASIC','rate':2,'iban':'NO93'}"));
-assertThatThrownBy(() -> host.applyOperation("raise", LEGACY_SELLER, new Value.Int(0))).hasMessageContaining("would drop the members [iban]");
+        assertThat(host.reapplyWithSchema("raise", LATER_SELLER, new Value.Int(0), host.getSchema("raise")))
+                .isEqualTo(RAISED_SELLER);
+        assertThat(host.reapplyOperation("raise", LEGACY_SELLER, new Value.Int(0), true))
+                .isEqualTo(createJson("{'tier':'BASIC','rate':2,'iban':'NO93'}"));
+        assertThatThrownBy(() -> host.applyOperation("raise", LEGACY_SELLER, new Value.Int(0)))
+                .hasMessageContaining("would drop the members [iban]");
     }
 
     @Test
@@ -325,7 +328,7 @@ assertThatThrownBy(() -> host.applyOperation("raise", LEGACY_SELLER, new Value.I
                 .isEqualTo(createJson("{'values':[2]} "))
                 .isEqualTo(EarlierMapping.runWith(() -> host.applyOperation("first", sizes, argument)))
                 .isEqualTo(host.reapplyWithSchema("first", sizes, argument, host.getSchema("first")));
-assertThat(host.reapplyOperation("first", sizes, argument, true)).isEqualTo(createJson("{'values':[2]}"));
+        assertThat(host.reapplyOperation("first", sizes, argument, true)).isEqualTo(createJson("{'values':[2]}"));
         var earlierCall = new FeedItem.OperationCall("first", argument, false, List.of());
         assertThat(CleanValues.evaluateAll(host, List.of(new Evaluation(sizes, List.of(earlierCall), 0)))
                         .getFirst()

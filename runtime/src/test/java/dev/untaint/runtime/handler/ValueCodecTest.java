@@ -1,6 +1,5 @@
 package dev.untaint.runtime.handler;
 
-import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -33,6 +32,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -469,7 +469,7 @@ class ValueCodecTest {
     void readsSetsAndMapsInTheSameOrderInEveryJvm() {
         List<Article> articles = IntStream.range(10, 30)
                 .mapToObj(index -> new Article("sku-" + index, Size.values()[index % 3]))
-.sorted(Comparator.comparing(article -> article.size.name()))
+                .sorted(Comparator.comparing(article -> article.size.name()))
                 .toList();
 
         Order order = readBack(
@@ -504,9 +504,13 @@ class ValueCodecTest {
                 .hasMessageContaining(expectedMessage);
     }
 
-private static <T> void assertFieldsReadBack(Class<T> type, T value) {
-assertThat(readBack(ValueType.json(type), value)).usingRecursiveComparison().withComparatorForType(StringBuilder::compareTo, StringBuilder.class).withComparatorForType(Double::compare, Double.class).isEqualTo(value);
-}
+    private static <T> void assertFieldsReadBack(Class<T> type, T value) {
+        assertThat(readBack(ValueType.json(type), value))
+                .usingRecursiveComparison()
+                .withComparatorForType(StringBuilder::compareTo, StringBuilder.class)
+                .withComparatorForType(Double::compare, Double.class)
+                .isEqualTo(value);
+    }
 
     private static <T> void assertReadsBack(Class<T> type, T value) {
         assertThat(readBack(ValueType.json(type), value)).isEqualTo(value);

@@ -1,5 +1,4 @@
 package dev.untaint.server.admin;
-import dev.untaint.server.admin.cluster.AbortEndpoint;
 
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.NodeConfig;
@@ -12,6 +11,7 @@ import dev.untaint.server.admin.access.AuditEndpoints;
 import dev.untaint.server.admin.access.RefusalAudit;
 import dev.untaint.server.admin.access.TokenEndpoints;
 import dev.untaint.server.admin.cache.Reports;
+import dev.untaint.server.admin.cluster.AbortEndpoint;
 import dev.untaint.server.admin.cluster.ChildEndpoints;
 import dev.untaint.server.admin.cluster.ClusterEndpoints;
 import dev.untaint.server.admin.cluster.HistoryEndpoints;
@@ -147,7 +147,7 @@ public final class AdminServer implements AutoCloseable {
         new LookupEndpoints(services).register(routes);
         new ExplainEndpoint(services).register(routes);
         new ChildEndpoints(services).register(routes);
-new AbortEndpoint(services).register(routes);
+        new AbortEndpoint(services).register(routes);
         new TokenEndpoints(services).register(routes);
         new AuditEndpoints(services).register(routes);
         refusals.register(routes);

@@ -1,5 +1,4 @@
 package dev.untaint.simulator.invariant;
-import dev.untaint.simulator.cluster.DurableState;
 
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
@@ -8,6 +7,7 @@ import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.Containment;
 import dev.untaint.simulator.cluster.DurableRecord;
+import dev.untaint.simulator.cluster.DurableState;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.Responder.ContainedPeriod;
 import java.util.Arrays;
@@ -93,11 +93,17 @@ final class ContainmentInvariant implements Invariant {
                     String kind = hasPrincipal(periods, step.request()) ? "own" : "tainted";
                     report.accept("the " + kind + " effect " + emit.effectId() + " of " + step.request()
                             + " was attempted during " + periods);
-} else if (op instanceof Op.Emit emit && durable.timestamp() > last.startTimestamp()
-&& attemptTimestamps.containsKey(emit.effectId())
-&& UnfinishedClosure.containsRequest(run, requestId, taint.getEpoch(attemptTimestamps.get(emit.effectId())), attemptTimestamps.get(emit.effectId()))) {
-report.accept("the effect " + emit.effectId() + " of " + step.request() + " depended on an unfinished command, and was attempted during " + periods);
-}
+                } else if (op instanceof Op.Emit emit
+                        && durable.timestamp() > last.startTimestamp()
+                        && attemptTimestamps.containsKey(emit.effectId())
+                        && UnfinishedClosure.containsRequest(
+                                run,
+                                requestId,
+                                taint.getEpoch(attemptTimestamps.get(emit.effectId())),
+                                attemptTimestamps.get(emit.effectId()))) {
+                    report.accept("the effect " + emit.effectId() + " of " + step.request()
+                            + " depended on an unfinished command, and was attempted during " + periods);
+                }
             }
         });
     }
@@ -125,7 +131,12 @@ report.accept("the effect " + emit.effectId() + " of " + step.request() + " depe
                     .allMatch(epoch -> {
                         TaintBounds bounds = boundsByEpoch.computeIfAbsent(epoch, this::computeBounds);
                         long endedId = hasStarted ? requestId : bounds.findRetainedSenderId(requestId);
-return bounds.isCertainMember(requestId, fromTimestamp) || bounds.isCertainMember(endedId, Math.min(DurableState.NEVER - 1, run.getDurableState().getCommitTimestamp(epoch + 1)));
+                        return bounds.isCertainMember(requestId, fromTimestamp)
+                                || bounds.isCertainMember(
+                                        endedId,
+                                        Math.min(
+                                                DurableState.NEVER - 1,
+                                                run.getDurableState().getCommitTimestamp(epoch + 1)));
                     });
         }
 

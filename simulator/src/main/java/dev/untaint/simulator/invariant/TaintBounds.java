@@ -38,7 +38,6 @@ final class TaintBounds {
     private final Set<Long> possibleIds = new HashSet<>();
     /** For each certain member, a logical time at which the durable records sufficed to find it. */
     private final Map<Long, Long> joinTimestamps = new HashMap<>();
-    
 
     private final Map<Long, DurableRecord> sendingSteps = new HashMap<>();
 
@@ -72,8 +71,6 @@ final class TaintBounds {
     boolean isPossibleMember(long requestId) {
         return possibleIds.contains(requestId);
     }
-
-    
 
     /** Returns {@link Ids#NONE} for a client's request, and if the sending step may have expired. */
     long findRetainedSenderId(long requestId) {

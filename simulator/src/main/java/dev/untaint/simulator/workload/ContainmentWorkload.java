@@ -86,10 +86,10 @@ final class ContainmentWorkload {
         events.schedule(events.drawMicros(200, 1_500), () -> {
             if (!isLifted) {
                 submitTaintedCommands();
-if (events.drawBoolean(0.5)) {
-submitDependentCommand();
-}
-scheduleTaintedEffect();
+                if (events.drawBoolean(0.5)) {
+                    submitDependentCommand();
+                }
+                scheduleTaintedEffect();
             }
         });
     }
@@ -111,24 +111,31 @@ scheduleTaintedEffect();
     }
 
     /** A command emits after it has read the write of an unfinished one, which may read the forged field later. */
-private void submitDependentCommand() {
-ServiceKey key = events.drawElement(keys);
-String field = principal + "2";
-Instruction[] writer = {
-new Instruction.Add(field, 1),
-new Instruction.Sleep(LATE_READ_MILLIS),
-new Instruction.Call(List.of(Program.createQuery(forgedKey, new Instruction.Get(events.drawBoolean(0.5) ? principal : field))), false)
-};
-if (events.drawBoolean(0.5)) {
-submitCommand("user", key, writer);
-} else {
-submitCommand("user", events.drawElement(keys), new Instruction.Send(Program.createCommand(key, writer), 0));
-}
-var read = new Instruction.Call(List.of(Program.createQuery(key, new Instruction.Get(field))), false);
-events.schedule(events.drawMicros(50, 500), () -> submitCommand("user", events.drawElement(keys), read, new Instruction.Emit(EffectType.PAYOUT, 0)));
-}
+    private void submitDependentCommand() {
+        ServiceKey key = events.drawElement(keys);
+        String field = principal + "2";
+        Instruction[] writer = {
+            new Instruction.Add(field, 1),
+            new Instruction.Sleep(LATE_READ_MILLIS),
+            new Instruction.Call(
+                    List.of(Program.createQuery(
+                            forgedKey, new Instruction.Get(events.drawBoolean(0.5) ? principal : field))),
+                    false)
+        };
+        if (events.drawBoolean(0.5)) {
+            submitCommand("user", key, writer);
+        } else {
+            submitCommand(
+                    "user", events.drawElement(keys), new Instruction.Send(Program.createCommand(key, writer), 0));
+        }
+        var read = new Instruction.Call(List.of(Program.createQuery(key, new Instruction.Get(field))), false);
+        events.schedule(
+                events.drawMicros(50, 500),
+                () -> submitCommand(
+                        "user", events.drawElement(keys), read, new Instruction.Emit(EffectType.PAYOUT, 0)));
+    }
 
-private void submitCommand(String caller, ServiceKey key, Instruction... instructions) {
+    private void submitCommand(String caller, ServiceKey key, Instruction... instructions) {
         clients.submit(
                 cluster.getOwner(key.service(), key.key()).getNewestInstance(),
                 caller,

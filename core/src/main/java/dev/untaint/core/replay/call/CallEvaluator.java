@@ -50,8 +50,7 @@ final class CallEvaluator {
         if (data.isChildRoot()) {
             children.updateRoot(data);
         }
-        if (scope.requests.isRemoved(id)
-                ) {
+        if (scope.requests.isRemoved(id)) {
             removeCall(data);
         } else if (data.hasCaller() || !data.original.records.isEmpty()) {
             checkRestored(data);

@@ -200,19 +200,15 @@ final class CallRevisions {
                 if (op instanceof Op.Emit emit) {
                     emits.add(new FeedItem.CorrectedEmit(
                             emit.type(),
-                            emit.payload(), emit.delayMillis(),
+                            emit.payload(),
+                            emit.delayMillis(),
                             order.timestamp(),
                             encodeTiePath(order.tiePath())));
                 }
             }
         }
         return new FeedItem.CallEmits(
-                data.fields.name.key(),
-                data.origin.request(),
-                data.call.path,
-                originals,
-                emits,
-                isRequestRemoved);
+                data.fields.name.key(), data.origin.request(), data.call.path, originals, emits, isRequestRemoved);
     }
 
     /** No element is below -1. */

@@ -174,8 +174,8 @@ final class Executions {
             if (op instanceof Op.Get get && !Access.hasWrite(accesses.findAccess(get.field()))) {
                 values.put(get.field(), scope.fields.values.getValueBefore(data.fields.name, get, record));
             } else if (op instanceof Op.DerivedRead read) {
-values.put(read.field(), scope.fields.values.getValueBefore(data.fields.name, read.field(), record));
-} else if (op instanceof Op.Write write) {
+                values.put(read.field(), scope.fields.values.getValueBefore(data.fields.name, read.field(), record));
+            } else if (op instanceof Op.Write write) {
                 values.remove(write.field());
             }
         }

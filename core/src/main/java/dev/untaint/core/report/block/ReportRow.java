@@ -1,7 +1,6 @@
 package dev.untaint.core.report.block;
 
 import dev.untaint.core.record.EffectPairing;
-
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.selection.FoundRequest;
@@ -43,15 +42,22 @@ public sealed interface ReportRow {
     }
 
     /** An effect or a held emit that a repair has paired. */
-record Pairing(String service, EffectPairing pairing, String status) implements ReportRow {
-public static final String RECONCILIATION_FAILED = "reconciliation_failed";
+    record Pairing(String service, EffectPairing pairing, String status) implements ReportRow {
+        public static final String RECONCILIATION_FAILED = "reconciliation_failed";
 
-/** Returns the row of a recorded {@code pairing}. */
-public static Pairing createFinalRow(String service, EffectPairing pairing) {
-EffectPairing.Reconciliation reconciliation = pairing.reconciliation();
-return new Pairing(service, pairing, reconciliation == null || reconciliation.error().isEmpty() ? Effect.formatStatus(pairing.status()) : RECONCILIATION_FAILED); } }
+        /** Returns the row of a recorded {@code pairing}. */
+        public static Pairing createFinalRow(String service, EffectPairing pairing) {
+            EffectPairing.Reconciliation reconciliation = pairing.reconciliation();
+            return new Pairing(
+                    service,
+                    pairing,
+                    reconciliation == null || reconciliation.error().isEmpty()
+                            ? Effect.formatStatus(pairing.status())
+                            : RECONCILIATION_FAILED);
+        }
+    }
 
-/** A null {@code key} stands for all keys of a shard that did not respond. */
+    /** A null {@code key} stands for all keys of a shard that did not respond. */
     record Violation(String service, @Nullable String key, String rule) implements ReportRow {}
 
     record ExposedQuery(long requestId, String principal) implements ReportRow {}

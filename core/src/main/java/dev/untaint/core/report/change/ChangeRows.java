@@ -1,10 +1,9 @@
 package dev.untaint.core.report.change;
 
-import dev.untaint.core.record.EffectPairing;
-
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.message.InspectionMessage.KeyPreview;
 import dev.untaint.core.message.InspectionMessage.KeyResult;
+import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
@@ -90,9 +89,14 @@ final class ChangeRows {
                 addChange(shard, compensated.key(), change.field(), change.before(), change.after());
             }
         } else if (kinds.contains(Kind.EFFECT) && record instanceof StreamRecord.EffectsPaired paired) {
-paired.pairings().stream().filter(EffectPairing::isReported).map(pairing -> ReportRow.Pairing.createFinalRow(shard.service(), pairing))
-.forEach(row -> writer.addRow(Category.of(Kind.EFFECT, row.service(), row.pairing().type(), row.status()), row));
-} else if (kinds.contains(Kind.EFFECT)) {
+            paired.pairings().stream()
+                    .filter(EffectPairing::isReported)
+                    .map(pairing -> ReportRow.Pairing.createFinalRow(shard.service(), pairing))
+                    .forEach(row -> writer.addRow(
+                            Category.of(
+                                    Kind.EFFECT, row.service(), row.pairing().type(), row.status()),
+                            row));
+        } else if (kinds.contains(Kind.EFFECT)) {
             EffectBatch.forEachStatus(record, status -> {
                 var effect = new FeedItem.MemberEffect(
                         status.effectId(), status.requestId(), status.type(), status.payload());

@@ -25,7 +25,7 @@ public final class Repetitions {
 
     public final LaterStatuses laterStatuses;
 
-private final EffectIdStorage storage;
+    private final EffectIdStorage storage;
     private final IdSet effectIds;
     private final PagedLongs timesMillis;
 
@@ -47,7 +47,7 @@ private final EffectIdStorage storage;
     Repetitions(EffectIdStorage storage) {
         aliasAllocation = storage.createAllocation();
         this.storage = storage;
-laterStatuses = new LaterStatuses(storage);
+        laterStatuses = new LaterStatuses(storage);
         effectIds = storage.createSet(true);
         timesMillis = storage.createValues();
         undoneIds = storage.createSet(true);

@@ -31,7 +31,9 @@ public final class Worklist {
                                     Stream.of(
                                             EffectStatus.IRREVERSIBLE,
                                             EffectStatus.UNKNOWN,
-                                            EffectStatus.COMPENSATION_FAILED, EffectStatus.CHANGED, EffectStatus.HELD),
+                                            EffectStatus.COMPENSATION_FAILED,
+                                            EffectStatus.CHANGED,
+                                            EffectStatus.HELD),
                                     Stream.of(WithheldKind.values()).filter(WithheldKind::needsSignOff))
                             .map(ReportRow.Effect::formatStatus),
                     Stream.of(UNDONE_STATUS, ReportRow.Pairing.RECONCILIATION_FAILED))

@@ -1,7 +1,5 @@
 package dev.untaint.core.report.worklist;
 
-import java.util.stream.LongStream;
-
 import dev.untaint.core.coordinator.SignOff;
 import dev.untaint.core.coordinator.SignOff.Category;
 import dev.untaint.core.record.EffectStatus;
@@ -22,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -195,9 +194,11 @@ public final class WorklistView {
                 && (!isRepeated(effectId) || laterSignedIds.contains(effectId));
     }
 
-    private boolean isOutdated(long effectId, Category category) { return repetitions.laterStatuses.findStatus(effectId) != null || isSuperseded(effectId, category); }
+    private boolean isOutdated(long effectId, Category category) {
+        return repetitions.laterStatuses.findStatus(effectId) != null || isSuperseded(effectId, category);
+    }
 
-private void reopenIfSignedBefore(long effectId, long timeMillis) {
+    private void reopenIfSignedBefore(long effectId, long timeMillis) {
         idsByCategory.forEach((category, ids) -> {
             if (isReversalCategory(category, ids)
                     && ids.contains(effectId)
@@ -328,7 +329,8 @@ private void reopenIfSignedBefore(long effectId, long timeMillis) {
 
     public boolean isOpen(long effectId, Category category) {
         return reopenedIds.contains(effectId)
-                || (!suspendedIds.contains(effectId) && !isOutdated(effectId, category)
+                || (!suspendedIds.contains(effectId)
+                        && !isOutdated(effectId, category)
                         && !hasSignOff(effectId, category));
     }
 
@@ -380,7 +382,9 @@ private void reopenIfSignedBefore(long effectId, long timeMillis) {
         }
         long signedCount =
                 entriesById.keySet().longStream().filter(ids::contains).count();
-        long supersededCount = LongStream.concat(repetitions.streamUndoneIds().filter(id -> repetitions.laterStatuses.findStatus(id) == null), repetitions.laterStatuses.streamIds())
+        long supersededCount = LongStream.concat(
+                        repetitions.streamUndoneIds().filter(id -> repetitions.laterStatuses.findStatus(id) == null),
+                        repetitions.laterStatuses.streamIds())
                 .filter(id -> ids.contains(id) && !entriesById.containsKey(id) && isOutdated(id, category))
                 .count();
         return (int) (ids.size() - signedCount - supersededCount) + reopenedCount;

@@ -1,7 +1,6 @@
 package dev.untaint.core.shard.call;
 
 import dev.untaint.core.record.EffectPairing;
-
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.StepDetails;
@@ -75,10 +74,12 @@ final class ActiveStep implements StepSink {
     }
 
     /** Only after the step is closed. */
-    List<EffectPairing> getLatePairings() { return pairing == null ? List.of() : pairing.getLatePairings(); }
+    List<EffectPairing> getLatePairings() {
+        return pairing == null ? List.of() : pairing.getLatePairings();
+    }
 
-/** Only after the step is closed. */
-List<StreamRecord.DeferredEmit> getDeferredEmits() {
+    /** Only after the step is closed. */
+    List<StreamRecord.DeferredEmit> getDeferredEmits() {
         return pairing == null ? List.of() : pairing.getDeferredEmits();
     }
 
@@ -110,7 +111,9 @@ List<StreamRecord.DeferredEmit> getDeferredEmits() {
 
     @Override
     public long getWithholdingBytes(Op.Emit emit) {
-        return WITHHOLDING_OVERHEAD_BYTES + (pairing == null ? 0 : pairing.getLatePairingBytes(emit)) + (call.key + emit.type()).getBytes(StandardCharsets.UTF_8).length;
+        return WITHHOLDING_OVERHEAD_BYTES
+                + (pairing == null ? 0 : pairing.getLatePairingBytes(emit))
+                + (call.key + emit.type()).getBytes(StandardCharsets.UTF_8).length;
     }
 
     @Override

@@ -183,7 +183,9 @@ public final class Admission {
             parked.add(call);
         } else if (!call.query && session.isBacklogFull()) {
             parked.add(call);
-        } else if (parts.replayGate.throttlesCall(call, nowMillis)) { parked.add(call); } else if (call.epoch == epoch || call.epoch == Call.NO_EPOCH) {
+        } else if (parts.replayGate.throttlesCall(call, nowMillis)) {
+            parked.add(call);
+        } else if (call.epoch == epoch || call.epoch == Call.NO_EPOCH) {
             startStep(call, nowMillis);
         } else if (call.query) {
             parts.runner.restartQuery(call, epoch);
@@ -204,9 +206,12 @@ public final class Admission {
                 && context.topology.isRetired(context.info.service());
     }
 
-    private boolean isFenced(Call call) { return ((!call.query && parts.repair.isHoldingCommands()) || parts.replayGate.holdsCall(call)) && !Reconciliations.isPartOfRepair(call); }
+    private boolean isFenced(Call call) {
+        return ((!call.query && parts.repair.isHoldingCommands()) || parts.replayGate.holdsCall(call))
+                && !Reconciliations.isPartOfRepair(call);
+    }
 
-/** Separate from {@link #tryStep}, which the JVM would deoptimize when it first links this lambda. */
+    /** Separate from {@link #tryStep}, which the JVM would deoptimize when it first links this lambda. */
     private void startLookup(Call call) {
         long startMillis = parts.inbox.getEarliestStartMillis(call);
         parts.repair.lookups.add(
@@ -265,10 +270,13 @@ public final class Admission {
             contention.addLastWaiter(key, call);
         } else if (reservation != null && reservation.excludesCall(call)) {
             reservation.addWaiter(call);
-        } else if (!parts.repair.compensate(key) || parts.reconciliations.holdsCall(call) || !assignId(call, nowMillis)) {
+        } else if (!parts.repair.compensate(key)
+                || parts.reconciliations.holdsCall(call)
+                || !assignId(call, nowMillis)) {
             parked.add(call);
         } else {
-            key.locked = true; parts.replayGate.onAdmitted(call, nowMillis);
+            key.locked = true;
+            parts.replayGate.onAdmitted(call, nowMillis);
             parts.holds.endHold(call);
             ActiveStep step = new ActiveStep(parts, call, key, nowMillis);
             if (!call.query) {

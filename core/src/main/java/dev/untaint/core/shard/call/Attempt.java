@@ -27,9 +27,9 @@ final class Attempt {
     /** The first run of a client's command that a cutover has aborted, or {@link Ids#NONE}. */
     long abortedRunId;
     /** The command that this attempt only ends, for {@link CommandAborts}, or {@link Ids#NONE}. */
-long abortTargetId;
+    long abortTargetId;
 
-/** The call ends without its handler. */
+    /** The call ends without its handler. */
     boolean stopped;
 
     /** The seed of the call's randomness, or 0 before its first step. */

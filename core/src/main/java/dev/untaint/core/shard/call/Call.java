@@ -198,10 +198,11 @@ public final class Call {
     /** Returns false only if the subtree's steps so far, and all its running callees, write, send and emit nothing. */
     boolean mayHaveOutputs() {
         return outputSourceCount > 0 || followsAbortedRun();
-}
+    }
 
-/** An effect of the aborted run may have been executed, so no response may say that nothing has happened. */
-private boolean followsAbortedRun() { return attempt != null && attempt.abortedRunId != Ids.NONE;
+    /** An effect of the aborted run may have been executed, so no response may say that nothing has happened. */
+    private boolean followsAbortedRun() {
+        return attempt != null && attempt.abortedRunId != Ids.NONE;
     }
 
     /** Returns whether the call is a client's attempt that has yet to take over, or to rule out, an earlier one. */

@@ -26,10 +26,10 @@ public final class CallComponents {
     public final HoldStatistics holds;
     public final KeyHandover handover;
     public final ReplayGate replayGate;
-public final PolicyFollower policy;
-public final Reconciliations reconciliations;
+    public final PolicyFollower policy;
+    public final Reconciliations reconciliations;
     public final Resumption resumption;
-public final CommandAborts aborts;
+    public final CommandAborts aborts;
 
     final SessionScope session;
     final ShardContext context;
@@ -75,7 +75,7 @@ public final CommandAborts aborts;
         incomingAttempts = new IncomingAttempts(this);
         journal = new CallJournal(session, context);
         resumption = new Resumption(this);
-aborts = new CommandAborts(this);
+        aborts = new CommandAborts(this);
         effectLookups = new EffectLookups(this);
         deferredEffects = new DeferredEffects(this);
         crashGuard = new CrashLoopGuard(this);
@@ -85,8 +85,8 @@ aborts = new CommandAborts(this);
         holds = new HoldStatistics(this);
         handover = new KeyHandover(this);
         replayGate = new ReplayGate(this);
-policy = new PolicyFollower(this);
-reconciliations = new Reconciliations(this);
+        policy = new PolicyFollower(this);
+        reconciliations = new Reconciliations(this);
     }
 
     public void restore(RecoveredState state) {

@@ -1,6 +1,4 @@
 package dev.untaint.core.shard.call;
-import dev.untaint.core.store.JournalLayout;
-import dev.untaint.core.record.StreamRecord;
 
 import dev.untaint.core.message.InspectionMessage.AbortCommand;
 import dev.untaint.core.message.InspectionMessage.AbortResult;
@@ -8,7 +6,9 @@ import dev.untaint.core.record.CallId;
 import dev.untaint.core.record.CallOwner;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.step.CallOutput;
+import dev.untaint.core.store.JournalLayout;
 import dev.untaint.core.store.StoredCall;
 import java.util.function.Consumer;
 
@@ -50,17 +50,17 @@ public final class CommandAborts {
             return;
         }
         try {
-abortIfInterrupted(senderNodeId, message);
-} catch (RuntimeException error) {
-parts.session.onStoreError(error);
-}
-}
+            abortIfInterrupted(senderNodeId, message);
+        } catch (RuntimeException error) {
+            parts.session.onStoreError(error);
+        }
+    }
 
-private void abortIfInterrupted(int senderNodeId, AbortCommand message) {
-CallId id = new CallId(message.requestId(), "");
-CallJournal.Entry entry = parts.journal.findCall(id);
-StreamRecord.Step firstStep = JournalLayout.readStep(parts.context.store, id.requestId(), "", 0);
-StoredCall stored = entry != null
+    private void abortIfInterrupted(int senderNodeId, AbortCommand message) {
+        CallId id = new CallId(message.requestId(), "");
+        CallJournal.Entry entry = parts.journal.findCall(id);
+        StreamRecord.Step firstStep = JournalLayout.readStep(parts.context.store, id.requestId(), "", 0);
+        StoredCall stored = entry != null
                         && entry.call().owner() instanceof CallOwner.Client
                         && parts.context.ownsKey(entry.call().key())
                 ? entry.call()
@@ -81,7 +81,11 @@ StoredCall stored = entry != null
     }
 
     private void startAbort(StoredCall stored, String handler, Origin origin) {
-        var request = new RequestInfo(Ids.NONE, Ids.NONE, stored.request().principal(), stored.request().traceId());
+        var request = new RequestInfo(
+                Ids.NONE,
+                Ids.NONE,
+                stored.request().principal(),
+                stored.request().traceId());
         Call call = new Call(origin, request, Call.NO_EPOCH, "", stored.key(), handler, new byte[0], false);
         call.attempt = new Attempt(stored.owner());
         call.attempt.resent = true; // An undone command must not run anew.

@@ -96,7 +96,8 @@ final class EffectRule {
                 switch (partner.status()) {
                     case CANCELLED -> null;
                     case COMPENSATED -> WithheldKind.COMPENSATED_EFFECT;
-                    case IRREVERSIBLE, UNKNOWN, COMPENSATION_FAILED, UNCHANGED, CHANGED, HELD -> WithheldKind.UNCHANGED_EFFECT;
+                    case IRREVERSIBLE, UNKNOWN, COMPENSATION_FAILED, UNCHANGED, CHANGED, HELD ->
+                        WithheldKind.UNCHANGED_EFFECT;
                 },
                 partner);
     }

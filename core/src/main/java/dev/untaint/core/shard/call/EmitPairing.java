@@ -1,22 +1,21 @@
 package dev.untaint.core.shard.call;
 
-import dev.untaint.core.record.EffectPairing;
-import dev.untaint.core.record.Outcome;
-import dev.untaint.core.store.PairingLayout;
-import dev.untaint.core.step.StepException;
-import dev.untaint.core.record.Timestamps;
-
 import dev.untaint.core.history.Terms;
+import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.Op;
+import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.Rerun.PriorEffect;
 import dev.untaint.core.record.StepDetails.PairedEmit;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.Timestamps;
 import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.shard.stream.ShardContext;
+import dev.untaint.core.step.StepException;
 import dev.untaint.core.store.KeyedEffect;
+import dev.untaint.core.store.PairingLayout;
 import dev.untaint.core.store.RunEffects;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,7 +40,7 @@ final class EmitPairing {
     private final Set<Long> storedDigests = new HashSet<>();
     private final Map<Long, Long> runIdsByCancelledId = new HashMap<>();
     private final List<EffectPairing> latePairings = new ArrayList<>();
-private @Nullable EffectRule rule;
+    private @Nullable EffectRule rule;
 
     EmitPairing(ShardContext context, Call call, long timeMillis) {
         this.context = context;
@@ -53,24 +52,48 @@ private @Nullable EffectRule rule;
         return pairedEmits;
     }
 
-    List<EffectPairing> getLatePairings() { return latePairings; }
+    List<EffectPairing> getLatePairings() {
+        return latePairings;
+    }
 
-/** Returns the size of the pairing of {@code emit}, which must be the last withheld one, or 0 without one. */
-long getLatePairingBytes(Op.Emit emit) {
-EffectPairing.Emit last = latePairings.isEmpty() ? null : latePairings.getLast().emit();
-return last != null && last.index() == emit.effectId() ? latePairings.getLast().estimateBytes() : 0; }
+    /** Returns the size of the pairing of {@code emit}, which must be the last withheld one, or 0 without one. */
+    long getLatePairingBytes(Op.Emit emit) {
+        EffectPairing.Emit last =
+                latePairings.isEmpty() ? null : latePairings.getLast().emit();
+        return last != null && last.index() == emit.effectId()
+                ? latePairings.getLast().estimateBytes()
+                : 0;
+    }
 
-/** The repair has reconciled the effect as one without an emit, so {@code emit} needs a reconciler's run too. */
-private void addLatePairing(Op.Emit emit, long effectId) {
-EffectPairing previous = PairingLayout.readEffectPairing(context.store, call.key, effectId);
-if (previous == null || previous.emit() != null) { return; }
-long reconcilerId = context.ids.createId(timeMillis, false);
-if (reconcilerId == Ids.NONE) { throw new StepException(Outcome.UNAVAILABLE, "the shard has used up its reserved ids"); }
-latePairings.add(new EffectPairing(call.key, new EffectPairing.Source(call.epoch, timeMillis, true), previous.kind(), previous.effect(),
-new EffectPairing.Emit(call.request, call.path, emit.effectId(), emit.payload(), Timestamps.createFirst(timeMillis), new byte[0], Ids.NONE),
-EffectStatus.UNCHANGED, false, new EffectPairing.Reconciliation(reconcilerId, null))); }
+    /** The repair has reconciled the effect as one without an emit, so {@code emit} needs a reconciler's run too. */
+    private void addLatePairing(Op.Emit emit, long effectId) {
+        EffectPairing previous = PairingLayout.readEffectPairing(context.store, call.key, effectId);
+        if (previous == null || previous.emit() != null) {
+            return;
+        }
+        long reconcilerId = context.ids.createId(timeMillis, false);
+        if (reconcilerId == Ids.NONE) {
+            throw new StepException(Outcome.UNAVAILABLE, "the shard has used up its reserved ids");
+        }
+        latePairings.add(new EffectPairing(
+                call.key,
+                new EffectPairing.Source(call.epoch, timeMillis, true),
+                previous.kind(),
+                previous.effect(),
+                new EffectPairing.Emit(
+                        call.request,
+                        call.path,
+                        emit.effectId(),
+                        emit.payload(),
+                        Timestamps.createFirst(timeMillis),
+                        new byte[0],
+                        Ids.NONE),
+                EffectStatus.UNCHANGED,
+                false,
+                new EffectPairing.Reconciliation(reconcilerId, null)));
+    }
 
-List<StreamRecord.Withheld> getRecords() {
+    List<StreamRecord.Withheld> getRecords() {
         return records;
     }
 
@@ -123,7 +146,9 @@ List<StreamRecord.Withheld> getRecords() {
         }
         if (kind != null) {
             records.add(createRecord(kind, emit, effectId));
-if (kind == WithheldKind.UNCHANGED_EFFECT && context.code.hasReconciler(emit.type())) { addLatePairing(emit, effectId); }
+            if (kind == WithheldKind.UNCHANGED_EFFECT && context.code.hasReconciler(emit.type())) {
+                addLatePairing(emit, effectId);
+            }
         } else if (isDeferred) {
             deferredEmits.add(
                     new StreamRecord.DeferredEmit(emit, runIdsByCancelledId.getOrDefault(partnerId, Ids.NONE)));

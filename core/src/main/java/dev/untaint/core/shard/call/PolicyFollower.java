@@ -1,8 +1,8 @@
 package dev.untaint.core.shard.call;
-import dev.untaint.core.record.Ids;
 
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Policy;
 import dev.untaint.core.shard.outbox.EffectHolds;
@@ -43,7 +43,9 @@ public final class PolicyFollower {
         return call.stepCount == 0
                 && call.isRoot()
                 && call.childDueMillis == 0
-                && !call.query && (call.attempt == null || call.attempt.abortTargetId == Ids.NONE) && policy.findContainment(call.request.principal()) != null;
+                && !call.query
+                && (call.attempt == null || call.attempt.abortTargetId == Ids.NONE)
+                && policy.findContainment(call.request.principal()) != null;
     }
 
     public void onPolicy(Policy next) {

@@ -68,8 +68,6 @@ public final class Reconciliations {
             closeQueue();
         }
 
-        
-
         /** Ends the first reconciler, atomically with its step if that has just been appended. */
         void recordEnd(CallOutput output) {
             EffectPairing pairing = pairings.removeFirst();

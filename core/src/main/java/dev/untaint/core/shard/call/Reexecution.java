@@ -106,10 +106,10 @@ final class Reexecution {
                 return;
             }
             if (attempt.abortTargetId != Ids.NONE) {
-stopCall("was aborted by an operator");
-return;
-}
-StreamRecord.Step first = readRecord(0);
+                stopCall("was aborted by an operator");
+                return;
+            }
+            StreamRecord.Step first = readRecord(0);
             if (first != null) {
                 long seed =
                         Objects.requireNonNull(first.details().resumePoint()).randomSeed();
@@ -240,10 +240,10 @@ StreamRecord.Step first = readRecord(0);
 
     private void stop(String reason) {
         context.count(Counter.CALLS_DIVERGED);
-stopCall(reason);
-}
+        stopCall(reason);
+    }
 
-private void stopCall(String reason) {
+    private void stopCall(String reason) {
         call.enterState(Call.State.WAITING);
         call.transcript.stepIndex++;
         parts.resumption.stop(call, "handler " + call.handler + " of service " + context.info.service() + " " + reason);

@@ -104,11 +104,12 @@ public final class Resumption {
             parts.runner.abortOnStoreError(call, error);
             return false;
         }
-        if (attempt.abortTargetId != Ids.NONE && (entry == null || entry.call().request().id() != attempt.abortTargetId)) {
-parts.runner.abort(call, Outcome.INVALID_REQUEST, "its idempotency key has expired, or has a later run");
-return false;
-}
-attempt.loaded = entry == null ? checkFirstAttempt(call, attempt) : adoptEntry(call, attempt, entry);
+        if (attempt.abortTargetId != Ids.NONE
+                && (entry == null || entry.call().request().id() != attempt.abortTargetId)) {
+            parts.runner.abort(call, Outcome.INVALID_REQUEST, "its idempotency key has expired, or has a later run");
+            return false;
+        }
+        attempt.loaded = entry == null ? checkFirstAttempt(call, attempt) : adoptEntry(call, attempt, entry);
         return attempt.loaded;
     }
 
@@ -193,9 +194,9 @@ attempt.loaded = entry == null ? checkFirstAttempt(call, attempt) : adoptEntry(c
                 parts.runner.finish(call, new CallOutput(outcome, body));
             }
         } else if (error != null && attempt.abortTargetId == Ids.NONE) {
-parts.runner.abort(call, Outcome.UNAVAILABLE, error);
-} else {
-context.count(Counter.CALLS_RESUMED);
+            parts.runner.abort(call, Outcome.UNAVAILABLE, error);
+        } else {
+            context.count(Counter.CALLS_RESUMED);
             new Reexecution(parts, call, attempt, stored.recordCount()).start();
         }
     }

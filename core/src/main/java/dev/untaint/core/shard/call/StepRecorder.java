@@ -17,7 +17,6 @@ import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.step.CallOutput;
 import dev.untaint.core.step.CallTarget;
 import dev.untaint.core.step.DefaultMembers;
-import dev.untaint.core.step.HandlerInfo;
 import dev.untaint.core.step.Limits;
 import dev.untaint.core.step.RecordedStep;
 import dev.untaint.core.step.StepResult;
@@ -62,10 +61,12 @@ final class StepRecorder {
         if (output == null && result instanceof StepResult.AwaitConfirmations && ops.isEmpty()) {
             call.transcript.observedTimeMillis = hasReadTime(step) ? step.getTimeMillis() : 0;
         } else if (output != null && call.origin instanceof Reconciliations.KeyQueue queue) {
-// A failed step would record observations, by which a later repair could remove it.
-if (output.outcome() == Outcome.OK) { commitCommandStep(step, ops, result, output); }
-queue.recordEnd(output);
-} else if (!call.query) {
+            // A failed step would record observations, by which a later repair could remove it.
+            if (output.outcome() == Outcome.OK) {
+                commitCommandStep(step, ops, result, output);
+            }
+            queue.recordEnd(output);
+        } else if (!call.query) {
             boolean failed = output != null && output.outcome() != Outcome.OK;
             commitCommandStep(step, failed ? step.executor.getObservations() : ops, result, output);
             call.transcript.observedTimeMillis = 0;
@@ -74,8 +75,10 @@ queue.recordEnd(output);
                 context.count(Counter.EFFECTS_NOT_REPEATED);
             }
             if (!failed && !step.getLatePairings().isEmpty()) {
-call.writePosition = parts.repair.pairings.appendAttached(new StreamRecord.EffectsPaired(call.epoch, step.getLatePairings())); }
-if (!failed && !step.getDeferredEmits().isEmpty()) {
+                call.writePosition = parts.repair.pairings.appendAttached(
+                        new StreamRecord.EffectsPaired(call.epoch, step.getLatePairings()));
+            }
+            if (!failed && !step.getDeferredEmits().isEmpty()) {
                 recordDeferredEmits(call, step.getDeferredEmits());
             }
         } else if (!ops.isEmpty() && trackingEnabled) {
@@ -158,7 +161,10 @@ if (!failed && !step.getDeferredEmits().isEmpty()) {
                 details);
         long position = session.stream.append(record);
         if (awaited) {
-            call.readPosition = position; } else if (trackingEnabled && call.replayable && output != null) { call.endPosition = position; }
+            call.readPosition = position;
+        } else if (trackingEnabled && call.replayable && output != null) {
+            call.endPosition = position;
+        }
         if (record.childDueMillis() != 0) {
             call.markerPosition = position;
             call.writePosition = position;
@@ -329,7 +335,9 @@ if (!failed && !step.getDeferredEmits().isEmpty()) {
     }
 
     /** A replay cannot rerun a request whose outcome is not recorded. */
-    private static boolean isResubmittableClientRequest(Call call) { return call.replayable && call.request.parentId() == Ids.NONE; }
+    private static boolean isResubmittableClientRequest(Call call) {
+        return call.replayable && call.request.parentId() == Ids.NONE;
+    }
 
     /** Keeps only what the store needs. */
     private static List<Op> removeTracking(List<Op> ops) {

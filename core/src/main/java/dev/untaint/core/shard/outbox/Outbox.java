@@ -2,11 +2,10 @@ package dev.untaint.core.shard.outbox;
 
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.codec.MalformedDataException;
-import dev.untaint.core.message.CallMessage.WaitCause;
 import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.message.CallMessage.WaitCause;
 import dev.untaint.core.message.MessagePolicy;
 import dev.untaint.core.message.StreamMessage;
-import dev.untaint.core.record.ChildSummary;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StreamRecord;
@@ -312,7 +311,7 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
         host.lookUpRequest(item, (verdict, resultEpoch) -> {
             pendingLookupCount--;
             pendingLookupBytes -= entry.heapBytes;
-entry.spillPosition = entry.addedPosition;
+            entry.spillPosition = entry.addedPosition;
             if (verdict == OutboxHost.Verdict.SURVIVING) {
                 entry.epoch = resultEpoch;
             } else if (!entry.completed) {

@@ -141,11 +141,11 @@ public final class CleanValues {
         }
         try {
             if (call.schema().isEmpty()) {
-result = code.reapplyOperation(call.operation(), value, call.argument(), call.usesStoredOrder());
-            result = code.omitAddedMembers(call.operation(), value, result, call.resultShapes());
-} else {
-result = code.reapplyWithSchema(call.operation(), value, call.argument(), call.schema());
-}
+                result = code.reapplyOperation(call.operation(), value, call.argument(), call.usesStoredOrder());
+                result = code.omitAddedMembers(call.operation(), value, result, call.resultShapes());
+            } else {
+                result = code.reapplyWithSchema(call.operation(), value, call.argument(), call.schema());
+            }
         } catch (LaterVersionException error) {
             throw new EvaluationException(
                     compensation,

@@ -26,7 +26,7 @@ final class DecodedChunk {
 
     final byte[] bytes;
     final List<FeedItem.EffectItem> effects = new ArrayList<>();
-final List<FeedItem.DeliveryChange> deliveries = new ArrayList<>();
+    final List<FeedItem.DeliveryChange> deliveries = new ArrayList<>();
 
     /** The compensations that need no evaluation. */
     final List<Compensation> values = new ArrayList<>();
@@ -44,7 +44,10 @@ final List<FeedItem.DeliveryChange> deliveries = new ArrayList<>();
             offsets[items.size()] = reader.getPosition();
             FeedItem item = EncodedCompensations.ITEM_CODEC.read(reader);
             if (item instanceof FeedItem.EffectItem effect) {
-                effects.add(effect); } else if (item instanceof FeedItem.DeliveryChange delivery) { deliveries.add(delivery); } else if (item instanceof Compensation compensation && !CleanValues.needsEvaluation(compensation)) {
+                effects.add(effect);
+            } else if (item instanceof FeedItem.DeliveryChange delivery) {
+                deliveries.add(delivery);
+            } else if (item instanceof Compensation compensation && !CleanValues.needsEvaluation(compensation)) {
                 items.add(item);
                 values.add(compensation);
             } else {
@@ -86,7 +89,8 @@ final List<FeedItem.DeliveryChange> deliveries = new ArrayList<>();
                 }
                 case FeedItem.Withdrawal(String key, String field) ->
                     new Change(new FieldId(key, field), FieldState.NONE, -1);
-                case FeedItem.EffectItem _, FeedItem.DeliveryChange _ -> throw new IllegalStateException(item + " changes no field");
+                case FeedItem.EffectItem _, FeedItem.DeliveryChange _ ->
+                    throw new IllegalStateException(item + " changes no field");
             };
             changes.add(change);
             if (needsEvaluation) {

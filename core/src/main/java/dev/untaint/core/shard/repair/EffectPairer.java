@@ -196,7 +196,13 @@ final class EffectPairer {
     private void resolveStatus(EffectPairing pairing) {
         EffectPairing.Effect effect = Objects.requireNonNull(pairing.effect());
         resolver.startResolution(
-                new MemberEffect(effect.id(), effect.requestId(), pairing.type(), effect.payload(), pairing.key(), pairing.kind().delayMillis()),
+                new MemberEffect(
+                        effect.id(),
+                        effect.requestId(),
+                        pairing.type(),
+                        effect.payload(),
+                        pairing.key(),
+                        pairing.kind().delayMillis()),
                 true,
                 status -> decisions.add(new PairingDecision(pairing.withRemovalStatus(status), false)));
     }

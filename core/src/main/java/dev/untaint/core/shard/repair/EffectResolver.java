@@ -1,9 +1,7 @@
 package dev.untaint.core.shard.repair;
 
-import java.util.function.Consumer;
-import dev.untaint.core.record.EffectPairing;
-
 import dev.untaint.core.cluster.Leases;
+import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.FeedItem.MemberEffect;
@@ -13,6 +11,7 @@ import dev.untaint.core.shard.stream.ShardContext;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Gives each effect of an activated repair's members its final status, and runs compensators. Every wait and retry is
@@ -31,12 +30,17 @@ final class EffectResolver {
 
     /** An effect whose attempt or compensator is running. */
     private static final class Resolution {
-        final MemberEffect effect; final boolean wasPending; final Consumer<EffectStatus> onResolved;
+        final MemberEffect effect;
+        final boolean wasPending;
+        final Consumer<EffectStatus> onResolved;
         long deadlineMillis;
         boolean compensating;
         int failureCount;
 
-        Resolution(MemberEffect effect, boolean wasPending, Consumer<EffectStatus> onResolved) { this.effect = effect; this.wasPending = wasPending; this.onResolved = onResolved;
+        Resolution(MemberEffect effect, boolean wasPending, Consumer<EffectStatus> onResolved) {
+            this.effect = effect;
+            this.wasPending = wasPending;
+            this.onResolved = onResolved;
         }
     }
 
@@ -65,10 +69,7 @@ final class EffectResolver {
     }
 
     boolean isDone() {
-        return !unstarted.hasIrreversible()
-                && !unstarted.hasUndecided()
-                && running.isEmpty()
-                && !isBlocked();
+        return !unstarted.hasIrreversible() && !unstarted.hasUndecided() && running.isEmpty() && !isBlocked();
     }
 
     /** Returns whether {@code effectId}, which is in the outbox, awaits its status. */
@@ -91,9 +92,10 @@ final class EffectResolver {
         if (!session.isDispatching(context.getMonotonicMillis())) {
             return;
         }
-        while (unstarted.hasUndecided()
-                && hasCapacity() && pacer.hasCapacity()) { MemberEffect effect = unstarted.takeUndecided();
-startResolution(effect, unstarted.wasPending(effect.effectId()), status -> recordStatus(effect, status)); }
+        while (unstarted.hasUndecided() && hasCapacity() && pacer.hasCapacity()) {
+            MemberEffect effect = unstarted.takeUndecided();
+            startResolution(effect, unstarted.wasPending(effect.effectId()), status -> recordStatus(effect, status));
+        }
         while (unstarted.hasIrreversible() && pacer.hasCapacity()) {
             byte[] batch = unstarted.takeIrreversibleBatch();
             session.stream.append(new StreamRecord.IrreversibleEffects(epoch, batch));
@@ -103,22 +105,30 @@ startResolution(effect, unstarted.wasPending(effect.effectId()), status -> recor
     }
 
     /** Returns whether the repair waits for a version of the service that has an effect's type. */
-boolean isBlocked() { return !unstarted.getProblem().isEmpty(); }
+    boolean isBlocked() {
+        return !unstarted.getProblem().isEmpty();
+    }
 
-boolean hasCapacity() { return running.size() < Effects.MAX_CONCURRENT_ATTEMPTS && runningPayloadBytes < MAX_RUNNING_PAYLOAD_BYTES; }
+    boolean hasCapacity() {
+        return running.size() < Effects.MAX_CONCURRENT_ATTEMPTS && runningPayloadBytes < MAX_RUNNING_PAYLOAD_BYTES;
+    }
 
-/**
+    /**
      * Determines the status of an effect that has lost its emit.
      *
      * @param wasPending false only if it was known as executed before the activation
      * @param onResolved must get the status recorded
      */
-void startResolution(MemberEffect effect, boolean wasPending, Consumer<EffectStatus> onResolved) {
-Resolution resolution = new Resolution(effect, wasPending, onResolved);
-running.put(effect.effectId(), resolution); runningPayloadBytes += effect.payload().length; pacer.charge(2); examine(resolution); }
+    void startResolution(MemberEffect effect, boolean wasPending, Consumer<EffectStatus> onResolved) {
+        Resolution resolution = new Resolution(effect, wasPending, onResolved);
+        running.put(effect.effectId(), resolution);
+        runningPayloadBytes += effect.payload().length;
+        pacer.charge(2);
+        examine(resolution);
+    }
 
-/** Resumes all of the repair's work, after the events that are queued. */
-void scheduleResume() {
+    /** Resumes all of the repair's work, after the events that are queued. */
+    void scheduleResume() {
         if (!scheduled) {
             scheduled = true;
             session.schedule(0, () -> {
@@ -147,9 +157,7 @@ void scheduleResume() {
                 } else if (context.code.hasCompensator(effect.type())) {
                     // If the execution's record were lost, a restart would report a compensated effect as unknown.
                     resolution.deadlineMillis = Long.MAX_VALUE;
-                    long position = resolution.wasPending
-                            ? repair.effects.getLastExecutionPosition()
-                            : startPosition;
+                    long position = resolution.wasPending ? repair.effects.getLastExecutionPosition() : startPosition;
                     session.stream.awaitDurable(position, () -> runCompensator(resolution));
                 } else {
                     resolve(resolution, EffectStatus.IRREVERSIBLE);
@@ -193,13 +201,29 @@ void scheduleResume() {
         MemberEffect effect = resolution.effect;
         if (running.remove(effect.effectId()) != null) {
             runningPayloadBytes -= effect.payload().length;
-            resolution.onResolved.accept(status); repair.addProgress(); scheduleResume(); } }
+            resolution.onResolved.accept(status);
+            repair.addProgress();
+            scheduleResume();
+        }
+    }
 
-private void recordStatus(MemberEffect effect, EffectStatus status) {
-long position = session.stream.append(effect.resolve(epoch, status));
-if (status.endsPendingEffect()) { repair.effects.remove(effect.effectId(), position); }
-// A later repair may pair another request's emit with it. One append cannot hold the largest payload twice.
-if (!status.isReversed() && effect.payload().length <= MAX_RUNNING_PAYLOAD_BYTES) {
-var pairing = new EffectPairing(effect.key(), new EffectPairing.Source(epoch, context.getDueClockMillis(), false), effect.getKind(), effect.createEffect(status == EffectStatus.UNKNOWN), null, status, false, null);
-repair.pairings.appendAttached(new StreamRecord.EffectsPaired(epoch, List.of(pairing))); } }
+    private void recordStatus(MemberEffect effect, EffectStatus status) {
+        long position = session.stream.append(effect.resolve(epoch, status));
+        if (status.endsPendingEffect()) {
+            repair.effects.remove(effect.effectId(), position);
+        }
+        // A later repair may pair another request's emit with it. One append cannot hold the largest payload twice.
+        if (!status.isReversed() && effect.payload().length <= MAX_RUNNING_PAYLOAD_BYTES) {
+            var pairing = new EffectPairing(
+                    effect.key(),
+                    new EffectPairing.Source(epoch, context.getDueClockMillis(), false),
+                    effect.getKind(),
+                    effect.createEffect(status == EffectStatus.UNKNOWN),
+                    null,
+                    status,
+                    false,
+                    null);
+            repair.pairings.appendAttached(new StreamRecord.EffectsPaired(epoch, List.of(pairing)));
+        }
+    }
 }

@@ -29,7 +29,7 @@ final class ExpiredEffects {
     private final @Nullable ExpiredScope scope;
     private final EffectResolver resolver;
     private boolean started;
-private boolean done;
+    private boolean done;
 
     ExpiredEffects(RepairFollower repair, Commit commit, @Nullable ExpiredScope scope, EffectResolver resolver) {
         this.repair = repair;
@@ -52,7 +52,9 @@ private boolean done;
     }
 
     /** Must follow the pairing, whose members' effects are in the outbox until then. It may be repeated. */
-void start() { if (!done && !started) { started = true;
+    void start() {
+        if (!done && !started) {
+            started = true;
             readPage(Ids.NONE);
         }
     }

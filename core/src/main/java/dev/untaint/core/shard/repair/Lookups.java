@@ -1,11 +1,11 @@
 package dev.untaint.core.shard.repair;
 
-import dev.untaint.core.message.StreamMessage.RecentMembers;
 import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.message.StreamMessage.RecentMembers;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RequestInfo;
-import dev.untaint.core.shard.outbox.OutboxHost.Verdict;
 import dev.untaint.core.shard.outbox.OutboxHost;
+import dev.untaint.core.shard.outbox.OutboxHost.Verdict;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;

@@ -1,8 +1,7 @@
 package dev.untaint.core.shard.repair;
 
-import dev.untaint.core.record.EffectPairing;
-
 import dev.untaint.core.record.ByteSlice;
+import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.store.Table;

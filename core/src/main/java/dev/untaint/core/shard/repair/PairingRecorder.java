@@ -1,7 +1,5 @@
 package dev.untaint.core.shard.repair;
 
-import dev.untaint.core.store.PairingLayout;
-
 import dev.untaint.core.effect.IrreversibleIndex;
 import dev.untaint.core.effect.PairingDecision;
 import dev.untaint.core.effect.PairingPlanner;
@@ -12,6 +10,7 @@ import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.shard.outbox.Effects;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
+import dev.untaint.core.store.PairingLayout;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,16 +26,15 @@ public final class PairingRecorder {
     private final RepairFollower repair;
     private final SessionScope session;
     private final ShardContext context;
-    
+
     private @Nullable IrreversibleIndex index;
     private long indexExpiryMillis;
-    
 
     PairingRecorder(RepairFollower repair) {
         this.repair = repair;
         session = repair.session;
         context = repair.context;
-        
+
         keys = new PairedKeys(session, context);
     }
 
@@ -60,10 +58,9 @@ public final class PairingRecorder {
             index = new IrreversibleIndex(context.store, epoch);
         }
         indexExpiryMillis = context.getMonotonicMillis() + INDEX_IDLE_MILLIS;
-        return new PairingPlanner(context.store, context.code, index, repair.effects::mayHaveLostAttempt, context.getDueClockMillis());
+        return new PairingPlanner(
+                context.store, context.code, index, repair.effects::mayHaveLostAttempt, context.getDueClockMillis());
     }
-
-    
 
     void onTick(long nowMillis) {
         if (nowMillis >= indexExpiryMillis) {
@@ -86,7 +83,6 @@ public final class PairingRecorder {
         long position = session.stream.append(record);
         for (PairingDecision decision : decisions) {
             updateOutbox(decision.pairing(), position);
-            
         }
         onAppended(record);
         return true;
@@ -109,24 +105,38 @@ public final class PairingRecorder {
     }
 
     private void updateOutbox(EffectPairing pairing, long position) {
-if (pairing.effect() != null && pairing.status().endsPendingEffect() && repair.effects.getState(pairing.getEffectId()) != Effects.State.EXECUTED) {
-repair.effects.remove(pairing.getEffectId(), position); } }
+        if (pairing.effect() != null
+                && pairing.status().endsPendingEffect()
+                && repair.effects.getState(pairing.getEffectId()) != Effects.State.EXECUTED) {
+            repair.effects.remove(pairing.getEffectId(), position);
+        }
+    }
 
-/** Turns the emit of {@code held} into a pending effect. */
-void releaseEffect(EffectPairing held) {
-StreamRecord.EffectReleased record = createRelease(held);
-long position = session.stream.append(record);
-repair.effects.add(PairingLayout.createReleasedEffect(record.pairing()), position);
-repair.host.onWorklistRecord(position);
-}
+    /** Turns the emit of {@code held} into a pending effect. */
+    void releaseEffect(EffectPairing held) {
+        StreamRecord.EffectReleased record = createRelease(held);
+        long position = session.stream.append(record);
+        repair.effects.add(PairingLayout.createReleasedEffect(record.pairing()), position);
+        repair.host.onWorklistRecord(position);
+    }
 
-private StreamRecord.EffectReleased createRelease(EffectPairing held) {
-EffectPairing.Emit emit = Objects.requireNonNull(held.emit());
-return new StreamRecord.EffectReleased(held.source().epoch(), new EffectPairing(held.key(), new EffectPairing.Source(repair.getEpoch(), context.getDueClockMillis(), true), held.kind(), emit.toHeldEffect(), emit.withHeldId(Ids.NONE), EffectStatus.UNCHANGED, false, null));
-}
+    private StreamRecord.EffectReleased createRelease(EffectPairing held) {
+        EffectPairing.Emit emit = Objects.requireNonNull(held.emit());
+        return new StreamRecord.EffectReleased(
+                held.source().epoch(),
+                new EffectPairing(
+                        held.key(),
+                        new EffectPairing.Source(repair.getEpoch(), context.getDueClockMillis(), true),
+                        held.kind(),
+                        emit.toHeldEffect(),
+                        emit.withHeldId(Ids.NONE),
+                        EffectStatus.UNCHANGED,
+                        false,
+                        null));
+    }
 
     private void onAppended(StreamRecord.EffectsPaired record) {
-        
+
         for (EffectPairing pairing : record.pairings()) {
             if (pairing.emit() != null || pairing.status() != EffectStatus.UNCHANGED) {
                 keys.add(pairing.key());

@@ -143,8 +143,6 @@ public final class PairingRequests {
         return step;
     }
 
-    
-
     private void send(int nodeId, InspectionMessage message) {
         context.environment.network().send(nodeId, message);
     }

@@ -42,9 +42,9 @@ public final class RepairFollower {
     }
 
     public final Lookups lookups;
-public final PairingRecorder pairings;
-public final PairingRequests pairingRequests;
-public final RevisionReceiver revisions;
+    public final PairingRecorder pairings;
+    public final PairingRequests pairingRequests;
+    public final RevisionReceiver revisions;
 
     final SessionScope session;
     final ShardContext context;
@@ -104,9 +104,9 @@ public final RevisionReceiver revisions;
         this.outbox = outbox;
         this.effects = effects;
         lookups = new Lookups(this);
-pairings = new PairingRecorder(this);
-pairingRequests = new PairingRequests(this);
-revisions = new RevisionReceiver(session, context);
+        pairings = new PairingRecorder(this);
+        pairingRequests = new PairingRequests(this);
+        revisions = new RevisionReceiver(session, context);
         feedStore.closeAllFeeds(); // Those of the previous session.
         feed = new StagedFeed(this);
     }
@@ -144,7 +144,8 @@ revisions = new RevisionReceiver(session, context);
 
     /** Returns whether calls wait for the work of the activated repair. */
     boolean isWorkAwaited() {
-        return isHoldingCommands() || (work != null && (work.compensations.hasAwaitedKeys() || work.pairer.hasAwaitedKeys()));
+        return isHoldingCommands()
+                || (work != null && (work.compensations.hasAwaitedKeys() || work.pairer.hasAwaitedKeys()));
     }
 
     public boolean isUnderRepair(String key, List<Op> reads) {
@@ -153,15 +154,24 @@ revisions = new RevisionReceiver(session, context);
 
     public boolean isMemberEffect(StoredEffect effect) {
         return work != null
-                && (work.resolver.isUnresolved(effect.emit().effectId()) || work.pairer.holdsEffects(effect.key()) || work.expiredEffects.matchesEffect(effect));
+                && (work.resolver.isUnresolved(effect.emit().effectId())
+                        || work.pairer.holdsEffects(effect.key())
+                        || work.expiredEffects.matchesEffect(effect));
     }
 
     /** Returns whether the calls of {@code key} must wait, because a reconciler may become due on it. */
-public boolean awaitsPairing(String key) { return work != null && work.pairer.holdsCalls(key); }
+    public boolean awaitsPairing(String key) {
+        return work != null && work.pairer.holdsCalls(key);
+    }
 
-public void onReconcilerEnded() { addProgress(); if (work != null && workStarted) { work.resolver.scheduleResume(); } }
+    public void onReconcilerEnded() {
+        addProgress();
+        if (work != null && workStarted) {
+            work.resolver.scheduleResume();
+        }
+    }
 
-/** Brings an unlocked key to the current epoch. Returns false if the caller must wait. */
+    /** Brings an unlocked key to the current epoch. Returns false if the caller must wait. */
     public boolean compensate(KeyState key) {
         return !awaitingLostRepairs && (work == null || work.compensations.compensate(key));
     }
@@ -187,7 +197,7 @@ public void onReconcilerEnded() { addProgress(); if (work != null && workStarted
         finishedEpoch = state.finishedEpoch();
         loadedEpoch = finishedEpoch;
         changedFields = state.changedFields();
-pairings.keys.onRecovered();
+        pairings.keys.onRecovered();
         advance();
     }
 
@@ -210,7 +220,7 @@ pairings.keys.onRecovered();
         directive = next;
         awaitingLostRepairs |= hasResumptionFence(next);
         host.onPolicy(next.policy());
-host.onReplayDirective(next.replay());
+        host.onReplayDirective(next.replay());
         advance();
     }
 
@@ -243,7 +253,7 @@ host.onReplayDirective(next.replay());
     }
 
     public void onTick(long nowMillis) {
-pairings.onTick(nowMillis);
+        pairings.onTick(nowMillis);
         if (work != null && workStarted) {
             work.onTick(nowMillis);
         }
@@ -350,6 +360,8 @@ pairings.onTick(nowMillis);
                 problem.isEmpty() ? feed.getProblem() : problem,
                 problem.isEmpty() && feed.isProblemPermanent(),
                 host.reportPolicyStatus(),
-                host.getLoad(getWorkShare()), host.createReplayStatus(), context.code.getPinnedFields()));
+                host.getLoad(getWorkShare()),
+                host.createReplayStatus(),
+                context.code.getPinnedFields()));
     }
 }

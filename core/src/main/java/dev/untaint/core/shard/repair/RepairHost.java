@@ -1,8 +1,7 @@
 package dev.untaint.core.shard.repair;
 
-import dev.untaint.core.record.EffectPairing;
-
 import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.repair.LiveLoad;
 import dev.untaint.core.repair.Policy;
 import dev.untaint.core.repair.WorkShare;
@@ -23,14 +22,14 @@ public interface RepairHost {
 
     void onActivation();
 
-/** Runs the reconciler of {@code pairing}, whose record has been appended, before any other call of its key. */
-void addReconciliation(EffectPairing pairing);
+    /** Runs the reconciler of {@code pairing}, whose record has been appended, before any other call of its key. */
+    void addReconciliation(EffectPairing pairing);
 
-/** Returns the number of the activated repair's reconcilers that have not ended. */
-int getDueReconciliationCount();
+    /** Returns the number of the activated repair's reconcilers that have not ended. */
+    int getDueReconciliationCount();
 
-/** Returns whether a split holds the calls and effects of {@code key}. */
-boolean isKeyDraining(String key);
+    /** Returns whether a split holds the calls and effects of {@code key}. */
+    boolean isKeyDraining(String key);
 
     /** The record at {@code position} adds an effect to a worklist, whose repair may be done. */
     void onWorklistRecord(long position);
@@ -48,9 +47,9 @@ boolean isKeyDraining(String key);
 
     void onPolicy(Policy policy);
 
-void onReplayDirective(StreamMessage.ReplayDirective directive);
+    void onReplayDirective(StreamMessage.ReplayDirective directive);
 
-StreamMessage.ReplayStatus createReplayStatus();
+    StreamMessage.ReplayStatus createReplayStatus();
 
     /** Returns the status for a message that is about to be sent. */
     StreamMessage.PolicyStatus reportPolicyStatus();

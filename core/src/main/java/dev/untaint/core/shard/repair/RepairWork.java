@@ -15,7 +15,7 @@ final class RepairWork {
 
     final Compensations compensations;
     final EffectResolver resolver;
-final EffectPairer pairer;
+    final EffectPairer pairer;
     final ExpiredEffects expiredEffects;
 
     private final RepairFollower repair;
@@ -41,7 +41,7 @@ final EffectPairer pairer;
         compensations = new Compensations(repair, epoch, feed);
         sweep = new Sweep(repair, feed.getCompensations(), compensations, pacer);
         resolver = new EffectResolver(repair, epoch, feed.getEffects(), pacer);
-pairer = new EffectPairer(repair, epoch, feed.getEffects().emits, resolver, pacer);
+        pairer = new EffectPairer(repair, epoch, feed.getEffects().emits, resolver, pacer);
         expiredEffects = new ExpiredEffects(repair, commit, scope, resolver);
     }
 
@@ -70,10 +70,12 @@ pairer = new EffectPairer(repair, epoch, feed.getEffects().emits, resolver, pace
     private void runWork() {
         if (!finished) {
             pairer.resume();
-if (pairer.isDone()) { expiredEffects.start(); }
-resolver.resume();
+            if (pairer.isDone()) {
+                expiredEffects.start();
+            }
+            resolver.resume();
             feed.deliveries.addToOutbox(repair, epoch, pacer);
-sweep.resume();
+            sweep.resume();
             finishIfDone();
         }
     }
@@ -81,8 +83,10 @@ sweep.resume();
     private void finishIfDone() {
         if (!finished
                 && sendsChecked
-                && !feed.hasCompensations() && feed.deliveries.isEmpty()
-                && resolver.isDone() && pairer.isDone()
+                && !feed.hasCompensations()
+                && feed.deliveries.isEmpty()
+                && resolver.isDone()
+                && pairer.isDone()
                 && expiredEffects.isDone()
                 && !repair.host.hasUnresolvedEmits()) {
             finished = true;

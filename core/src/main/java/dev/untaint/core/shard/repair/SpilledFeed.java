@@ -30,14 +30,14 @@ final class SpilledFeed {
         IRREVERSIBLE_EFFECTS('I'),
         /** By index: a batch of effects. */
         UNDECIDED_EFFECTS('U'),
-/** By the child's id in the corrected history: a delivery. */
-DELIVERY('D'),
+        /** By the child's id in the corrected history: a delivery. */
+        DELIVERY('D'),
         /** By index: an effect that is too large for a batch. */
         LARGE_EFFECT('E'),
-/** By key and call: an item that needs a pairing. */
-EMITS('M'),
-/** By key: an empty value, if a reconciler may have to run on it. */
-RECONCILED_KEY('R'),
+        /** By key and call: an item that needs a pairing. */
+        EMITS('M'),
+        /** By key: an empty value, if a reconciler may have to run on it. */
+        RECONCILED_KEY('R'),
         /** By effect id: an empty value, if the effect was not known as executed. */
         PENDING_EFFECT('P');
 

@@ -1,16 +1,15 @@
 package dev.untaint.core.shard.repair;
 
-import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.record.Op;
-import java.util.stream.Stream;
-
 import dev.untaint.core.repair.EffectBatch;
+import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.FeedItem.MemberEffect;
 import dev.untaint.core.step.ServiceCode;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,9 +20,9 @@ final class StagedEffects {
     private static final int BYTES_PER_ID = 24;
 
     /** Has the effects that cannot be resolved one by one. */
-final StagedEmits emits = new StagedEmits();
+    final StagedEmits emits = new StagedEmits();
 
-private final ServiceCode code;
+    private final ServiceCode code;
     private final BatchQueue irreversible = new BatchQueue(SpilledFeed.Table.IRREVERSIBLE_EFFECTS);
     private final BatchQueue undecided = new BatchQueue(SpilledFeed.Table.UNDECIDED_EFFECTS);
     /** Each element is one encoded effect, which is too large for a batch. */
@@ -43,17 +42,34 @@ private final ServiceCode code;
     }
 
     /** {@code mayHavePairings} says whether the store may have pairings of the item's key. */
-void addItem(FeedItem.EffectItem item, boolean mayHavePairings, LongPredicate isExecuted) {
-if (item instanceof MemberEffect effect && !mayHavePairings && !code.hasReconciler(effect.type())) { add(effect, isExecuted); return; }
-List<String> types = switch (item) {
-case MemberEffect effect -> List.of(effect.type());
-case FeedItem.CallEmits call -> Stream.concat(call.originals().stream().map(Op.Emit::type), call.emits().stream().map(FeedItem.CorrectedEmit::type)).toList();
-case FeedItem.CallEmitsWithdrawal _ -> List.of(); };
-for (String type : types) {
-if (!code.hasEffectType(type) && (!(item instanceof MemberEffect effect) || isExecuted.test(effect.effectId()))) { blockOnType(type); } }
-emits.add(item, mayHavePairings ? !code.getReconciledTypes().isEmpty() : types.stream().anyMatch(code::hasReconciler)); }
+    void addItem(FeedItem.EffectItem item, boolean mayHavePairings, LongPredicate isExecuted) {
+        if (item instanceof MemberEffect effect && !mayHavePairings && !code.hasReconciler(effect.type())) {
+            add(effect, isExecuted);
+            return;
+        }
+        List<String> types = switch (item) {
+            case MemberEffect effect -> List.of(effect.type());
+            case FeedItem.CallEmits call ->
+                Stream.concat(
+                                call.originals().stream().map(Op.Emit::type),
+                                call.emits().stream().map(FeedItem.CorrectedEmit::type))
+                        .toList();
+            case FeedItem.CallEmitsWithdrawal _ -> List.of();
+        };
+        for (String type : types) {
+            if (!code.hasEffectType(type)
+                    && (!(item instanceof MemberEffect effect) || isExecuted.test(effect.effectId()))) {
+                blockOnType(type);
+            }
+        }
+        emits.add(
+                item,
+                mayHavePairings
+                        ? !code.getReconciledTypes().isEmpty()
+                        : types.stream().anyMatch(code::hasReconciler));
+    }
 
-/** A feed has each effect once. {@code isExecuted} may be false in doubt. */
+    /** A feed has each effect once. {@code isExecuted} may be false in doubt. */
     void add(MemberEffect effect, LongPredicate isExecuted) {
         boolean executed = isExecuted.test(effect.effectId());
         if (!executed) {

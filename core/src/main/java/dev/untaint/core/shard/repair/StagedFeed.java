@@ -32,7 +32,7 @@ final class StagedFeed {
 
     final StagedDeliveries deliveries = new StagedDeliveries();
 
-private final RepairFollower repair;
+    private final RepairFollower repair;
     private final SessionScope session;
     private final ShardContext context;
     private final StagedEffects effects;
@@ -137,8 +137,12 @@ private final RepairFollower repair;
                 && !queuedChunks.isEmpty()
                 && failures.getAllocatedBytes() - FAILURE_MARGIN_BYTES < context.options.feedMemoryBytes()) {
             DecodedChunk chunk = new DecodedChunk(queuedChunks.getFirst());
-            if (!chunk.effects.isEmpty() && !repair.pairings.keys.isLoaded()) { inBackground = true; repair.pairings.keys.awaitLoaded(() -> resumeStaging(() -> {})); return; }
-prefetch.addFields(chunk.values);
+            if (!chunk.effects.isEmpty() && !repair.pairings.keys.isLoaded()) {
+                inBackground = true;
+                repair.pairings.keys.awaitLoaded(() -> resumeStaging(() -> {}));
+                return;
+            }
+            prefetch.addFields(chunk.values);
             if (compensations.getSpilled() == null
                     && failures.findFirst() == null
                     && chunk.tryPutValues(compensations)) {
@@ -173,9 +177,12 @@ prefetch.addFields(chunk.values);
     }
 
     private void stageChunk(DecodedChunk chunk, List<DecodedChunk.Change> changes) {
-        for (FeedItem.EffectItem item : chunk.effects) { effects.addItem(item, repair.pairings.keys.mayContain(item.key()), repair.effects::isKnownAsExecuted); }
+        for (FeedItem.EffectItem item : chunk.effects) {
+            effects.addItem(item, repair.pairings.keys.mayContain(item.key()), repair.effects::isKnownAsExecuted);
+        }
         chunk.deliveries.forEach(deliveries::apply);
-SpilledCompensations spilled = compensations.getSpilled(); for (DecodedChunk.Change change : changes) {
+        SpilledCompensations spilled = compensations.getSpilled();
+        for (DecodedChunk.Change change : changes) {
             failures.put(change.id().key(), change.id().field(), change.state().failure());
             if (spilled == null) {
                 applyInMemory(chunk, change);
@@ -229,12 +236,14 @@ SpilledCompensations spilled = compensations.getSpilled(); for (DecodedChunk.Cha
         SpilledFeed target = Objects.requireNonNull(disk);
         inBackground = true;
         target.write(
-                work.andThen(writer -> effects.writeTo(target, writer)).andThen(writer -> deliveries.writeTo(target, writer)),
+                work.andThen(writer -> effects.writeTo(target, writer))
+                        .andThen(writer -> deliveries.writeTo(target, writer)),
                 error -> session.execute(() -> resumeStaging(() -> {
                     if (error == null) {
                         diskProblem = "";
                         compensations = new StagedCompensations(spilled);
-                        effects.onWritten(target); deliveries.onWritten(target);
+                        effects.onWritten(target);
+                        deliveries.onWritten(target);
                         finishChunk();
                     } else {
                         onWriteFailed(error, () -> writeToDisk(spilled, work));

@@ -47,7 +47,7 @@ public final class EarlierClosures {
                 index--) {
             if (lookups.get(index).contains(requestId)) {
                 Closure closure = closures.get(index);
-return closure.engineRun() == null || closure.contains(requestId) ? closure.epoch() : 0;
+                return closure.engineRun() == null || closure.contains(requestId) ? closure.epoch() : 0;
             }
         }
         return 0;

@@ -1,12 +1,11 @@
 package dev.untaint.core.trace.feed;
 
-import dev.untaint.core.record.StreamRecord;
-
 import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.history.Index;
 import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.OpCursor;
 import dev.untaint.core.record.RecordView;
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.EffectBatch;
 import dev.untaint.core.trace.closure.TraceContext;
 import dev.untaint.core.trace.closure.TraceOutput;
@@ -147,8 +146,8 @@ public final class Feeds {
             if (record != null && record.isCompensated()) {
                 markApplied(context.getServiceHash(reader.getShardId()), record);
             } else if (record != null && !(record.decode() instanceof StreamRecord.EffectsPaired)) {
-// An interrupted pairing needs all items of its key again.
-EffectBatch.forEachStatus(record.decode(), resolved -> resolvedEffectIds.add(resolved.effectId()));
+                // An interrupted pairing needs all items of its key again.
+                EffectBatch.forEachStatus(record.decode(), resolved -> resolvedEffectIds.add(resolved.effectId()));
             }
         }
         boolean isComplete = offsets.size() < MAX_REPAIR_RECORDS_PER_CALL;

@@ -57,8 +57,10 @@ final class DerivedReadCheck {
     /** Requires that {@link #compareResults} has returned {@link Result#UNKNOWN}. */
     PendingEvaluation createRequest(int shardId, Op.DerivedRead read, Value base) {
         List<FeedItem.OperationCall> calls = new ArrayList<>();
-        boolean isCanonical = read.updates().stream().anyMatch(update -> update.readValue() instanceof Value.Bytes(byte[] json) && JsonMarker.isMarked(json));
-long byteCount = 0;
+        boolean isCanonical = read.updates().stream()
+                .anyMatch(
+                        update -> update.readValue() instanceof Value.Bytes(byte[] json) && JsonMarker.isMarked(json));
+        long byteCount = 0;
         for (int index = appliedCount;
                 index < read.updates().size() && byteCount < PendingEvaluation.MAX_OPERATION_BYTES;
                 index++) {
@@ -72,9 +74,8 @@ long byteCount = 0;
                                     operation,
                                     update.argument(),
                                     true,
-                                    readValue == null
-                                            ? List.of()
-                                            : FeedItem.OperationCall.listResultShapes(readValue), isCanonical ? FeedItem.OperationCall.UNRECORDED_SCHEMA : List.of()));
+                                    readValue == null ? List.of() : FeedItem.OperationCall.listResultShapes(readValue),
+                                    isCanonical ? FeedItem.OperationCall.UNRECORDED_SCHEMA : List.of()));
             byteCount += EventBlock.getCallBytes(calls.getLast());
         }
         request = new PendingEvaluation(shardId, new Evaluation(appliedCount == 0 ? base : value, calls, 0));

@@ -1,6 +1,5 @@
 package dev.untaint.core.trace.fold;
 
-import java.util.List;
 import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.codec.Codec;
@@ -12,6 +11,7 @@ import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.ObjectShapes;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -329,7 +329,8 @@ public final class EventBlock {
                                 apply.operation(),
                                 apply.argument(),
                                 apply.usesStoredOrder(),
-                                listLegacyShapes(apply), apply.schema()));
+                                listLegacyShapes(apply),
+                                apply.schema()));
             case Op.Send _, Op.Emit _ -> throw new IllegalArgumentException("op " + op + " has no field");
         }
     }
@@ -481,11 +482,13 @@ public final class EventBlock {
         return PAYLOAD_OVERHEAD_BYTES + (value instanceof Value.Bytes(byte[] bytes) ? bytes.length : 0);
     }
 
-private static List<Long> listLegacyShapes(Op.Apply apply) {
-if (!apply.schema().isEmpty()) {
-return List.of();
-}
-// An earlier release may have stored a hash order, which no search finds.
-return apply.usesStoredOrder() ? FeedItem.OperationCall.listResultShapes(apply.after()) : ObjectShapes.listShapes(apply.after());
-}
+    private static List<Long> listLegacyShapes(Op.Apply apply) {
+        if (!apply.schema().isEmpty()) {
+            return List.of();
+        }
+        // An earlier release may have stored a hash order, which no search finds.
+        return apply.usesStoredOrder()
+                ? FeedItem.OperationCall.listResultShapes(apply.after())
+                : ObjectShapes.listShapes(apply.after());
+    }
 }

@@ -320,21 +320,22 @@ class WorklistViewTest {
     }
 
     @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void effectThatALaterRepairPairsIsOpenOnlyIfItWasSignedOff(boolean isSigned) {
-var category = new SignOff.Category("ledger", "charge", "irreversible");
-Worklist worklist = createTwoRowWorklist(category);
-List<SignOff> signOffs = isSigned ? List.of(createCategorySignOff(worklist, List.of(), 10, false)) : List.of();
-LaterStatuses statuses = worklist.getRepetitions().laterStatuses;
-statuses.addEntry(createId(1), new LaterStatuses.Entry(2, "unchanged", true, 20));
-statuses.addRepetitions(worklist.getRepetitions());
+    @ValueSource(booleans = {false, true})
+    void effectThatALaterRepairPairsIsOpenOnlyIfItWasSignedOff(boolean isSigned) {
+        var category = new SignOff.Category("ledger", "charge", "irreversible");
+        Worklist worklist = createTwoRowWorklist(category);
+        List<SignOff> signOffs = isSigned ? List.of(createCategorySignOff(worklist, List.of(), 10, false)) : List.of();
+        LaterStatuses statuses = worklist.getRepetitions().laterStatuses;
+        statuses.addEntry(createId(1), new LaterStatuses.Entry(2, "unchanged", true, 20));
+        statuses.addRepetitions(worklist.getRepetitions());
 
-WorklistView view = worklist.createView(signOffs, List.of(), _ -> List.of());
-assertThat(view.isOpen(createId(1), category)).isEqualTo(isSigned);
-assertThat(view.isOpen(createId(2), category)).isEqualTo(!isSigned);
-assertThat(view.createSummary().open()).isOne(); }
+        WorklistView view = worklist.createView(signOffs, List.of(), _ -> List.of());
+        assertThat(view.isOpen(createId(1), category)).isEqualTo(isSigned);
+        assertThat(view.isOpen(createId(2), category)).isEqualTo(!isSigned);
+        assertThat(view.createSummary().open()).isOne();
+    }
 
-private static SignOff createIdSignOff(Worklist worklist, long... effectIds) {
+    private static SignOff createIdSignOff(Worklist worklist, long... effectIds) {
         return worklist.createView(List.of(), List.of(), _ -> List.of())
                 .addRepeatedIds(new SignOff(1, "alice", 30, "handled", effectIds, List.of()));
     }

@@ -1,7 +1,5 @@
 package dev.untaint.server.admin.cache;
 
-import dev.untaint.core.report.worklist.LaterStatuses;
-
 import dev.untaint.core.coordinator.SignOff;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.WithheldKind;
@@ -11,6 +9,7 @@ import dev.untaint.core.report.scan.ReportException;
 import dev.untaint.core.report.scan.ReportMemory;
 import dev.untaint.core.report.worklist.EffectIdStorage;
 import dev.untaint.core.report.worklist.EffectIdStorage.IdSet;
+import dev.untaint.core.report.worklist.LaterStatuses;
 import dev.untaint.core.report.worklist.Repetitions;
 import dev.untaint.core.report.worklist.Worklist;
 import dev.untaint.core.report.worklist.WorklistView;
@@ -43,11 +42,11 @@ public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps) 
     public static final String REPEATED_PART = "resubmission/repeated";
 
     /** Lists the statuses that effects have got after the repair of {@code epoch}. */
-public static final String LATER_PART = "worklist/later";
+    public static final String LATER_PART = "worklist/later";
 
-public static final String PAIRED_MEMBER = "paired";
+    public static final String PAIRED_MEMBER = "paired";
 
-public static final String EPOCH_MEMBER = "epoch";
+    public static final String EPOCH_MEMBER = "epoch";
 
     /** In a row of {@link #REPEATED_PART}: the time of the emit. */
     public static final String TIME_MEMBER = "time_millis";
@@ -84,7 +83,7 @@ public static final String EPOCH_MEMBER = "epoch";
                 memory);
         addWithheldEffects(groups, subject, worklist, rows, storage, repeatedRows);
         addLaterStatuses(groups, subject, worklist);
-rows.finish();
+        rows.finish();
         if (hasExpired && rows.getRowCount() == 0) {
             throw ReportException.createExpired(subject.repairId());
         }
@@ -164,14 +163,24 @@ rows.finish();
         return Json.getText(row, "status").equals(Json.formatConstant(WithheldKind.EXPIRED_REQUEST_EFFECT));
     }
 
-    private static void addLaterStatuses(GroupCalls groups, Report.Subject subject, Worklist worklist) throws Exception {
-LaterStatuses statuses = worklist.getRepetitions().laterStatuses;
-mergePart(groups, subject, LATER_PART).forEachRow(row -> {
-if (worklist.findCategory(getEffectId(row)) != null) {
-statuses.addEntry(getEffectId(row), new LaterStatuses.Entry(row.path(EPOCH_MEMBER).asInt(), Json.getText(row, "status"), row.path(PAIRED_MEMBER).asBoolean(), row.path(TIME_MEMBER).asLong())); } });
-statuses.addRepetitions(worklist.getRepetitions()); }
+    private static void addLaterStatuses(GroupCalls groups, Report.Subject subject, Worklist worklist)
+            throws Exception {
+        LaterStatuses statuses = worklist.getRepetitions().laterStatuses;
+        mergePart(groups, subject, LATER_PART).forEachRow(row -> {
+            if (worklist.findCategory(getEffectId(row)) != null) {
+                statuses.addEntry(
+                        getEffectId(row),
+                        new LaterStatuses.Entry(
+                                row.path(EPOCH_MEMBER).asInt(),
+                                Json.getText(row, "status"),
+                                row.path(PAIRED_MEMBER).asBoolean(),
+                                row.path(TIME_MEMBER).asLong()));
+            }
+        });
+        statuses.addRepetitions(worklist.getRepetitions());
+    }
 
-private static boolean isUndoneBySubject(ObjectNode row, Report.Subject subject) {
+    private static boolean isUndoneBySubject(ObjectNode row, Report.Subject subject) {
         return row.path(RequestRows.UNDOING_REPAIR_COLUMN).asString("").equals(Long.toString(subject.repairId()));
     }
 
@@ -240,8 +249,10 @@ private static boolean isUndoneBySubject(ObjectNode row, Report.Subject subject)
                 .put("repeated", view.isRepeated(getEffectId(row)))
                 .putNull("sign_off");
         String laterStatus = worklist.getRepetitions().laterStatuses.findStatus(getEffectId(row));
-if (laterStatus != null) { row.put("later_status", laterStatus); }
-for (SignOff signOff : view.listSignOffs(getEffectId(row), getCategory(row))) {
+        if (laterStatus != null) {
+            row.put("later_status", laterStatus);
+        }
+        for (SignOff signOff : view.listSignOffs(getEffectId(row), getCategory(row))) {
             ObjectNode json = row.hasNonNull("sign_off")
                     ? row.withArrayProperty("later_sign_offs").addObject()
                     : row.putObject("sign_off");

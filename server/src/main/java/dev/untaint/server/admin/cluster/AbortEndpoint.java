@@ -61,10 +61,11 @@ public final class AbortEndpoint {
                 .flatMap(response -> response.join().stream())
                 .filter(AbortResult::isFound)
                 .findFirst()
-                .orElseThrow(() -> responses.stream().anyMatch(response -> response.join().isEmpty())
-                        ? ApiException.createUnavailable("a shard of service " + service
-                                + " does not answer, so the result of the abort is unknown; repeat the call")
-                        : ApiException.createNotFound("service " + service + " has no command "
-                                + Ids.formatRequestId(requestId) + " with an idempotency key"));
+                .orElseThrow(() ->
+                        responses.stream().anyMatch(response -> response.join().isEmpty())
+                                ? ApiException.createUnavailable("a shard of service " + service
+                                        + " does not answer, so the result of the abort is unknown; repeat the call")
+                                : ApiException.createNotFound("service " + service + " has no command "
+                                        + Ids.formatRequestId(requestId) + " with an idempotency key"));
     }
 }

@@ -54,7 +54,8 @@ public record ContainmentStatusJson(
                     + " them; the oldest unfinished requests are "
                     + status.blockingRequestIds().stream()
                             .map(Ids::formatRequestId)
-                            .collect(joining(", ")) + "; `untaint abort` ends one with an idempotency key that its client has abandoned");
+                            .collect(joining(", "))
+                    + "; `untaint abort` ends one with an idempotency key that its client has abandoned");
         }
         if (!status.uncounted().isEmpty()) {
             warnings.add("the held counts are incomplete: there is none for " + String.join(", ", status.uncounted()));

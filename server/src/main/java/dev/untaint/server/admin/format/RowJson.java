@@ -2,8 +2,6 @@ package dev.untaint.server.admin.format;
 
 import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.record.EffectStatus;
-import java.util.Objects;
-
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.MemberBatch;
@@ -11,6 +9,7 @@ import dev.untaint.core.report.block.ReportGaps;
 import dev.untaint.core.report.block.ReportRow;
 import io.javalin.http.Context;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -87,7 +86,7 @@ public final class RowJson {
                 yield withheld ? json.put(WITHHELD_MEMBER, true) : json;
             }
             case ReportRow.Pairing pairing -> convertPairing(pairing);
-case ReportRow.Violation violation ->
+            case ReportRow.Violation violation ->
                 createKeyRow(violation.service(), violation.key()).put("rule", violation.rule());
             case ReportRow.ExposedQuery(long requestId, String principal) ->
                 createRequestRow(requestId)
@@ -99,18 +98,32 @@ case ReportRow.Violation violation ->
     }
 
     public static ObjectNode convertPairing(ReportRow.Pairing row) {
-EffectPairing pairing = row.pairing();
-EffectPairing.Emit emit = pairing.emit();
-EffectPairing.Effect effect = Objects.requireNonNullElseGet(pairing.effect(), () -> Objects.requireNonNull(emit).toHeldEffect());
-ObjectNode json = convertRow(new ReportRow.Effect(row.service(), new FeedItem.MemberEffect(effect.id(), effect.requestId(), pairing.type(), effect.payload()), row.status())).put("key", pairing.key());
-if (effect.id() == Ids.NONE) { json.putNull("effect_id"); }
-if (emit != null && pairing.status() == EffectStatus.CHANGED) { json.set("new_payload", Json.parseDocument(emit.payload())); }
-EffectPairing.Reconciliation reconciliation = pairing.reconciliation();
-if (reconciliation != null) { json.put("reconciled", reconciliation.error().isEmpty());
-if (!reconciliation.error().isEmpty()) { json.put("error", reconciliation.error()); } }
-return json; }
+        EffectPairing pairing = row.pairing();
+        EffectPairing.Emit emit = pairing.emit();
+        EffectPairing.Effect effect = Objects.requireNonNullElseGet(
+                pairing.effect(), () -> Objects.requireNonNull(emit).toHeldEffect());
+        ObjectNode json = convertRow(new ReportRow.Effect(
+                        row.service(),
+                        new FeedItem.MemberEffect(effect.id(), effect.requestId(), pairing.type(), effect.payload()),
+                        row.status()))
+                .put("key", pairing.key());
+        if (effect.id() == Ids.NONE) {
+            json.putNull("effect_id");
+        }
+        if (emit != null && pairing.status() == EffectStatus.CHANGED) {
+            json.set("new_payload", Json.parseDocument(emit.payload()));
+        }
+        EffectPairing.Reconciliation reconciliation = pairing.reconciliation();
+        if (reconciliation != null) {
+            json.put("reconciled", reconciliation.error().isEmpty());
+            if (!reconciliation.error().isEmpty()) {
+                json.put("error", reconciliation.error());
+            }
+        }
+        return json;
+    }
 
-private static ObjectNode createRequestRow(long requestId) {
+    private static ObjectNode createRequestRow(long requestId) {
         return Json.createObject().put("request_id", Ids.formatRequestId(requestId));
     }
 

@@ -1,8 +1,5 @@
 package dev.untaint.server.admin.report;
 
-import java.io.IOException;
-import java.util.Map;
-
 import dev.untaint.core.coordinator.AuditEntry;
 import dev.untaint.core.coordinator.Coordinator;
 import dev.untaint.core.coordinator.MetadataCommand;
@@ -30,8 +27,10 @@ import dev.untaint.server.admin.routing.LocalReplicas;
 import dev.untaint.server.admin.routing.Routing;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -90,7 +89,7 @@ public final class WorklistEndpoints {
                 QueryCheck.acceptList(RepairList.EFFECTS.getFilters()).add("open"));
         routes.get(PATH + "/summary", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::getSummary));
         routes.post(PATH + "/releases", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::releaseEffects));
-routes.post(PATH + "/sign-offs", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::signOff));
+        routes.post(PATH + "/sign-offs", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::signOff));
     }
 
     private ResultLease<WorklistSection> getWorklist(Context context, @Nullable String callId)
@@ -194,31 +193,60 @@ routes.post(PATH + "/sign-offs", routing.onCoordinator(LeaderClient.LONG_TIMEOUT
     private void signOff(Context context) throws InterruptedException {
         SignOffRequest request = Json.readBody(context, SignOffRequest.class);
         String note = validate(request, "sign-off");
-        try (ResultLease<WorklistSection> lease = getComputedWorklist(context)) { submitSignOff(context, request, note, lease.result()); } }
+        try (ResultLease<WorklistSection> lease = getComputedWorklist(context)) {
+            submitSignOff(context, request, note, lease.result());
+        }
+    }
 
-private ResultLease<WorklistSection> getComputedWorklist(Context context) throws InterruptedException {
-try { return getWorklist(context, null); } catch (ApiException error) {
-// A 202 would say that the call was accepted.
-throw error.isNotReady() ? ApiException.createUnavailable("the worklist is being computed") : error; } }
+    private ResultLease<WorklistSection> getComputedWorklist(Context context) throws InterruptedException {
+        try {
+            return getWorklist(context, null);
+        } catch (ApiException error) {
+            // A 202 would say that the call was accepted.
+            throw error.isNotReady() ? ApiException.createUnavailable("the worklist is being computed") : error;
+        }
+    }
 
-private void releaseEffects(Context context) throws InterruptedException, IOException {
-SignOffRequest request = Json.readBody(context, SignOffRequest.class);
-String note = validate(request, "release");
-try (ResultLease<WorklistSection> lease = getComputedWorklist(context)) { submitRelease(context, request, note, lease.result()); } }
+    private void releaseEffects(Context context) throws InterruptedException, IOException {
+        SignOffRequest request = Json.readBody(context, SignOffRequest.class);
+        String note = validate(request, "release");
+        try (ResultLease<WorklistSection> lease = getComputedWorklist(context)) {
+            submitRelease(context, request, note, lease.result());
+        }
+    }
 
-/** Excludes a concurrent sign-off, after which an effect must not be released. */
-private synchronized void submitRelease(Context context, SignOffRequest request, String note, WorklistSection section) throws IOException {
-Worklist worklist = section.worklist();
-WorklistView view = createView(context, worklist);
-Set<Long> ids = request.effectIds == null ? Set.of() : parseEffectIds(request.effectIds, worklist).boxed().collect(Collectors.toSet());
-for (long id : ids) {
-SignOff.Category category = Objects.requireNonNull(worklist.findCategory(id));
-if (!category.status().equals(EffectReleases.HELD) || !view.listSignOffs(id, category).isEmpty()) {
-throw ApiException.createConflict("nothing is released: effect " + Ids.formatEffectId(id) + " is not held, or is signed off"); } }
-String scope = Stream.of(request.effectIds, request.service, request.type).filter(Objects::nonNull).map(String::valueOf).collect(Collectors.joining(" "));
-local.submit(context, "worklist.release", "repair " + Parameters.getRepairId(context), note + ": " + (scope.isEmpty() ? "all" : scope), new MetadataCommand.Barrier());
-long releasedCount = new EffectReleases(services, section, view).releaseEffects(row -> ids.isEmpty() ? request.matches(WorklistSection.getCategory(row)) : ids.contains(WorklistSection.getEffectId(row)));
-Json.respond(context, Map.of("released", releasedCount)); }
+    /** Excludes a concurrent sign-off, after which an effect must not be released. */
+    private synchronized void submitRelease(
+            Context context, SignOffRequest request, String note, WorklistSection section) throws IOException {
+        Worklist worklist = section.worklist();
+        WorklistView view = createView(context, worklist);
+        Set<Long> ids = request.effectIds == null
+                ? Set.of()
+                : parseEffectIds(request.effectIds, worklist).boxed().collect(Collectors.toSet());
+        for (long id : ids) {
+            SignOff.Category category = Objects.requireNonNull(worklist.findCategory(id));
+            if (!category.status().equals(EffectReleases.HELD)
+                    || !view.listSignOffs(id, category).isEmpty()) {
+                throw ApiException.createConflict(
+                        "nothing is released: effect " + Ids.formatEffectId(id) + " is not held, or is signed off");
+            }
+        }
+        String scope = Stream.of(request.effectIds, request.service, request.type)
+                .filter(Objects::nonNull)
+                .map(String::valueOf)
+                .collect(Collectors.joining(" "));
+        local.submit(
+                context,
+                "worklist.release",
+                "repair " + Parameters.getRepairId(context),
+                note + ": " + (scope.isEmpty() ? "all" : scope),
+                new MetadataCommand.Barrier());
+        long releasedCount = new EffectReleases(services, section, view)
+                .releaseEffects(row -> ids.isEmpty()
+                        ? request.matches(WorklistSection.getCategory(row))
+                        : ids.contains(WorklistSection.getEffectId(row)));
+        Json.respond(context, Map.of("released", releasedCount));
+    }
 
     /** One at a time, so that each sign-off is checked against all earlier ones. */
     private synchronized void submitSignOff(
@@ -297,7 +325,8 @@ Json.respond(context, Map.of("released", releasedCount)); }
             throw ApiException.createInvalid("reviewed_repeated applies only to effect_ids");
         }
         if (request.note == null || request.note.isBlank() || request.note.length() > MAX_NOTE_LENGTH) {
-            throw ApiException.createInvalid("a " + action + " needs a note of 1 to " + MAX_NOTE_LENGTH + " characters");
+            throw ApiException.createInvalid(
+                    "a " + action + " needs a note of 1 to " + MAX_NOTE_LENGTH + " characters");
         }
         return request.note;
     }

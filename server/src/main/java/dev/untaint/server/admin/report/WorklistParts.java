@@ -1,11 +1,5 @@
 package dev.untaint.server.admin.report;
 
-import java.util.function.Consumer;
-import dev.untaint.core.record.EffectPairing;
-import dev.untaint.core.record.EffectStatus;
-import dev.untaint.core.report.worklist.LaterStatuses;
-import java.util.stream.Stream;
-
 import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
@@ -15,6 +9,8 @@ import dev.untaint.core.group.StepTimes;
 import dev.untaint.core.history.History;
 import dev.untaint.core.history.Index;
 import dev.untaint.core.history.Terms;
+import dev.untaint.core.record.EffectPairing;
+import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.StreamRecord;
@@ -22,6 +18,7 @@ import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.repair.EffectBatch;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.report.block.ReportRow;
+import dev.untaint.core.report.worklist.LaterStatuses;
 import dev.untaint.core.selection.GroupHistory;
 import dev.untaint.server.admin.cache.WorklistSection;
 import dev.untaint.server.admin.format.Json;
@@ -31,7 +28,9 @@ import dev.untaint.server.admin.routing.AccessControl;
 import dev.untaint.server.admin.routing.AdminServices;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -53,10 +52,14 @@ final class WorklistParts {
         registerWithheld(routes, WorklistSection.RESUBMISSION_PART, false, WithheldKind::needsSignOff);
         registerWithheld(routes, WorklistSection.REPEATED_PART, true, WithheldKind.UNCHANGED_EFFECT::equals);
         routes.get(getPath(WorklistSection.LATER_PART), services.routing().asGroupList(context -> {
-int epoch = getEpoch(context);
-int lastEpoch = services.local().readGroup(LogGroup::getEpoch);
-return json -> forEachRecord(epoch, lastEpoch, (_, record, _, _) -> streamLaterRows(record, epoch).forEach(row -> Json.writeLine(json, row))); }));
-routes.get(getPath(WorklistSection.EXPIRED_PART), services.routing().asGroupList(context -> {
+            int epoch = getEpoch(context);
+            int lastEpoch = services.local().readGroup(LogGroup::getEpoch);
+            return json -> forEachRecord(
+                    epoch,
+                    lastEpoch,
+                    (_, record, _, _) -> streamLaterRows(record, epoch).forEach(row -> Json.writeLine(json, row)));
+        }));
+        routes.get(getPath(WorklistSection.EXPIRED_PART), services.routing().asGroupList(context -> {
             int epoch = getEpoch(context);
             return json -> {
                 forEachRecord(
@@ -147,21 +150,44 @@ routes.get(getPath(WorklistSection.EXPIRED_PART), services.routing().asGroupList
     }
 
     private static void forEachRow(ShardInfo shard, StreamRecord record, Consumer<ObjectNode> sink) {
-if (record instanceof StreamRecord.EffectsPaired paired) {
-paired.pairings().stream().filter(EffectPairing::isReported).forEach(pairing -> sink.accept(RowJson.convertPairing(ReportRow.Pairing.createFinalRow(shard.service(), pairing))));
-} else { EffectBatch.forEachStatus(record, resolved -> sink.accept(convertResolved(shard, resolved))); } }
+        if (record instanceof StreamRecord.EffectsPaired paired) {
+            paired.pairings().stream()
+                    .filter(EffectPairing::isReported)
+                    .forEach(pairing -> sink.accept(
+                            RowJson.convertPairing(ReportRow.Pairing.createFinalRow(shard.service(), pairing))));
+        } else {
+            EffectBatch.forEachStatus(record, resolved -> sink.accept(convertResolved(shard, resolved)));
+        }
+    }
 
-private static Stream<ObjectNode> streamLaterRows(StreamRecord record, int epoch) {
-return switch (record) {
-case StreamRecord.EffectReleased released -> Stream.of(createLaterRow(released.epoch(), released.pairing(), LaterStatuses.RELEASED, false));
-case StreamRecord.EffectsPaired paired when paired.epoch() > epoch -> paired.pairings().stream().filter(EffectPairing::isReported)
-.map(pairing -> createLaterRow(paired.epoch(), pairing, Json.formatConstant(pairing.status()), pairing.status() == EffectStatus.UNCHANGED || pairing.status() == EffectStatus.CHANGED));
-default -> Stream.empty(); }; }
+    private static Stream<ObjectNode> streamLaterRows(StreamRecord record, int epoch) {
+        return switch (record) {
+            case StreamRecord.EffectReleased released ->
+                Stream.of(createLaterRow(released.epoch(), released.pairing(), LaterStatuses.RELEASED, false));
+            case StreamRecord.EffectsPaired paired
+            when paired.epoch() > epoch ->
+                paired.pairings().stream()
+                        .filter(EffectPairing::isReported)
+                        .map(pairing -> createLaterRow(
+                                paired.epoch(),
+                                pairing,
+                                Json.formatConstant(pairing.status()),
+                                pairing.status() == EffectStatus.UNCHANGED
+                                        || pairing.status() == EffectStatus.CHANGED));
+            default -> Stream.empty();
+        };
+    }
 
-private static ObjectNode createLaterRow(int epoch, EffectPairing pairing, String status, boolean isPaired) {
-return Json.createObject().put("effect_id", Ids.formatEffectId(pairing.getEffectId())).put("status", status).put(WorklistSection.EPOCH_MEMBER, epoch).put(WorklistSection.PAIRED_MEMBER, isPaired).put(WorklistSection.TIME_MEMBER, pairing.source().timeMillis()); }
+    private static ObjectNode createLaterRow(int epoch, EffectPairing pairing, String status, boolean isPaired) {
+        return Json.createObject()
+                .put("effect_id", Ids.formatEffectId(pairing.getEffectId()))
+                .put("status", status)
+                .put(WorklistSection.EPOCH_MEMBER, epoch)
+                .put(WorklistSection.PAIRED_MEMBER, isPaired)
+                .put(WorklistSection.TIME_MEMBER, pairing.source().timeMillis());
+    }
 
-private static ObjectNode convertResolved(ShardInfo shard, StreamRecord.EffectResolved resolved) {
+    private static ObjectNode convertResolved(ShardInfo shard, StreamRecord.EffectResolved resolved) {
         var effect = new FeedItem.MemberEffect(
                 resolved.effectId(), resolved.requestId(), resolved.type(), resolved.payload());
         return Json.parseRow(RowJson.encodeRow(
