@@ -22,6 +22,7 @@ final class StagedFeed {
         for (FeedItem item : FeedItem.CHUNK_CODEC.decode(chunk)) {
             itemCount++;
             switch (item) {
+                case FeedItem.DeliveryChange _ -> throw new AssertionError("a removal has the item " + item);
                 case FeedItem.Compensation compensation -> {
                     operationCount += compensation.operations().size();
                     getFields(compensation.key()).put(compensation.field(), compensation);

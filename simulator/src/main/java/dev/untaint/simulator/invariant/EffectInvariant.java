@@ -79,6 +79,7 @@ final class EffectInvariant implements Invariant {
                                 && compensations.stream().anyMatch(EffectSink.Delivery::isSuccessful);
                     case COMPENSATION_FAILED -> compensations.stream().anyMatch(attempt -> !attempt.isSuccessful());
                     case UNKNOWN -> compensations.isEmpty();
+                    case UNCHANGED, CHANGED, HELD -> false;
                 };
     }
 }
