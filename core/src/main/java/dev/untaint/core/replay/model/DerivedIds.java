@@ -32,6 +32,11 @@ public final class DerivedIds {
         return createId(hashTarget(HashCommon.murmurHash3(seed), service, key, handler));
     }
 
+    /** Returns the id of the new child that replaces the child request {@code abortedId}, which a cutover aborted. */
+    public static long deriveReplacementId(long abortedId) {
+        return createId(HashCommon.murmurHash3(abortedId));
+    }
+
     /** {@code ordinal} counts the call's earlier emits of {@code type}. */
     public static long deriveEffectId(long requestId, String path, String type, int ordinal) {
         return createId(
