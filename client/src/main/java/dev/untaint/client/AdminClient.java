@@ -26,7 +26,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -36,6 +38,7 @@ import java.util.function.Predicate;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * A client of the admin API. Thread-safe.
@@ -128,16 +131,30 @@ public final class AdminClient implements AutoCloseable {
         return call("POST", "/v1/selections", Map.of("selector", selector), LIST_TIMEOUT);
     }
 
-    /** Returns the id of a new repair. Without {@code apply} it stops at {@code planned} and changes nothing. */
+    /** Returns the id of a new removal. Without {@code apply} it stops at {@code planned} and changes nothing. */
     public String createRepair(Selector selector, boolean apply) throws InterruptedException {
-        String idempotencyKey = UUID.randomUUID().toString();
-        return call(
-                        "POST",
-                        "/v1/repairs",
-                        Map.of("selector", selector, "apply", apply, "idempotency_key", idempotencyKey),
-                        selector.needsResolution() ? LIST_TIMEOUT : CALL_TIMEOUT)
-                .path("id")
-                .asString();
+        return createRepair(RepairRequest.remove(selector), apply);
+    }
+
+    /** As {@link #createRepair(Selector, boolean)}, in any mode. */
+    public String createRepair(RepairRequest request, boolean apply) throws InterruptedException {
+        Map<String, Object> body = new HashMap<>(Map.of(
+                "apply",
+                apply,
+                "pins",
+                request.pins(),
+                "idempotency_key",
+                UUID.randomUUID().toString()));
+        String mode = request.mode().name().toLowerCase(Locale.ROOT);
+        Selector selector = request.selector();
+        JsonNode response;
+        if (selector == null) {
+            response = post(getRepairPath(Objects.requireNonNull(request.targetRepairId())) + "/" + mode, body);
+        } else {
+            body.putAll(Map.of("selector", selector, "mode", mode));
+            response = call("POST", "/v1/repairs", body, selector.needsResolution() ? LIST_TIMEOUT : CALL_TIMEOUT);
+        }
+        return response.path("id").asString();
     }
 
     public RepairStatus getRepair(String id) throws InterruptedException {
@@ -149,9 +166,16 @@ public final class AdminClient implements AutoCloseable {
         applyRepair(id, ApplyBound.NONE);
     }
 
-    /** A closure that outgrows {@code bound} does not commit, and the repair is {@code planned} again. */
-    public void applyRepair(String id, ApplyBound bound) throws InterruptedException {
-        post(getRepairPath(id) + "/apply", bound);
+    /**
+     * A repair that outgrows {@code bound}, or comes to need a confirmation that is not among {@code options}, does not
+     * commit, and is {@code planned} again. The call fails with 409 if the plan already needs such a confirmation.
+     */
+    public void applyRepair(String id, ApplyBound bound, ApplyOption... options) throws InterruptedException {
+        ObjectNode body = Json.MAPPER.valueToTree(bound);
+        for (ApplyOption option : options) {
+            body.put(option.name().toLowerCase(Locale.ROOT), true);
+        }
+        post(getRepairPath(id) + "/apply", body);
     }
 
     /** Has the server compute the summary and the pages of a repair again. */
@@ -159,7 +183,7 @@ public final class AdminClient implements AutoCloseable {
         get(getRepairPath(id) + "/summary?refresh=true");
     }
 
-    /** Waits for {@code requests}, {@code changes} or {@code exposed} of the summary, and returns that section. */
+    /** Waits for a section of the summary, such as {@code requests} or {@code changes}, and returns it. */
     public JsonNode awaitSummarySection(String id, String section) throws InterruptedException {
         for (int failureCount = 0; ; Thread.sleep(RETRY_INTERVAL)) {
             JsonNode summary = get(getRepairPath(id) + "/summary");

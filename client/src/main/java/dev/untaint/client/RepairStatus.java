@@ -1,6 +1,7 @@
 package dev.untaint.client;
 
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -52,7 +53,7 @@ public record RepairStatus(JsonNode json) {
         return json.path("marked_requests").asLong(0);
     }
 
-    /** Returns the size of the closure, which includes the marked requests, or 0 if it is unknown. */
+    /** Returns the number of requests that the repair removes, including the marked ones, or 0 if it is unknown. */
     public long getTaintedRequests() {
         return json.path("tainted_requests").asLong(0);
     }
@@ -60,5 +61,34 @@ public record RepairStatus(JsonNode json) {
     /** Returns {@code changed_fields}, or 0 if it is unknown. */
     public long getChangedFields() {
         return json.path("changed_fields").asLong(0);
+    }
+
+    /** Returns {@code remove}, {@code replay}, {@code resubmit} or {@code revert}. */
+    public String getMode() {
+        return json.path("mode").asString("remove");
+    }
+
+    /** Returns whether the repair runs handlers again. */
+    public boolean isReplay() {
+        return !getMode().equals("remove");
+    }
+
+    /** Returns the number of honest requests that ran again, and are kept. */
+    public long getRerunRequests() {
+        return json.at("/replay/rerun_requests").asLong(0);
+    }
+
+    /** Returns the number of honest requests that a replay removes, because they could not run again. */
+    public long getStoppedRequests() {
+        return json.at("/replay/stopped_requests").asLong(0);
+    }
+
+    /** Returns the confirmations that {@code apply} needs, by the latest counts. */
+    public List<ApplyOption> listRequiredConfirmations() {
+        return json.path("required_confirmations")
+                .valueStream()
+                .map(confirmation ->
+                        ApplyOption.valueOf(confirmation.path("name").asString().toUpperCase(Locale.ROOT)))
+                .toList();
     }
 }

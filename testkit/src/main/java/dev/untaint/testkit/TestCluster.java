@@ -5,6 +5,7 @@ import dev.untaint.api.HandlerRef;
 import dev.untaint.api.Service;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.ApiException;
+import dev.untaint.client.RepairRequest;
 import dev.untaint.client.RepairStatus;
 import dev.untaint.client.Selector;
 import dev.untaint.client.ServiceClient;
@@ -79,7 +80,12 @@ public final class TestCluster implements AutoCloseable {
 
     /** Traces the selected commands, and returns the status once it is planned or cancelled. */
     public RepairStatus plan(Selector selector) throws InterruptedException {
-        return awaitRepair(admin.createRepair(selector, false), RepairStatus::isPlanned);
+        return plan(RepairRequest.remove(selector));
+    }
+
+    /** Plans a repair in any mode, and returns the status once it is planned or cancelled. */
+    public RepairStatus plan(RepairRequest request) throws InterruptedException {
+        return awaitRepair(admin.createRepair(request, false), RepairStatus::isPlanned);
     }
 
     /** Applies a plan, and returns the status once it is done or cancelled. */
@@ -90,7 +96,12 @@ public final class TestCluster implements AutoCloseable {
 
     /** Undoes the selected commands and their taint closure, and returns the status once it is done or cancelled. */
     public RepairStatus repair(Selector selector) throws InterruptedException {
-        return awaitRepair(admin.createRepair(selector, true), RepairStatus::isDone);
+        return repair(RepairRequest.remove(selector));
+    }
+
+    /** Runs a repair in any mode. Returns the status once it is done or cancelled, or has stopped with a reason. */
+    public RepairStatus repair(RepairRequest request) throws InterruptedException {
+        return awaitRepair(admin.createRepair(request, true), status -> status.getReason() != null);
     }
 
     /** Waits until no child request or effect is pending. */

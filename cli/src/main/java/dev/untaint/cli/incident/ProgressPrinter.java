@@ -28,11 +28,16 @@ final class ProgressPrinter {
         String blockersPrefix = status.isDone() ? ", blocked on " : " on ";
         String blockers =
                 status.getBlockedOn().isEmpty() ? "" : blockersPrefix + String.join(", ", status.getBlockedOn());
-        String requestCount = status.json().hasNonNull("tainted_requests")
-                ? ", %,d tainted requests".formatted(status.getTaintedRequests())
-                : "";
+        String requestCount = status.json().hasNonNull("tainted_requests") ? describeCounts(status) : "";
         out.println(TerminalText.escape("Repair %s: %s%s%s%s"
                 .formatted(status.getId(), lastState, blockers, requestCount, describeProgress(status))));
+    }
+
+    private static String describeCounts(RepairStatus status) {
+        return status.isReplay()
+                ? ", %,d requests removed, %,d run again"
+                        .formatted(status.getTaintedRequests(), status.getRerunRequests())
+                : ", %,d tainted requests".formatted(status.getTaintedRequests());
     }
 
     private static String describeProgress(RepairStatus status) {

@@ -2,13 +2,12 @@ package dev.untaint.cli.incident;
 
 import dev.untaint.cli.selector.SelectorOptions;
 import dev.untaint.client.AdminClient;
-import dev.untaint.client.ApplyBound;
+import dev.untaint.client.RepairRequest;
 import dev.untaint.client.RepairStatus;
 import dev.untaint.client.Selector;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -25,49 +24,20 @@ import tools.jackson.databind.JsonNode;
             ExportCommand.class,
             WorklistCommand.class,
             SignOffCommand.class,
-            ReleaseCommand.class
+            ReleaseCommand.class,
+            RestoreCommand.Resubmit.class,
+            RestoreCommand.Revert.class
         })
 public final class RepairCommand {
     private static final int MAX_NAMED_IDS = 100;
-
-    /** How far the closure may outgrow the reviewed plan. The server refuses a mix of bounds. */
-    static final class BoundOptions {
-        @Option(
-                names = "--reviewed",
-                paramLabel = "N",
-                description = "The tainted requests that you reviewed. Default: those of the first plan.")
-        @Nullable Long reviewedRequests;
-
-        @Option(
-                names = "--margin",
-                paramLabel = "PERCENT",
-                description = "The growth that is accepted. Default: 10, and at least 100 requests.")
-        @Nullable Double marginPercent;
-
-        @Option(names = "--max-tainted", paramLabel = "N", description = "The bound itself.")
-        @Nullable Long maxTaintedRequests;
-
-        @Option(names = "--unbounded", description = "Commits a closure of any size.")
-        boolean unbounded;
-
-        ApplyBound toApplyBound(RepairStatus status) {
-            Long reviewed = reviewedRequests;
-            if (reviewed == null && maxTaintedRequests == null && !unbounded) {
-                JsonNode planned = status.json().path("planned_requests");
-                if (!planned.isNumber() && !status.isCancelled()) {
-                    throw new IllegalArgumentException("repair " + status.getId()
-                            + " has no plan to review yet; wait for it with: untaint repair status --wait");
-                }
-                reviewed = planned.asLong(0);
-            }
-            return new ApplyBound(reviewed, marginPercent, maxTaintedRequests, unbounded);
-        }
-    }
 
     @Command(name = "plan", description = "Traces the selected commands and prints the plan. Changes nothing.")
     int planRepair(
             @Mixin ConnectionOptions options,
             @Mixin SelectorOptions selection,
+            @Option(names = "--replay", description = "Runs the tainted requests again, instead of removing them.")
+                    boolean replay,
+            @Mixin PinOptions pinOptions,
             @Option(names = "--no-preview", description = "Prints only the counts.") boolean noPreview)
             throws InterruptedException {
         try (AdminClient admin = options.createAdminClient()) {
@@ -75,7 +45,8 @@ public final class RepairCommand {
             if (!selector.equals(new Selector(selector.principal(), selector.from(), selector.to(), null, null))) {
                 printSelection(options, admin.checkSelection(selector));
             }
-            String id = admin.createRepair(selector, false);
+            RepairRequest request = replay ? RepairRequest.replay(selector) : RepairRequest.remove(selector);
+            String id = admin.createRepair(request.withPins(pinOptions.pins), false);
             RepairStatus status = awaitWithProgress(options, admin, id, RepairStatus::isPlanned);
             boolean marksNothingLive = status.isPlanned() && status.getMarkedRequests() == 0;
             long undoneCount = marksNothingLive
@@ -83,7 +54,7 @@ public final class RepairCommand {
                     : 0;
             if (undoneCount > 0) {
                 options.printNote("All %,d selected commands are already undone. ".formatted(undoneCount)
-                        + "Applying the plan marks them, so that they are never resubmitted.");
+                        + "Applying the plan marks them, so that no resubmit or revert restores them.");
             } else if (marksNothingLive) {
                 boolean isKept = status.json().path("starts_at_retention").asBoolean(false);
                 if (!isKept) {
@@ -115,22 +86,28 @@ public final class RepairCommand {
     @Command(name = "apply", description = "Applies a plan, unless it has outgrown the review, and waits for it.")
     int applyRepair(
             @Mixin ConnectionOptions options,
-            @Mixin BoundOptions bound,
+            @Mixin ApplyOptions applyOptions,
             @Option(names = "--no-wait", description = "Returns once the repair is queued.") boolean noWait,
             @Parameters(paramLabel = "ID") String id)
             throws InterruptedException {
         try (AdminClient admin = options.createAdminClient()) {
-            admin.applyRepair(id, bound.toApplyBound(admin.getRepair(id)));
-            RepairStatus status = awaitWithProgress(options, admin, id, polled -> noWait || polled.isPlanned());
-            StatusPrinter.printStatus(options, status);
-            if (status.isPlanned()) {
-                options.printNote(
-                        "Nothing has changed. Review it again: " + options.formatCommand("repair preview", id));
-            }
-            return status.isCancelled() || status.isPlanned()
-                    ? failWithReason(options, status)
-                    : checkWorklist(options, admin, status);
+            applyOptions.applyRepair(admin, admin.getRepair(id));
+            return printOutcome(
+                    options, admin, awaitWithProgress(options, admin, id, polled -> noWait || polled.isPlanned()));
         }
+    }
+
+    /** Prints the status after an apply, and returns the exit status. */
+    static int printOutcome(ConnectionOptions options, AdminClient admin, RepairStatus status)
+            throws InterruptedException {
+        StatusPrinter.printStatus(options, status);
+        if (status.isPlanned()) {
+            options.printNote(
+                    "Nothing has changed. Review it again: " + options.formatCommand("repair preview", status.getId()));
+        }
+        return status.isCancelled() || status.isPlanned()
+                ? failWithReason(options, status)
+                : checkWorklist(options, admin, status);
     }
 
     @Command(name = "status", description = "Prints the state of a repair.")
@@ -209,7 +186,8 @@ public final class RepairCommand {
                     "state",
                     "marked_requests",
                     "tainted_requests",
-                    "changed_fields");
+                    "changed_fields",
+                    "mode");
         }
     }
 
@@ -257,7 +235,7 @@ public final class RepairCommand {
         return ConnectionOptions.EXIT_FOLLOW_UP;
     }
 
-    private static RepairStatus awaitWithProgress(
+    static RepairStatus awaitWithProgress(
             ConnectionOptions options, AdminClient admin, String id, Predicate<RepairStatus> condition)
             throws InterruptedException {
         ProgressPrinter progress = new ProgressPrinter(options.getErr());
@@ -267,7 +245,7 @@ public final class RepairCommand {
         });
     }
 
-    private static int failWithReason(ConnectionOptions options, RepairStatus status) {
+    static int failWithReason(ConnectionOptions options, RepairStatus status) {
         String reason = status.getReason();
         return options.fail(
                 "repair " + status.getId() + " is " + status.getState() + (reason == null ? "" : ": " + reason));

@@ -3,6 +3,7 @@ package dev.untaint.cli.incident;
 import dev.untaint.cli.terminal.TerminalText;
 import dev.untaint.client.RepairStatus;
 import java.io.PrintWriter;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -22,16 +23,50 @@ final class StatusPrinter {
         printMember(out, "Reason", status.getReason());
         printMember(
                 out, "Blocked on", status.getBlockedOn().isEmpty() ? null : String.join(", ", status.getBlockedOn()));
-        printMember(out, "Selector", describeSelector(status.json().path("selector")));
+        JsonNode json = status.json();
+        if (json.hasNonNull("target_repair_id")) {
+            printMember(
+                    out,
+                    "Mode",
+                    status.getMode() + " of repair "
+                            + json.path("target_repair_id").asString());
+        } else if (json.hasNonNull("selector")) {
+            printMember(out, "Mode", status.getMode());
+            printMember(out, "Selector", describeSelector(json.path("selector")));
+        }
+        json.path("pins").forEach(pin -> printMember(out, "Pins", pin.asString()));
         printCount(out, "Marked requests", "%,d", status.json().path("marked_requests"));
         printCount(
                 out,
-                "Tainted requests",
+                status.isReplay() ? "Removed requests" : "Tainted requests",
                 "%,d (including the marked)",
                 status.json().path("tainted_requests"));
+        if (status.isReplay()) {
+            printReplayCounts(out, json.path("replay"));
+        }
         printCount(out, "Changed fields", "%,d", status.json().path("changed_fields"));
         printMember(out, "Epoch", status.getEpoch());
         status.json().path("warnings").forEach(warning -> printMember(out, "Warning", warning.asString()));
+    }
+
+    private static void printReplayCounts(PrintWriter out, JsonNode counts) {
+        ToLongFunction<String> getCount = name -> counts.path(name).asLong();
+        if (getCount.applyAsLong("restored_requests") > 0) {
+            printMember(out, "Restored", "%,d".formatted(getCount.applyAsLong("restored_requests")));
+        }
+        printMember(
+                out,
+                "Run again",
+                "%,d (%,d with another response)"
+                        .formatted(getCount.applyAsLong("rerun_requests"), getCount.applyAsLong("changed_responses")));
+        printMember(out, "Stopped", "%,d (honest, and removed)".formatted(getCount.applyAsLong("stopped_requests")));
+        if (getCount.applyAsLong("unsent_children") + getCount.applyAsLong("new_children") > 0) {
+            printMember(
+                    out,
+                    "Child requests",
+                    "%,d no longer sent, %,d new"
+                            .formatted(getCount.applyAsLong("unsent_children"), getCount.applyAsLong("new_children")));
+        }
     }
 
     /** Shows the times as the server understood them. */

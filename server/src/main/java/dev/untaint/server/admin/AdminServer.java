@@ -28,6 +28,7 @@ import dev.untaint.server.admin.http.HeadRequests;
 import dev.untaint.server.admin.http.ListLimiter;
 import dev.untaint.server.admin.http.ResponseFraming;
 import dev.untaint.server.admin.repair.ContainmentEndpoints;
+import dev.untaint.server.admin.repair.PlanEndpoints;
 import dev.untaint.server.admin.repair.RepairEndpoints;
 import dev.untaint.server.admin.report.ExplainEndpoint;
 import dev.untaint.server.admin.report.OldResubmissionList;
@@ -136,6 +137,7 @@ public final class AdminServer implements AutoCloseable {
                 context -> context.contentType(MetricsPage.CONTENT_TYPE)
                         .result(replicas.createMetricsPage().toBytes()));
         routes.get("/health/ready", this::checkReady);
+        new PlanEndpoints(services).register(routes);
         new RepairEndpoints(services).register(routes);
         new GroupReportEndpoints(services, scans).register(routes);
         new ReportEndpoints(services, reports).register(routes);

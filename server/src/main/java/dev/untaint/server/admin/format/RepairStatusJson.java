@@ -4,13 +4,21 @@ import dev.untaint.core.coordinator.Coordinator;
 import dev.untaint.core.coordinator.PolicyControl;
 import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.coordinator.RepairStatus;
+import dev.untaint.core.repair.Confirmation;
+import dev.untaint.core.repair.Finding;
 import dev.untaint.core.repair.IdCounts;
+import dev.untaint.core.repair.Pin;
+import dev.untaint.core.repair.RepairKind;
+import dev.untaint.core.repair.ReplayCounts;
 import dev.untaint.core.repair.Selector;
+import dev.untaint.core.repair.TraceCounts;
 import dev.untaint.core.selection.SelectorResolver;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Converts the status of a repair to its JSON object. */
@@ -33,7 +41,14 @@ public final class RepairStatusJson {
                 .put("swept_fields", status.sweptFields())
                 .put("effects", status.counts().effects())
                 .put("created_at", Json.formatTime(repair.createdMillis()));
-        json.set("selector", describeSelector(repair.selector(), repair.getIdCounts(), repair.criteria()));
+        boolean hasTarget = repair.kind().hasTarget();
+        json.put("mode", Json.formatConstant(repair.kind()))
+                .put("target_repair_id", hasTarget ? Long.toString(repair.targetRepairId()) : null)
+                .set(
+                        "selector",
+                        hasTarget ? null : describeSelector(repair.selector(), repair.getIdCounts(), repair.criteria()))
+                .putPOJO("pins", formatPins(repair.pins()));
+        putFindings(json, repair.kind(), status.counts());
         json.put("starts_at_retention", repair.selector().hasDefaultStart());
         json.putNull("max_tainted_requests").putNull("planned_requests");
         Repair.Plan plan = repair.plan();
@@ -51,6 +66,7 @@ public final class RepairStatusJson {
             warnings.add("the repair was taken over from a log group after an accepted loss, so some counts are"
                     + " unknown; its summary and lists count what the history still has");
         } else if (plan != null
+                && !hasTarget
                 && status.counts().markedRequests() == 0
                 && status.phase() != RepairStatus.Phase.TRACING) {
             warnings.add("the selector matches no command, or only commands that are already undone");
@@ -59,6 +75,8 @@ public final class RepairStatusJson {
             case Repair.Unapplied(String reason) -> {
                 long expiryMillis = repair.createdMillis() + RepairStatus.PLAN_LIFETIME_MILLIS;
                 json.put("expires_at", Json.formatTime(expiryMillis)).put("reason", reason.isEmpty() ? null : reason);
+                Confirmation.listRequired(status.counts())
+                        .forEach(required -> warnings.add(describeConfirmation(required, status.counts())));
                 if (expiryMillis - nowMillis < EXPIRY_WARNING_MILLIS) {
                     warnings.add("the plan is cancelled at " + Json.formatTime(expiryMillis) + " unless it is applied");
                 }
@@ -67,17 +85,62 @@ public final class RepairStatusJson {
                 json.put("longest_hold_millis", done.longestHoldMillis())
                         .put("done_at", Json.formatTime(done.doneMillis()));
             case Repair.Cancelled(String reason) -> json.put("reason", reason);
-            case Repair.Queued(long _, long maxTainted, var _, boolean _)
-            when maxTainted != Long.MAX_VALUE -> json.put("max_tainted_requests", maxTainted);
+            case Repair.Queued queued
+            when queued.maxTaintedRequests() != Long.MAX_VALUE ->
+                json.put("max_tainted_requests", queued.maxTaintedRequests());
             case Repair.Queued _, Repair.Committed _ -> {}
         }
         return json.putPOJO("warnings", warnings);
     }
 
-    /** Returns what the status of {@code repair} must say about its principal's later commands. */
+    private static void putFindings(ObjectNode json, RepairKind kind, TraceCounts counts) {
+        json.put("uses_replay_engine", kind.replays() || counts.replay() != null)
+                .putPOJO(
+                        "replay",
+                        kind.replays() ? Objects.requireNonNullElse(counts.replay(), ReplayCounts.ZERO) : null)
+                .put("marked_pinned_writes", counts.countFindings(Finding.Kind.MARKED_PINNED_WRITES))
+                .put("moved_requests", counts.countFindings(Finding.Kind.MOVED_REQUESTS));
+        ArrayNode findings = json.putArray("findings");
+        for (Finding finding : counts.findings()) {
+            findings.addObject()
+                    .put("kind", Json.formatConstant(finding.kind()))
+                    .put("subject", finding.subject().isEmpty() ? null : finding.subject())
+                    .put("count", finding.count());
+        }
+        ArrayNode confirmations = json.putArray("required_confirmations");
+        for (Confirmation confirmation : Confirmation.listRequired(counts)) {
+            confirmations
+                    .addObject()
+                    .put("name", confirmation.getApiName())
+                    .put("count", confirmation.countCases(counts))
+                    .put("description", confirmation.describeCases(counts));
+        }
+    }
+
+    public static String describeConfirmation(Confirmation confirmation, TraceCounts counts) {
+        String name = confirmation.getApiName();
+        return confirmation.describeCases(counts) + ", which requires " + name + " (--" + name.replace('_', '-') + ")";
+    }
+
+    public static List<String> formatPins(List<Pin> pins) {
+        return pins.stream().map(pin -> pin.service() + "/" + pin.field()).toList();
+    }
+
+    /** Returns the warnings about {@code repair} that follow from the groups' reports. */
     public static List<String> listActivityWarnings(@Nullable PolicyControl policy, Repair repair) {
+        if (policy == null) {
+            return List.of();
+        }
+        List<String> warnings = new ArrayList<>(listPrincipalWarnings(policy, repair));
+        if (repair.state() instanceof Repair.Unapplied || repair.state() instanceof Repair.Queued) {
+            warnings.addAll(policy.listPinWarnings());
+        }
+        return warnings;
+    }
+
+    private static List<String> listPrincipalWarnings(PolicyControl policy, Repair repair) {
         String principal = repair.selector().principal();
-        if (principal == null || policy == null || !policy.hasLaterCommands(repair.id())) {
+        if (principal == null || !policy.hasLaterCommands(repair.id())) {
             return List.of();
         }
         String commands =

@@ -6,7 +6,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The body of an apply: how far the closure may outgrow the plan that was reviewed. */
+/** How far the closure may outgrow the plan that was reviewed. */
 public record ApplyBound(
         @Nullable Long reviewedRequests,
         @Nullable Double marginPercent,

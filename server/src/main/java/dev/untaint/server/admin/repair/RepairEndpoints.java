@@ -2,90 +2,50 @@ package dev.untaint.server.admin.repair;
 
 import dev.untaint.core.coordinator.Coordinator;
 import dev.untaint.core.coordinator.MetadataCommand;
-import dev.untaint.core.coordinator.PolicyControl;
 import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.coordinator.RepairStatus;
-import dev.untaint.core.record.Ids;
-import dev.untaint.core.record.TraceId;
-import dev.untaint.core.repair.IdCounts;
-import dev.untaint.core.repair.Selector;
-import dev.untaint.core.selection.Resolution;
-import dev.untaint.core.selection.RetentionWindow;
-import dev.untaint.core.selection.SelectorResolver;
+import dev.untaint.core.repair.Confirmation;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Parameters;
 import dev.untaint.server.admin.format.RepairStatusJson;
-import dev.untaint.server.admin.format.SelectorJson;
 import dev.untaint.server.admin.routing.AccessControl;
 import dev.untaint.server.admin.routing.AdminServices;
 import dev.untaint.server.admin.routing.LeaderClient;
 import dev.untaint.server.admin.routing.LocalReplicas;
 import dev.untaint.server.admin.routing.Routing;
-import dev.untaint.server.admin.search.Lookups;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
+import io.javalin.http.HttpStatus;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.UUID;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The calls that create, change and show repairs. The coordinator answers them. */
+/** The calls that apply, cancel and show repairs. The coordinator answers them. */
 public final class RepairEndpoints {
-    /** An id is in the metadata state, its snapshots, the directives and a tracer. */
-    private static final int HEAP_BYTES_PER_OPEN_ID = 512;
-
-    private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 1024;
     private static final Duration ELECTION_TIMEOUT = Duration.ofMillis(1_500);
-    private static final Duration RESOLUTION_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
-
-    private record CreateRequest(
-            @Nullable SelectorJson selector,
-            boolean apply,
-            @Nullable String idempotencyKey) {}
 
     /** With {@code onlyIfPlanned}, a repair that someone has applied meanwhile is not cancelled. */
     private record CancelRequest(boolean onlyIfPlanned) {}
 
-    private record SelectionRequest(@Nullable SelectorJson selector) {}
-
-    private record SelectionJson(
-            long matchedRequests,
-            long undoneRequests,
-            long excludedRequests,
-            List<String> unknownRequestIds,
-            List<String> unknownTraceIds,
-            List<String> warnings,
-            boolean startsAtRetention) {}
-
     private final LeaderClient leaders;
     private final LocalReplicas local;
     private final Routing routing;
-    private final AdminServices services;
-    private final SelectorEnd selectorEnd;
     private final ProgressEstimator estimator = new ProgressEstimator();
 
     public RepairEndpoints(AdminServices services) {
         leaders = services.leaders();
         local = services.local();
         routing = services.routing();
-        this.services = services;
-        selectorEnd = new SelectorEnd(services);
     }
 
     public void register(RoutesConfig routes) {
-        selectorEnd.register(routes);
-        routes.post("/v1/repairs", this::routeCreation);
-        routes.post(AccessControl.SELECTIONS_PATH, routing.onCoordinator(RESOLUTION_TIMEOUT, this::checkSelection));
         routes.post("/v1/repairs/{id}/apply", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::applyRepair));
         routes.post("/v1/repairs/{id}/cancel", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::cancelRepair));
         routes.get("/v1/repairs", routing.onCoordinator(LeaderClient.SHORT_TIMEOUT, this::listRepairs));
@@ -96,98 +56,40 @@ public final class RepairEndpoints {
         routes.get("/v1/repairs/{id}", context -> getStatusOrBlocked(context, getStatus));
     }
 
-    private static SelectorJson requireSelector(@Nullable SelectorJson selector) {
-        if (selector == null) {
-            throw ApiException.createInvalid("the body needs a selector");
-        }
-        return selector;
-    }
-
-    private void checkSelection(Context context) throws Exception {
-        SelectorJson selector = requireSelector(Json.readBody(context, SelectionRequest.class).selector);
-        long nowMillis = local.getClusterTimeMillis();
-        Resolution result = createResolver(selector, findWindow(nowMillis)).resolve(selector.toSelection(nowMillis));
-        Json.respond(
-                context,
-                new SelectionJson(
-                        result.markedIds().length,
-                        result.undoneCount(),
-                        result.excludedCount(),
-                        Arrays.stream(result.unknownRequestIds())
-                                .mapToObj(Ids::formatRequestId)
-                                .toList(),
-                        result.unknownTraceIds().stream().map(TraceId::toString).toList(),
-                        result.warnings(),
-                        result.selector().hasDefaultStart()));
-    }
-
-    private RetentionWindow findWindow(long nowMillis) throws InterruptedException {
-        return RetentionWindow.of(nowMillis, services.replicas().getContext().retentionMillis())
-                .extendTo(local.readPolicy(PolicyControl::findContainedFromMillis), new Lookups(services.groups()));
-    }
-
-    private SelectorResolver createResolver(SelectorJson terms, RetentionWindow window) {
-        services.checkService(terms.service());
-        return new SelectorResolver(new Lookups(services.groups()), window);
-    }
-
-    private void routeCreation(Context context) throws Exception {
-        CreateRequest request = Json.readBody(context, CreateRequest.class);
-        Duration timeout =
-                requireSelector(request.selector).toSelection(Long.MAX_VALUE).needsResolution()
-                        ? RESOLUTION_TIMEOUT
-                        : LeaderClient.LONG_TIMEOUT;
-        routing.onCoordinator(timeout, _ -> createRepair(context, request)).handle(context);
-    }
-
-    private void createRepair(Context context, CreateRequest request) throws Exception {
-        local.requireTracking();
-        SelectorJson terms = requireSelector(request.selector);
-        String key = Objects.requireNonNullElse(request.idempotencyKey, "");
-        if (key.length() > MAX_IDEMPOTENCY_KEY_LENGTH) {
-            throw ApiException.createInvalid(
-                    "idempotency_key exceeds the limit of " + MAX_IDEMPOTENCY_KEY_LENGTH + " characters");
-        }
-        long nowMillis = selectorEnd.awaitEndMillis();
-        long digest =
-                UUID.nameUUIDFromBytes(Json.MAPPER.writeValueAsBytes(request)).getLeastSignificantBits();
-        RetentionWindow window = findWindow(nowMillis);
-        Selector selector = createResolver(terms, window).createSelector(terms.toSelection(nowMillis));
-        String criteria = terms.describeCriteria();
-        ObjectNode details = RepairStatusJson.describeSelector(selector, IdCounts.countIds(selector), criteria)
-                .put("apply", request.apply);
-        long id = local.submit(
-                context,
-                "repair.create",
-                "",
-                details.toString(),
-                new MetadataCommand.Create(
-                        selector,
-                        criteria,
-                        request.apply,
-                        key,
-                        digest,
-                        nowMillis,
-                        nowMillis - window.retainedFromMillis(),
-                        Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_OPEN_ID));
-        Json.respond(context, Map.of("id", Long.toString(id)));
-    }
-
     private void applyRepair(Context context) {
-        ApplyBound bound =
-                context.bodyAsBytes().length == 0 ? ApplyBound.NONE : Json.readBody(context, ApplyBound.class);
-        Repair repair = findStatus(context).repair();
-        long maxTainted = bound.computeMaxTaintedRequests(repair);
+        ApplyRequest request =
+                context.bodyAsBytes().length == 0 ? ApplyRequest.EMPTY : Json.readBody(context, ApplyRequest.class);
+        RepairStatus plan = findStatus(context);
+        Repair repair = plan.repair();
+        long maxTainted = request.toBound().computeMaxTaintedRequests(repair);
         requireWithinBound(repair, maxTainted);
+        requireSameRelease(repair, request);
+        List<Confirmation> missing = Confirmation.listMissing(plan.counts(), request.listConfirmations());
+        if (repair.state() instanceof Repair.Unapplied && !missing.isEmpty()) {
+            throw new ApiException(
+                    HttpStatus.CONFLICT,
+                    "confirmation_required",
+                    missing.stream()
+                            .map(confirmation -> RepairStatusJson.describeConfirmation(confirmation, plan.counts()))
+                            .collect(Collectors.joining("; ")));
+        }
         local.submit(
                 context,
                 "repair.apply",
                 "repair " + repair.id(),
-                maxTainted == Long.MAX_VALUE ? "unbounded" : "at most " + maxTainted + " tainted requests",
-                new MetadataCommand.Apply(repair.id(), maxTainted));
+                request.describe(maxTainted),
+                new MetadataCommand.Apply(repair.id(), maxTainted, request.listConfirmations(), request.releaseHeld()));
         RepairStatus status = findStatus(context);
         requireWithinBound(status.repair(), maxTainted);
+        requireSameRelease(status.repair(), request);
         respondWithStatus(context, status);
+    }
+
+    private static void requireSameRelease(Repair repair, ApplyRequest request) {
+        if (repair.state() instanceof Repair.Queued queued && queued.releasesHeld() != request.releaseHeld()) {
+            throw ApiException.createConflict(
+                    "repair " + repair.id() + " is already being applied, with release_held " + queued.releasesHeld());
+        }
     }
 
     /** Only the first apply sets the bound, so a later one with a lower bound must not look accepted. */

@@ -1,0 +1,73 @@
+package dev.untaint.cli.incident;
+
+import dev.untaint.client.AdminClient;
+import dev.untaint.client.ApplyBound;
+import dev.untaint.client.ApplyOption;
+import dev.untaint.client.RepairStatus;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+
+/** How far a repair may outgrow the reviewed plan, and what the operator confirms. The server checks both. */
+final class ApplyOptions {
+    @Option(
+            names = "--reviewed",
+            paramLabel = "N",
+            description = "The tainted requests that you reviewed. Default: those of the first plan.")
+    @Nullable Long reviewedRequests;
+
+    @Option(
+            names = "--margin",
+            paramLabel = "PERCENT",
+            description = "The growth that is accepted. Default: 10, and at least 100 requests.")
+    @Nullable Double marginPercent;
+
+    @Option(names = "--max-tainted", paramLabel = "N", description = "The bound itself.")
+    @Nullable Long maxTaintedRequests;
+
+    @Option(names = "--unbounded", description = "Commits a closure of any size.")
+    boolean unbounded;
+
+    @Option(names = "--keep-pinned-writes", description = "Confirms that pinned fields keep marked requests' writes.")
+    boolean keepPinnedWrites;
+
+    @Option(
+            names = "--allow-compensations",
+            description = "Confirms compensations while related work is held or changed.")
+    boolean allowCompensations;
+
+    @Option(names = "--allow-moved-requests", description = "Confirms that requests move to other keys.")
+    boolean allowMovedRequests;
+
+    @Option(names = "--release-held", description = "Releases all effects and child requests that the repair holds.")
+    boolean releaseHeld;
+
+    void applyRepair(AdminClient admin, RepairStatus status) throws InterruptedException {
+        ApplyOption[] selected =
+                Arrays.stream(ApplyOption.values()).filter(this::isSelected).toArray(ApplyOption[]::new);
+        admin.applyRepair(status.getId(), toApplyBound(status), selected);
+    }
+
+    private boolean isSelected(ApplyOption option) {
+        return switch (option) {
+            case KEEP_PINNED_WRITES -> keepPinnedWrites;
+            case ALLOW_COMPENSATIONS -> allowCompensations;
+            case ALLOW_MOVED_REQUESTS -> allowMovedRequests;
+            case RELEASE_HELD -> releaseHeld;
+        };
+    }
+
+    private ApplyBound toApplyBound(RepairStatus status) {
+        Long reviewed = reviewedRequests;
+        if (reviewed == null && maxTaintedRequests == null && !unbounded) {
+            JsonNode planned = status.json().path("planned_requests");
+            if (!planned.isNumber() && !status.isCancelled()) {
+                throw new IllegalArgumentException("repair " + status.getId()
+                        + " has no plan to review yet; wait for it with: untaint repair status --wait");
+            }
+            reviewed = planned.asLong(0);
+        }
+        return new ApplyBound(reviewed, marginPercent, maxTaintedRequests, unbounded);
+    }
+}

@@ -1,0 +1,13 @@
+package dev.untaint.client;
+
+/** What an operator confirms or requests together with an apply. */
+public enum ApplyOption {
+    /** Pinned fields may keep writes of marked requests. */
+    KEEP_PINNED_WRITES,
+    /** Effects may be compensated while an emit of their type is held or changed, or a child request is held. */
+    ALLOW_COMPENSATIONS,
+    /** Requests may call or send to other keys than they did. */
+    ALLOW_MOVED_REQUESTS,
+    /** Releases all effects and child requests that the repair holds. */
+    RELEASE_HELD
+}
