@@ -4,16 +4,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.record.CallOwner;
 import dev.untaint.core.record.HistoryPageWriter;
 import dev.untaint.core.record.Op;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.RecordedOutput;
 import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.ResumePoint;
+import dev.untaint.core.record.StepDetails;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.Suspension;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.record.Value;
 import dev.untaint.oracle.OperationEvaluator;
 import dev.untaint.oracle.Oracle;
 import dev.untaint.oracle.ShardId;
 import dev.untaint.oracle.Step;
+import dev.untaint.oracle.replay.Action;
+import dev.untaint.oracle.replay.DetailedPageParser;
+import dev.untaint.oracle.replay.Order;
+import dev.untaint.oracle.replay.RecordedStep;
+import dev.untaint.oracle.replay.Reply;
+import dev.untaint.oracle.replay.Request;
+import dev.untaint.oracle.replay.Target;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -82,6 +95,61 @@ class HistoryPageTest {
         assertThat(parsePage(writePage()))
                 .containsExactly(
                         new Step(new ShardId("s", 2), 1L << 40, "k", REQUEST_ID, 9, "user", TRACE_ID.toString(), ops));
+    }
+
+    @Test
+    void parsesTheDetailsThatWereWritten() {
+        byte[] body = {'7'};
+        var details = new StepDetails(
+                3,
+                body,
+                List.of(new Suspension(
+                        Suspension.Kind.CALLS, 0, List.of(new RecordedOutput(Outcome.OVERLOADED, body)))),
+                false,
+                Outcome.HANDLER_FAILED,
+                body,
+                List.of(),
+                null,
+                new ResumePoint(new CallOwner.Sender(), 0, 0, true, 0, List.of(), -42));
+        List<Op> ops = List.of(new Op.Send(5, "t", "l", "g", body, 60), new Op.Emit(6, "email", body, 70));
+        var request = new RequestInfo(REQUEST_ID, 9, "user", TRACE_ID);
+        var page = new HistoryPageWriter(true, true);
+        page.addRecord(
+                new ShardInfo(4, "s", 2, 0),
+                8,
+                new StreamRecord.Step(request, "0.1", "k", "h", 123, 2, ops, null, 0, null, 456, details));
+
+        var steps = new ArrayList<RecordedStep>();
+        DetailedPageParser.parse(
+                page.toByteArray(),
+                new DetailedPageParser.Listener() {
+                    @Override
+                    public void addStep(ShardId shard, RecordedStep step) {}
+
+                    @Override
+                    public void addActivation(ShardId shard) {}
+
+                    @Override
+                    public void addEffectAttempt(ShardId shard, long effectId) {}
+                },
+                steps::add);
+
+        var bytes = new dev.untaint.oracle.Value.Bytes(body);
+        assertThat(steps)
+                .containsExactly(new RecordedStep(
+                        new Request(REQUEST_ID, 9, "user", TRACE_ID.toString()),
+                        "0.1",
+                        Target.of("s", "k", "h"),
+                        3,
+                        new Order(2, 456),
+                        123,
+                        bytes,
+                        -42L,
+                        List.of(List.of(new Reply(Reply.Status.INTERRUPTED, bytes))),
+                        List.of(
+                                new Action.Send(5, Target.of("t", "l", "g"), bytes, 60),
+                                new Action.Emit(6, "email", bytes, 70)),
+                        new Reply(Reply.Status.HANDLER_FAILED, bytes)));
     }
 
     @Test

@@ -3,7 +3,9 @@ package dev.untaint.core.record;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.codec.ByteWriter;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes steps and activations in the binary format that the oracle reads, which has only what decides a closure.
@@ -23,9 +25,23 @@ import java.util.Map;
  * check      | threshold | result, 0 or 1 |                          each 0 or 1 in these two rows is one byte
  * value      0 absent                       1 integer          2 bytes with a length prefix
  * </pre>
+ *
+ * <p>Format 2 is for the oracle of a replay. In it, the epoch -1 and an effect id stand for an attempt of that effect.
+ * Each step has its details before its ops. An input or a body that the record lacks is absent.
+ *
+ * <pre>
+ * details    | call path | handler | step index | epoch | timestamp - id | time - the id's time | input, as a value |
+ *            | 0, or 1 and the seed of random() | wait count, -1 if incomplete | wait... |
+ *            | 0, or 1 and the call's own reply |
+ * wait       | reply count | reply... |
+ * reply      | 0 ok, 1 invalid_request, 2 handler_failed, 3 any other outcome | body, as a value |
+ * op         8 send: also service, key, handler, input, delay   10 emit: id - the step's id, type, payload, delay
+ * </pre>
  */
 public final class HistoryPageWriter {
     private static final int FORMAT_VERSION = 1;
+    private static final int DETAILED_FORMAT_VERSION = 2;
+    private static final int EFFECT_ATTEMPT = -1;
     private static final int ID_LOW_BITS = 23;
 
     private static final int END_OF_STEP = 0;
@@ -38,6 +54,7 @@ public final class HistoryPageWriter {
     private static final int APPLY = 7;
     private static final int SEND = 8;
     private static final int DERIVED_READ = 9;
+    private static final int EMIT = 10;
 
     private static final int ABSENT = 0;
     private static final int INTEGER = 1;
@@ -50,25 +67,34 @@ public final class HistoryPageWriter {
     }
 
     private final boolean includesTraceIds;
+    private final boolean includesDetails;
     private final Map<ShardInfo, Section> sections = new LinkedHashMap<>();
 
     /** Trace ids do not compress. Unless {@code includesTraceIds}, they are empty. */
     public HistoryPageWriter(boolean includesTraceIds) {
-        this.includesTraceIds = includesTraceIds;
+        this(includesTraceIds, false);
     }
 
-    /** Adds a step or an activation, and ignores other records. */
+    /** {@code includesDetails} selects format 2. */
+    public HistoryPageWriter(boolean includesTraceIds, boolean includesDetails) {
+        this.includesTraceIds = includesTraceIds;
+        this.includesDetails = includesDetails;
+    }
+
+    /** Ignores a record that the format does not have. */
     public void addRecord(ShardInfo shard, long position, StreamRecord record) {
         if (record instanceof StreamRecord.Step step) {
             writeStep(startRecord(shard, position, 0), step);
         } else if (record instanceof StreamRecord.Activation activation) {
             startRecord(shard, position, activation.epoch());
+        } else if (includesDetails && record instanceof StreamRecord.EffectAttempted(long effectId)) {
+            startRecord(shard, position, EFFECT_ATTEMPT).out.writeSigned(effectId);
         }
     }
 
     public byte[] toByteArray() {
         var page = new ByteWriter();
-        page.writeByte(FORMAT_VERSION);
+        page.writeByte(includesDetails ? DETAILED_FORMAT_VERSION : FORMAT_VERSION);
         sections.forEach((shard, section) -> {
             page.writeString(shard.service());
             page.writeUnsigned(shard.index());
@@ -97,13 +123,57 @@ public final class HistoryPageWriter {
         out.writeString(step.key());
         out.writeString(request.principal());
         out.writeString(includesTraceIds ? request.traceId().toString() : "");
+        if (includesDetails) {
+            writeDetails(out, step);
+        }
         for (Op op : step.ops()) {
             writeOp(out, op, request.id());
         }
         out.writeByte(END_OF_STEP);
     }
 
-    private static void writeOp(ByteWriter out, Op op, long requestId) {
+    private static void writeDetails(ByteWriter out, StreamRecord.Step step) {
+        StepDetails details = step.details();
+        out.writeString(step.callPath());
+        out.writeString(step.handler());
+        out.writeSigned(details.stepIndex());
+        out.writeSigned(step.epoch());
+        out.writeSigned(step.timestamp() - step.request().id());
+        out.writeSigned(step.timeMillis() - Ids.getTimeMillis(step.request().id()));
+        writeOptionalBytes(out, step.input() != null ? step.input() : details.calleeInput());
+        long randomSeed =
+                details.resumePoint() == null ? 0 : details.resumePoint().randomSeed();
+        out.writeBoolean(randomSeed != 0);
+        if (randomSeed != 0) {
+            out.writeSigned(randomSeed);
+        }
+        out.writeSigned(details.incomplete() ? -1 : details.suspensions().size());
+        for (Suspension wait : details.incomplete() ? List.<Suspension>of() : details.suspensions()) {
+            out.writeSigned(wait.replies().size());
+            wait.replies().forEach(reply -> writeReply(out, reply.outcome(), reply.body()));
+        }
+        out.writeBoolean(details.callOutcome() != null);
+        if (details.callOutcome() != null) {
+            writeReply(out, details.callOutcome(), details.output());
+        }
+    }
+
+    private static void writeReply(ByteWriter out, Outcome outcome, byte @Nullable [] body) {
+        out.writeByte(
+                switch (outcome) {
+                    case OK -> 0;
+                    case INVALID_REQUEST -> 1;
+                    case HANDLER_FAILED -> 2;
+                    default -> 3;
+                });
+        writeOptionalBytes(out, body);
+    }
+
+    private static void writeOptionalBytes(ByteWriter out, byte @Nullable [] bytes) {
+        writeValue(out, bytes == null ? Value.ABSENT : new Value.Bytes(bytes));
+    }
+
+    private void writeOp(ByteWriter out, Op op, long requestId) {
         switch (op) {
             case Op.Get get -> startOp(out, GET, get).writeSigned(get.version());
             case Op.DerivedRead read -> writeDerivedRead(out, read);
@@ -121,8 +191,23 @@ public final class HistoryPageWriter {
             case Op.Send send -> {
                 out.writeByte(SEND);
                 out.writeSigned(send.childId() - requestId);
+                if (includesDetails) {
+                    out.writeString(send.service());
+                    out.writeString(send.key());
+                    out.writeString(send.handler());
+                    out.writeBytes(send.input());
+                    out.writeSigned(send.delayMillis());
+                }
             }
-            case Op.Emit _ -> {}
+            case Op.Emit emit -> {
+                if (includesDetails) {
+                    out.writeByte(EMIT);
+                    out.writeSigned(emit.effectId() - requestId);
+                    out.writeString(emit.type());
+                    out.writeBytes(emit.payload());
+                    out.writeSigned(emit.delayMillis());
+                }
+            }
         }
     }
 

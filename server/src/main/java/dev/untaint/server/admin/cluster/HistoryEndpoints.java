@@ -47,7 +47,8 @@ public final class HistoryEndpoints {
                 routing.asGroupList(this::prepareLines),
                 QueryCheck.accept("group", "shard_ids", "compression"));
         var offsetParameters = QueryCheck.accept("group");
-        var pageParameters = QueryCheck.accept("group", "from_offset", "to_offset", "trace_ids", "key_slice");
+        var pageParameters =
+                QueryCheck.accept("group", "from_offset", "to_offset", "trace_ids", "details", "key_slice");
         routes.get(
                 "/v1/history/offsets",
                 routing.onGroup(context -> getOffsets(context, readHistory())),
@@ -105,10 +106,11 @@ public final class HistoryEndpoints {
                     "to_offset must be from " + fromOffset + " to " + maxOffset + ", but is " + toOffset);
         }
         Topology topology = services.getTopology();
-        var page = new HistoryPageWriter(Parameters.isTrue(context, "trace_ids"));
+        boolean hasDetails = Parameters.isTrue(context, "details");
+        var page = new HistoryPageWriter(Parameters.isTrue(context, "trace_ids"), hasDetails);
         history.scan(fromOffset, toOffset, stored -> {
             if (!(stored.record() instanceof StreamRecord.Step step
-                    && (step.ops().isEmpty() || !keys.contains(step.key())))) {
+                    && ((step.ops().isEmpty() && !hasDetails) || !keys.contains(step.key())))) {
                 page.addRecord(topology.getShard(stored.shardId()), stored.position(), stored.record());
             }
             return true;
