@@ -1,0 +1,105 @@
+package dev.untaint.core.report.revision;
+
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.history.HistoryReader;
+import dev.untaint.core.record.RecordView;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.replay.model.CallRevision;
+import dev.untaint.core.replay.model.FieldRevision;
+import dev.untaint.core.replay.model.KeyRevision;
+import dev.untaint.core.replay.model.StepOrder;
+import dev.untaint.core.report.scan.MemoryBudgetException;
+import dev.untaint.core.report.scan.ReportMemory;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A key that a run of the replay engine has revised. It holds only the offsets of the revisions, and reads them at each
+ * visit, the newest first. It belongs to the thread of its reader.
+ */
+public final class RevisedKey {
+    /** An id in a hash set, with the copy while that grows. */
+    private static final int BYTES_PER_CALL = 32;
+
+    private static final int BYTES_PER_NAME = 160;
+
+    private final HistoryReader reader;
+    private final ReportMemory memory;
+    private final ShardInfo shard;
+    private final String key;
+    private final LongList offsets;
+
+    /** {@code offsets} are in descending order. */
+    RevisedKey(HistoryReader reader, ReportMemory memory, ShardInfo shard, String key, LongList offsets) {
+        this.reader = reader;
+        this.memory = memory;
+        this.shard = shard;
+        this.key = key;
+        this.offsets = offsets;
+    }
+
+    /** Returns the present owner of the key. */
+    public ShardInfo getShard() {
+        return shard;
+    }
+
+    public String getKey() {
+        return key;
+    }
+
+    public void forEachCall(Consumer<CallRevision> callVisitor) {
+        forEachRevision(callVisitor, null);
+    }
+
+    public void forEachField(Consumer<FieldRevision> fieldVisitor) {
+        forEachRevision(null, fieldVisitor);
+    }
+
+    /**
+     * Visits the last revision of each call and each field, unless that withdraws the earlier ones.
+     *
+     * @throws MemoryBudgetException if the report's memory has no capacity for their ids and names
+     */
+    public void forEachRevision(
+            @Nullable Consumer<CallRevision> callVisitor, @Nullable Consumer<FieldRevision> fieldVisitor) {
+        Map<String, LongOpenHashSet> visitedIdsByPath = new HashMap<>();
+        Set<String> visitedFields = new HashSet<>();
+        long byteCount = 0;
+        try (ReportMemory.Allocation allocation = memory.createAllocation()) {
+            for (int index = 0; index < offsets.size(); index++) {
+                // One record is bounded, so a key with only one need not take the budget's lock.
+                allocation.growTo(byteCount + (long) visitedIdsByPath.size() * BYTES_PER_NAME);
+                RecordView view = reader.read(offsets.getLong(index));
+                if (view == null) {
+                    return; // The older ones have expired too.
+                }
+                KeyRevision revision = KeyRevision.decode(((StreamRecord.Revised) view.decode()).revision());
+                for (CallRevision call : revision.calls().reversed()) {
+                    if (callVisitor != null
+                            && visitedIdsByPath
+                                    .computeIfAbsent(call.path(), _ -> new LongOpenHashSet(1))
+                                    .add(call.request().id())) {
+                        byteCount += BYTES_PER_CALL;
+                        if (call.kind() != CallRevision.Kind.UNCHANGED) {
+                            callVisitor.accept(call);
+                        }
+                    }
+                }
+                for (FieldRevision field : revision.fields().reversed()) {
+                    if (fieldVisitor != null && visitedFields.add(field.field())) {
+                        byteCount += BYTES_PER_NAME + field.field().length();
+                        if (!field.firstChange().equals(StepOrder.MAX)) {
+                            fieldVisitor.accept(field);
+                        }
+                    }
+                }
+            }
+        }
+    }
+}
