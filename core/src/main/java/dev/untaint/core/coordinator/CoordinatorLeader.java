@@ -141,7 +141,8 @@ final class CoordinatorLeader {
         Repair.Committed commit = last == null ? null : last.findCommit();
         ControlMessage.Decision decision = last == null || commit == null
                 ? null
-                : new ControlMessage.Decision(commit.epoch(), commit.attempt(), last.state() instanceof Repair.Done);
+                : new ControlMessage.Decision(
+                        commit.epoch(), commit.attempt(), last.state() instanceof Repair.Done, commit.releasesHeld());
         LayoutState layout = state.getLayout().getState();
         List<RunControl> controls = Stream.concat(scheduler.getRuns().stream(), containmentRuns.streamRuns())
                 .toList();

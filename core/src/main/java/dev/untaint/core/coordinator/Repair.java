@@ -121,7 +121,12 @@ public record Repair(
             int epoch,
             Stamp attempt,
             TraceCounts counts,
-            @Since(7) boolean isAdopted) implements State {}
+            @Since(7) boolean isAdopted,
+            @Since(9) boolean releasesHeld) implements State {
+        public Committed(int epoch, Stamp attempt, TraceCounts counts, boolean isAdopted) {
+            this(epoch, attempt, counts, isAdopted, false);
+        }
+    }
 
     @Tag(3)
     public record Done(Committed commit, long changedFields, long longestHoldMillis, long doneMillis)

@@ -229,7 +229,7 @@ final class RepairScheduler {
             return;
         }
         String objection = repair.state() instanceof Repair.Queued queued && run.isCountedAfterApply()
-                ? describeUnapproved(queued, counts)
+                ? describeUnapproved(queued, counts, run.countCertainMembers(counts))
                 : "";
         Repair.Plan plan = repair.plan();
         if (plan == null) {
@@ -247,15 +247,21 @@ final class RepairScheduler {
             keepPlanTraced(repair.id());
         } else if (attempt != null) {
             proposeCommand(new MetadataCommand.Commit(
-                    repair.id(), new Repair.Committed(run.getSetup().epoch(), attempt, counts, false)));
+                    repair.id(),
+                    new Repair.Committed(
+                            run.getSetup().epoch(),
+                            attempt,
+                            counts,
+                            false,
+                            repair.state() instanceof Repair.Queued queued && queued.releasesHeld())));
         }
     }
 
     /** Returns what {@code counts} have beyond the operator's approval, or an empty string. */
-    private static String describeUnapproved(Repair.Queued queued, TraceCounts counts) {
-        if (counts.taintedRequests() > queued.maxTaintedRequests()) {
-            return "the closure has " + counts.taintedRequests() + " requests, and at most "
-                    + queued.maxTaintedRequests() + " were approved";
+    private static String describeUnapproved(Repair.Queued queued, TraceCounts counts, long memberCount) {
+        if (memberCount > queued.maxTaintedRequests()) {
+            return "the closure has " + memberCount + " requests, and at most " + queued.maxTaintedRequests()
+                    + " were approved";
         }
         return Confirmation.listMissing(counts, queued.confirmations()).stream()
                 .map(missing -> missing.describeCases(counts) + ", which requires " + missing.getApiName())

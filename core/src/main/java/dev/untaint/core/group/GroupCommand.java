@@ -40,7 +40,8 @@ sealed interface GroupCommand {
     record Prepare(PreparedRepair repair) implements GroupCommand {}
 
     @Tag(5)
-    record Decide(Stamp attempt, boolean committed) implements GroupCommand {}
+    record Decide(
+            Stamp attempt, boolean committed, @Since(9) boolean releasesHeld) implements GroupCommand {}
 
     @Tag(6)
     record DiscardMembers(Stamp runId) implements GroupCommand {}

@@ -116,7 +116,7 @@ final class GroupResumption {
             StateReply reply = replies.get(logId);
             CommittedRepair repair = reply == null ? null : reply.repair();
             if (repair != null && prepared != null && prepared.attempt().equals(repair.attempt())) {
-                propose(new GroupCommand.Decide(repair.attempt(), true));
+                propose(new GroupCommand.Decide(repair.attempt(), true, false));
                 return;
             } else if (repair != null && repair.part() != null) {
                 sourceLogId = logId;
@@ -153,7 +153,7 @@ final class GroupResumption {
                         .map(StreamState::shardId)
                         .toList());
         term.propose(new GroupCommand.Prepare(repair), () -> {});
-        propose(new GroupCommand.Decide(attempt, true));
+        propose(new GroupCommand.Decide(attempt, true, false));
     }
 
     private void handleMissingClosure(Map<Integer, StateReply> replies) {

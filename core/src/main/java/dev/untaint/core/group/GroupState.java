@@ -192,7 +192,7 @@ final class GroupState {
             Closure closure = prepared.closure();
             committed.add(prepared);
             commits.add(new StreamMessage.Commit(
-                    closure.epoch(), closure.repairId(), closure.selector().getEndMillis()));
+                    closure.epoch(), closure.repairId(), closure.selector().getEndMillis(), decision.releasesHeld()));
             selectSavedRun(Stamp.ZERO);
         }
         prepared = null;

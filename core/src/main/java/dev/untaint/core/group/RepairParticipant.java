@@ -219,7 +219,8 @@ final class RepairParticipant {
             boolean committed = commit != null && commit.attempt().equals(attempt);
             boolean pending = directive.runs().stream().anyMatch(run -> attempt.equals(run.attempt()));
             if (committed || (!pending && directive.stamp().isAfter(attempt))) {
-                propose(new GroupCommand.Decide(attempt, committed));
+                propose(new GroupCommand.Decide(
+                        attempt, committed, committed && commit != null && commit.releasesHeld()));
             }
         } else if (staging != null && staging.getDirective().phase() == ControlMessage.RunPhase.PREPARE) {
             GroupCommand.Prepare prepare = staging.createPrepare(

@@ -5,9 +5,11 @@ import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.message.StreamMessage.ShardDirective;
 import dev.untaint.core.message.StreamMessage.ShardStatus;
+import dev.untaint.core.repair.Finding;
 import dev.untaint.core.repair.LiveLoad;
 import dev.untaint.core.repair.Pin;
 import dev.untaint.core.repair.WorkShare;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -65,6 +67,12 @@ final class ShardSession {
         return status == null
                 ? Stream.empty()
                 : status.pinnedFields().stream().map(field -> new Pin(shard.service(), field));
+    }
+
+    List<Finding> listFeedFindings() {
+        return status != null && feed != null && feed.getId().equals(status.feedId())
+                ? status.feedFindings()
+                : List.of();
     }
 
     LiveLoad getLoad() {

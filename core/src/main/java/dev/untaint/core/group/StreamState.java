@@ -40,8 +40,9 @@ public record StreamState(
                 .mapToLong(StreamMessage.Commit::selectorEndMillis)
                 .max()
                 .orElse(0);
-        // Until its first append, the new shard counts as having all of the pending effects.
-        var inherited = new StreamSummary(0, summary.pendingEffects(), summary.epoch(), summary.finishedEpoch(), 0, 0);
+        // Until its first append, the new shard counts as having all of the pending effects and held work.
+        var inherited = new StreamSummary(
+                0, summary.pendingEffects(), summary.epoch(), summary.finishedEpoch(), 0, 0, summary.heldWork());
         return new StreamState(
                 newShardId, 0, 0, 0, false, true, 0, endPosition, idFloorMillis, lastCrashMillis, inherited);
     }

@@ -12,6 +12,7 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.ContainmentScope;
 import dev.untaint.core.repair.FieldBase;
+import dev.untaint.core.repair.Finding;
 import dev.untaint.core.repair.FoldBases;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.TraceCounts;
@@ -350,11 +351,26 @@ abstract class TraceRun {
                 setup.repairId(),
                 settled ? startedRound : 0,
                 listBatchCounts(),
-                getOutput().counts(),
+                getOutput().counts().plusFindings(listShardFindings(sessions)),
                 settled ? provisionalRefusal : getDriver().getRefusal(),
                 unresponsiveMillis,
                 new ControlMessage.Activity(progress, waitingFor),
                 createEngineReport());
+    }
+
+    /** Only a run that stages has feeds, and so knows what the repair does to effects. */
+    private List<Finding> listShardFindings(Collection<ShardSession> sessions) {
+        List<Finding> findings = new ArrayList<>();
+        for (ShardSession session : setup.scope() == null ? sessions : List.<ShardSession>of()) {
+            findings.addAll(session.getStream().getState().summary().heldWork());
+            if (isStaging() && session.getStream().isOffline()) {
+                boolean hasWork = getOutput().shardsWithWork().contains(session.getId());
+                findings.add(new Finding(Finding.Kind.OFFLINE_SHARDS, "", hasWork ? 1 : 0));
+            } else if (isStaging()) {
+                findings.addAll(session.listFeedFindings());
+            }
+        }
+        return findings;
     }
 
     private boolean isStaged(ShardSession session, boolean mustEvaluate) {

@@ -18,6 +18,7 @@ public record KeyFilter(Predicate<String> isSelected) {
             case StreamRecord.Step step -> isSelected.test(step.key()) ? step : null;
             case StreamRecord.Compensated compensated -> isSelected.test(compensated.key()) ? compensated : null;
             case StreamRecord.EmitsDeferred deferred -> isSelected.test(deferred.key()) ? deferred : null;
+            case StreamRecord.SendHeld held -> isSelected.test(held.child().key()) ? held : null;
             case StreamRecord.ReplayRecord replayed -> isSelected.test(replayed.key()) ? replayed : null;
             case StreamRecord.QueryBatch batch ->
                 new StreamRecord.QueryBatch(

@@ -50,7 +50,7 @@ public sealed interface ControlMessage extends Message {
             implements ControlMessage {}
 
     /** {@code done} is false while the coordinator waits for the shards. */
-    record Decision(int epoch, Stamp attempt, boolean done) {}
+    record Decision(int epoch, Stamp attempt, boolean done, boolean releasesHeld) {}
 
     /**
      * One run of the tracers of all groups, for one repair.

@@ -3,6 +3,7 @@ package dev.untaint.core.message;
 import dev.untaint.core.codec.Tag;
 import dev.untaint.core.record.ChildSummary;
 import dev.untaint.core.record.EffectPairing;
+import dev.untaint.core.record.HeldChild;
 import dev.untaint.core.record.InterruptedRequest;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
@@ -80,6 +81,26 @@ public sealed interface InspectionMessage extends ShardMessage {
     /** {@code refusal} is empty if the command was aborted. Only the owner of its key has {@code isFound}. */
     @Tag(174)
     record AbortResult(long inspectionId, boolean isFound, String refusal) implements Answer {}
+
+    /** Asks for the held child requests after {@code afterId}, of all repairs. */
+    @Tag(140)
+    record ListHeldChildren(long inspectionId, long afterId) implements InspectionMessage {}
+
+    /** {@code epoch} is the shard's. {@code nextAfterId} is 0 in the last page. */
+    @Tag(141)
+    record HeldChildrenPage(long inspectionId, int epoch, List<HeldChild> children, long nextAfterId)
+            implements Answer {}
+
+    /** {@code key} is that of the sending step. */
+    record HeldChildId(String key, long childId) {}
+
+    /** Releases children that a {@link HeldChildrenPage} with {@code epoch} has listed. Repeating it is harmless. */
+    @Tag(142)
+    record ReleaseChildren(long inspectionId, int epoch, List<HeldChildId> children) implements InspectionMessage {}
+
+    /** If not {@code isComplete}, a repair or a split has outdated the list, and some children may still be held. */
+    @Tag(143)
+    record ChildrenReleased(long inspectionId, boolean isComplete) implements Answer {}
 
     record WaitingChild(ChildSummary child, CallMessage.WaitCause cause, String reason) {}
 

@@ -15,6 +15,7 @@ import dev.untaint.core.repair.Clearance;
 import dev.untaint.core.repair.Evaluation;
 import dev.untaint.core.repair.ExpiredScope;
 import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.repair.Finding;
 import dev.untaint.core.repair.LiveLoad;
 import dev.untaint.core.repair.Policy;
 import dev.untaint.core.repair.WorkShare;
@@ -299,8 +300,20 @@ public sealed interface StreamMessage extends ShardMessage {
     @Tag(135)
     record MissingTasks(Stamp runId, long[] taskIds) implements RunMessage {}
 
-    /** After it activates {@code epoch}, a shard creates only ids that are later than {@code selectorEndMillis}. */
-    record Commit(int epoch, long repairId, long selectorEndMillis) {}
+    /**
+     * After it activates {@code epoch}, a shard creates only ids that are later than {@code selectorEndMillis}.
+     *
+     * @param releasesHeld the shard releases the effects and child requests that the repair would hold
+     */
+    record Commit(
+            int epoch,
+            long repairId,
+            long selectorEndMillis,
+            @Since(9) boolean releasesHeld) {
+        public Commit(int epoch, long repairId, long selectorEndMillis) {
+            this(epoch, repairId, selectorEndMillis, false);
+        }
+    }
 
     /**
      * A feed starts empty, and replaces any feed with another id.
@@ -338,7 +351,8 @@ public sealed interface StreamMessage extends ShardMessage {
             PolicyStatus policy,
             LiveLoad load,
             ReplayStatus replay,
-            List<String> pinnedFields)
+            List<String> pinnedFields,
+            List<Finding> feedFindings)
             implements FromShard {}
 
     /** Asks which commands the repairs up to {@code epoch} undid. A group that lacks that epoch does not answer. */

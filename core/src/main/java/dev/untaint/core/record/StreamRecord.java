@@ -326,5 +326,9 @@ public sealed interface StreamRecord {
     @Tag(62)
     record EffectStatusCopied(int epoch, long effectId, EffectStatus status) implements StreamRecord {}
 
+    /** A repair holds a child request. A {@link SendAdded} with its id releases it. */
+    @Tag(72)
+    record SendHeld(HeldChild child) implements StreamRecord {}
+
     record FieldChange(String field, Value before, Value after) {}
 }

@@ -12,8 +12,8 @@ import java.util.Locale;
  */
 public enum Confirmation {
     KEEP_PINNED_WRITES("pinned fields would keep %d writes of marked requests"),
-    ALLOW_COMPENSATIONS("%d effects would be compensated while an emit of their type is held or changed,"
-            + " or a child request is held"),
+    ALLOW_COMPENSATIONS("%d effects, or those of shards that are down, would be compensated"
+            + " while an emit of their type is held or changed," + " or a child request is held"),
     ALLOW_MOVED_REQUESTS("%d requests would move to other keys");
 
     private final String descriptionFormat;
@@ -52,12 +52,16 @@ public enum Confirmation {
 
     private static long countAmbiguousCompensations(TraceCounts counts) {
         boolean holdsChildren = counts.countFindings(Kind.HELD_CHILDREN) > 0;
-        return counts.findings().stream()
-                .filter(finding -> finding.kind() == Kind.COMPENSATED_EFFECTS)
-                .filter(finding -> holdsChildren
-                        || counts.countFindings(Kind.HELD_EFFECTS, finding.subject()) > 0
-                        || counts.countFindings(Kind.CHANGED_EFFECTS, finding.subject()) > 0)
-                .mapToLong(Finding::count)
-                .sum();
+        boolean holdsAny = holdsChildren
+                || counts.countFindings(Kind.HELD_EFFECTS) > 0
+                || counts.countFindings(Kind.CHANGED_EFFECTS) > 0;
+        return (holdsAny ? counts.countFindings(Kind.OFFLINE_SHARDS) : 0)
+                + counts.findings().stream()
+                        .filter(finding -> finding.kind() == Kind.COMPENSATED_EFFECTS)
+                        .filter(finding -> holdsChildren
+                                || counts.countFindings(Kind.HELD_EFFECTS, finding.subject()) > 0
+                                || counts.countFindings(Kind.CHANGED_EFFECTS, finding.subject()) > 0)
+                        .mapToLong(Finding::count)
+                        .sum();
     }
 }

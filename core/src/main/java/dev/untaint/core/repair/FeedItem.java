@@ -5,11 +5,11 @@ import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.codec.Tag;
 import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.record.HeldChild;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.RequestInfo;
-import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import java.util.List;
@@ -198,24 +198,13 @@ public sealed interface FeedItem {
             return sender.getSentId() == send.childId();
         }
 
-        public StreamRecord.SendAdded createRecord(int epoch, long newId) {
-            return new StreamRecord.SendAdded(
-                    epoch,
-                    key,
-                    new RequestInfo(
-                            isSelfDelivery() ? sender.parentId() : sender.id(),
-                            isSelfDelivery() ? Ids.NONE : sender.parentId(),
-                            sender.principal(),
-                            sender.traceId(),
-                            Rerun.createRedelivery(epoch, send.childId(), newId)),
-                    new Op.Send(
-                            newId,
-                            send.service(),
-                            send.key(),
-                            send.handler(),
-                            send.input(),
-                            Math.max(0, dueMillis - Ids.getTimeMillis(newId))),
-                    keyedRun);
+        public HeldChild createHeldChild(int epoch) {
+            var request = new RequestInfo(
+                    isSelfDelivery() ? sender.parentId() : sender.id(),
+                    isSelfDelivery() ? Ids.NONE : sender.parentId(),
+                    sender.principal(),
+                    sender.traceId());
+            return new HeldChild(epoch, key, request, send, dueMillis, keyedRun);
         }
     }
 

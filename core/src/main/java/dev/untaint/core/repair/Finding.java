@@ -25,7 +25,9 @@ public record Finding(Kind kind, String subject, long count) {
         /** By service and effect type. It includes those of earlier repairs. */
         CHANGED_EFFECTS,
         /** By the receiver's service and handler. It includes those of earlier repairs. */
-        HELD_CHILDREN
+        HELD_CHILDREN,
+        /** Shards that have work in the repair and are down, so that their compensations are not known. */
+        OFFLINE_SHARDS
     }
 
     /** Returns one finding for each kind and subject whose sum is not 0, in a canonical order. */

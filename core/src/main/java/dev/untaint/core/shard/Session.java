@@ -100,6 +100,7 @@ final class Session extends SessionScope {
 
     void onLayoutChanged() {
         outbox.rerouteEntries();
+        repair.heldChildren.onLayoutChanged();
         effects.releaseHeldEffects();
         execute(calls.admission::retryParkedCalls);
     }
@@ -110,7 +111,9 @@ final class Session extends SessionScope {
                 () -> calls.deferredEffects.restore(() -> calls.reconciliations.restore(() -> finishRecovery(state))));
         outbox.restore(
                 state,
-                () -> calls.inbox.markers.restore(state, () -> outbox.interruptedChildren.restore(restoreEffects)));
+                () -> calls.inbox.markers.restore(
+                        state,
+                        () -> outbox.interruptedChildren.restore(() -> repair.heldChildren.restore(restoreEffects))));
     }
 
     private void finishRecovery(RecoveredState state) {

@@ -139,6 +139,10 @@ public final class Shard {
                 session.onCallMessage(senderNodeId, call);
             } else if (message instanceof InspectionMessage.Inspect question) {
                 session.inspector.onInspect(senderNodeId, question);
+            } else if (message instanceof InspectionMessage.ListHeldChildren request) {
+                session.repair.heldChildRequests.onList(senderNodeId, request);
+            } else if (message instanceof InspectionMessage.ReleaseChildren request) {
+                session.repair.heldChildRequests.onRelease(senderNodeId, request);
             } else if (message instanceof InspectionMessage.PreviewPairings request) {
                 session.repair.pairingRequests.onPreview(senderNodeId, request);
             } else if (message instanceof InspectionMessage.ReleaseEffects request) {

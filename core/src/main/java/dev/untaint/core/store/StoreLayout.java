@@ -6,6 +6,7 @@ import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.record.ChildSummary;
 import dev.untaint.core.record.EffectPairing;
+import dev.untaint.core.record.HeldChild;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.InterruptedRequest;
 import dev.untaint.core.record.Op;
@@ -66,10 +67,14 @@ public final class StoreLayout {
                     StreamRecord.Withheld _,
                     StreamRecord.Revised _,
                     StreamRecord.Resubmitted _ -> {}
-            case StreamRecord.SendAdded added ->
+            case StreamRecord.SendHeld(HeldChild child) ->
+                sink.accept(new Mutation(Table.HELD_CHILD.createKey(child.getId()), HeldChild.CODEC.encode(child)));
+            case StreamRecord.SendAdded added -> {
+                sink.accept(createDeletion(Table.HELD_CHILD, added.getSentId()));
                 sink.accept(new Mutation(
                         Table.SEND.createKey(added.send().childId()),
                         StoredSend.CODEC.encode(StoredSend.create(added))));
+            }
             case StreamRecord.SendCompleted completed -> sink.accept(createDeletion(Table.SEND, completed.childId()));
             case StreamRecord.ChildFinished finished ->
                 sink.accept(createMarker(finished.childId(), finished.dueMillis(), finished.outcome()));
@@ -146,6 +151,9 @@ public final class StoreLayout {
     public static @Nullable String findKey(byte[] entryKey, byte[] value) {
         if (entryKey[0] == Table.FIELD.getTag()) {
             return new ByteReader(entryKey, 1, entryKey.length - 1).readString();
+        }
+        if (entryKey[0] == Table.HELD_CHILD.getTag()) {
+            return HeldChild.CODEC.decode(value).key();
         }
         if (PairingLayout.isKeyedEntry(entryKey)) {
             return EffectPairing.CODEC.decode(value).key();

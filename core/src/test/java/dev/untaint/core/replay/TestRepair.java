@@ -258,7 +258,7 @@ final class TestRepair {
             cluster.write(name.getFirst(), change.key(), change.field(), position, change.base());
         });
         deliveries.forEach((sentId, delivery) -> {
-            StreamRecord.SendAdded added = delivery.createRecord(epoch, cluster.createId());
+            StreamRecord.SendAdded added = delivery.createHeldChild(epoch).createRelease(cluster.createId());
             cluster.append(Objects.requireNonNull(senders.get(sentId)), added);
             cluster.sendChild(added.sender(), added.send(), 0);
             deliveredIds.put(sentId, added.send().childId());

@@ -45,7 +45,7 @@ class CutoverTest extends ShardFixture {
         advance(100);
         assertThat(group.summary.finishedEpoch()).isZero();
         advance(100);
-        assertThat(group.summary).isEqualTo(new StreamSummary(0, 0, 1, 1, 1, 120));
+        assertThat(group.summary).isEqualTo(new StreamSummary(0, 0, 1, 1, 1, 120, List.of()));
     }
 
     @Test

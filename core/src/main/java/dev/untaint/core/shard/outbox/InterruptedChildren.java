@@ -63,7 +63,7 @@ public final class InterruptedChildren {
     }
 
     /** As {@link #add}, for a child request. */
-    void addChild(RequestInfo child, Op.Send send, String reason) {
+    public void addChild(RequestInfo child, Op.Send send, String reason) {
         ChildSummary summary = ChildSummary.create(child, send);
         if (child.rerun() == null) {
             add(summary, reason);

@@ -82,6 +82,11 @@ public final class Lookups {
             session.execute(() -> listener.onResult(undone ? Verdict.UNDONE : Verdict.SURVIVING, shardEpoch));
             return;
         }
+        addExact(item, listener);
+    }
+
+    /** Always asks the group. That also works for an id without a time, such as a held child's. */
+    void addExact(StreamMessage.LookupItem item, OutboxHost.VerdictListener listener) {
         unsent.add(new Item(item, listener));
         if (unsent.size() == 1) {
             session.schedule(0, this::sendBatches);

@@ -9,6 +9,7 @@ import dev.untaint.core.message.StreamSummary;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.ExpiredScope;
+import dev.untaint.core.repair.Finding;
 import dev.untaint.core.repair.WorkShare;
 import dev.untaint.core.shard.key.KeyCache;
 import dev.untaint.core.shard.key.KeyState;
@@ -45,6 +46,8 @@ public final class RepairFollower {
     public final PairingRecorder pairings;
     public final PairingRequests pairingRequests;
     public final RevisionReceiver revisions;
+    public final HeldChildren heldChildren;
+    public final HeldChildRequests heldChildRequests;
 
     final SessionScope session;
     final ShardContext context;
@@ -107,6 +110,8 @@ public final class RepairFollower {
         pairings = new PairingRecorder(this);
         pairingRequests = new PairingRequests(this);
         revisions = new RevisionReceiver(session, context);
+        heldChildren = new HeldChildren(this);
+        heldChildRequests = new HeldChildRequests(this);
         feedStore.closeAllFeeds(); // Those of the previous session.
         feed = new StagedFeed(this);
     }
@@ -189,7 +194,18 @@ public final class RepairFollower {
 
     public StreamSummary createSummary(long pendingSends, long pendingEffects) {
         return new StreamSummary(
-                pendingSends, pendingEffects, epoch, finishedEpoch, changedFields, host.getLongestHoldMillis());
+                pendingSends,
+                pendingEffects,
+                epoch,
+                finishedEpoch,
+                changedFields,
+                host.getLongestHoldMillis(),
+                listHeldWork());
+    }
+
+    /** Returns the findings about what the activated repairs have left held or changed. */
+    private List<Finding> listHeldWork() {
+        return heldChildren.listFindings();
     }
 
     public void restore(RecoveredState state) {
@@ -362,6 +378,7 @@ public final class RepairFollower {
                 host.reportPolicyStatus(),
                 host.getLoad(getWorkShare()),
                 host.createReplayStatus(),
-                context.code.getPinnedFields()));
+                context.code.getPinnedFields(),
+                feed.listFindings()));
     }
 }

@@ -22,11 +22,13 @@ final class RepairWork {
     private final SessionScope session;
     private final ShardContext context;
     private final long startMillis;
+    private final Commit commit;
     private final int epoch;
     private final StagedFeed feed;
     private final Sweep sweep;
     private final RepairPacer pacer;
     private boolean sendsChecked;
+    private boolean heldChildrenChecked;
     private boolean finished;
 
     RepairWork(RepairFollower repair, Commit commit, @Nullable ExpiredScope scope, StagedFeed feed) {
@@ -34,6 +36,7 @@ final class RepairWork {
         session = repair.session;
         context = repair.context;
         this.startMillis = context.getMonotonicMillis();
+        this.commit = commit;
         epoch = commit.epoch();
         this.feed = feed;
         feed.stopPrefetch();
@@ -56,6 +59,10 @@ final class RepairWork {
                 sendsChecked = true;
                 finishIfDone();
             });
+            repair.heldChildren.dropUndoneChildren(epoch, () -> {
+                heldChildrenChecked = true;
+                pacer.resumeWork();
+            });
             pacer.resumeWork();
         });
     }
@@ -74,7 +81,9 @@ final class RepairWork {
                 expiredEffects.start();
             }
             resolver.resume();
-            feed.deliveries.addToOutbox(repair, epoch, pacer);
+            if (heldChildrenChecked) {
+                feed.deliveries.applyDeliveries(repair, commit, pacer);
+            }
             sweep.resume();
             finishIfDone();
         }
@@ -83,6 +92,7 @@ final class RepairWork {
     private void finishIfDone() {
         if (!finished
                 && sendsChecked
+                && heldChildrenChecked
                 && !feed.hasCompensations()
                 && feed.deliveries.isEmpty()
                 && resolver.isDone()

@@ -1,17 +1,16 @@
 package dev.untaint.core.shard.repair;
 
-import dev.untaint.core.record.Ids;
+import dev.untaint.core.message.StreamMessage.Commit;
+import dev.untaint.core.record.HeldChild;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.FeedItem;
-import dev.untaint.core.shard.stream.ShardContext;
-import dev.untaint.core.store.StoredSend;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The child requests that a replay sends after its commit. If the feed is on disk, only their ids stay in memory. After
+ * The child requests that a replay holds after its commit. If the feed is on disk, only their ids stay in memory. After
  * a crash, the next feed has those without a {@link StreamRecord.SendAdded}. Only the owner thread changes them.
  */
 final class StagedDeliveries {
@@ -62,30 +61,30 @@ final class StagedDeliveries {
         return items.isEmpty();
     }
 
-    /** Moves deliveries into the outbox, until {@code pacer} or the lack of a lease makes it wait. */
-    void addToOutbox(RepairFollower repair, int epoch, RepairPacer pacer) {
-        ShardContext context = repair.context;
-        while (!items.isEmpty() && repair.session.isDispatching(context.getMonotonicMillis()) && pacer.hasCapacity()) {
-            // An old id could be below the receiver's watermark, or belong to the shard that this one was split from.
-            long newId = context.ids.createId(context.getClusterMillis(), false);
-            if (newId == Ids.NONE) {
+    /** Holds or releases deliveries, until {@code pacer}, or the lack of a lease or of ids, makes it wait. */
+    void applyDeliveries(RepairFollower repair, Commit commit, RepairPacer pacer) {
+        while (!items.isEmpty()
+                && repair.session.isDispatching(repair.context.getMonotonicMillis())
+                && pacer.hasCapacity()) {
+            HeldChild child = readFirstDelivery().createHeldChild(commit.epoch());
+            if (!commit.releasesHeld()) {
+                repair.heldChildren.holdChild(child);
+            } else if (!repair.heldChildren.tryRelease(child)) {
                 return;
             }
-            StreamRecord.SendAdded added = takeDelivery().createRecord(epoch, newId);
-            repair.outbox.add(StoredSend.create(added), repair.session.stream.append(added));
+            items.removeFirst();
             repair.addProgress();
             pacer.charge(2);
         }
     }
 
-    private FeedItem.Delivery takeDelivery() {
+    private FeedItem.Delivery readFirstDelivery() {
         long childId = items.firstLongKey();
         byte[] item = items.get(childId);
         if (item.length == 0) {
             SpilledFeed source = Objects.requireNonNull(disk);
             item = source.readEntry(source.createKey(SpilledFeed.Table.DELIVERY, childId));
         }
-        items.removeFirst();
         return (FeedItem.Delivery) EncodedCompensations.ITEM_CODEC.decode(item);
     }
 }

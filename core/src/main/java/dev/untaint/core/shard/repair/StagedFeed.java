@@ -3,6 +3,7 @@ package dev.untaint.core.shard.repair;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.FeedItem.Compensation;
+import dev.untaint.core.repair.Finding;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.shard.stream.StoreWriter;
@@ -268,5 +269,10 @@ final class StagedFeed {
     private void finishChunk() {
         queuedBytes -= queuedChunks.removeFirst().length;
         chunkCount++;
+    }
+
+    /** Returns how the staged items change the shard's findings. A count can be negative. */
+    List<Finding> listFindings() {
+        return List.of();
     }
 }
