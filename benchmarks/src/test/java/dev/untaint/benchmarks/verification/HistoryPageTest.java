@@ -4,13 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.untaint.core.cluster.ShardInfo;
-import dev.untaint.core.record.CallOwner;
 import dev.untaint.core.record.HistoryPageWriter;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RecordedOutput;
 import dev.untaint.core.record.RequestInfo;
-import dev.untaint.core.record.ResumePoint;
 import dev.untaint.core.record.StepDetails;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Suspension;
@@ -110,7 +108,10 @@ class HistoryPageTest {
                 body,
                 List.of(),
                 null,
-                new ResumePoint(new CallOwner.Sender(), 0, 0, true, 0, List.of(), -42));
+                null,
+                false,
+                List.of(),
+                -42);
         List<Op> ops = List.of(new Op.Send(5, "t", "l", "g", body, 60), new Op.Emit(6, "email", body, 70));
         var request = new RequestInfo(REQUEST_ID, 9, "user", TRACE_ID);
         var page = new HistoryPageWriter(true, true);

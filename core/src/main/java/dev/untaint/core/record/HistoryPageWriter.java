@@ -141,8 +141,7 @@ public final class HistoryPageWriter {
         out.writeSigned(step.timestamp() - step.request().id());
         out.writeSigned(step.timeMillis() - Ids.getTimeMillis(step.request().id()));
         writeOptionalBytes(out, step.input() != null ? step.input() : details.calleeInput());
-        long randomSeed =
-                details.resumePoint() == null ? 0 : details.resumePoint().randomSeed();
+        long randomSeed = details.randomSeed();
         out.writeBoolean(randomSeed != 0);
         if (randomSeed != 0) {
             out.writeSigned(randomSeed);

@@ -11,7 +11,6 @@ import java.util.Objects;
  * @param mayHaveOutputs false only if the subtree has written, sent and emitted nothing so far
  * @param suspensionDigest the {@link Suspension#digest} with which the step ends, or 0 for the last step
  * @param observedFields the present fields that a step other than the last has read, and not written
- * @param randomSeed in a call's first record, unless that is its last; else 0, as in all records of earlier releases
  */
 public record ResumePoint(
         CallOwner owner,
@@ -19,23 +18,12 @@ public record ResumePoint(
         int callCount,
         boolean mayHaveOutputs,
         int suspensionDigest,
-        List<ObservedField> observedFields,
-        long randomSeed) {
+        List<ObservedField> observedFields) {
     /** The most records of one resumable call. Its last one deletes all others from the store in one write. */
     public static final int MAX_RECORD_COUNT = 100_000;
 
     public ResumePoint {
         Objects.checkIndex(recordIndex, MAX_RECORD_COUNT);
-    }
-
-    public ResumePoint(
-            CallOwner owner,
-            int recordIndex,
-            int callCount,
-            boolean mayHaveOutputs,
-            int suspensionDigest,
-            List<ObservedField> observedFields) {
-        this(owner, recordIndex, callCount, mayHaveOutputs, suspensionDigest, observedFields, 0);
     }
 
     public record ObservedField(String field, Value value) {}

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param output on the last step of a root call or a resumable one, unless it is too large
  * @param resumePoint present in a resumable call, unless that is a child request's root with one step
  * @param deferredOps in program order; absent up to schema version 6
+ * @param randomSeed of the call, if it has first used it since its previous record, or if this is the first of a
+ *     resumable call's several records; else 0. Up to schema version 8, only the latter have it.
  * @param mayHaveOrphans a call below this one may still run, because its caller has stopped waiting for it
  */
 public record StepDetails(
@@ -27,7 +29,8 @@ public record StepDetails(
         @Nullable KeyedRun keyedRun,
         @Nullable ResumePoint resumePoint,
         boolean mayHaveOrphans,
-        List<DeferredOp> deferredOps) {
+        List<DeferredOp> deferredOps,
+        long randomSeed) {
     /** Creates the details of a step without deferred emits, in a call whose callees have all ended. */
     public StepDetails(
             int stepIndex,
@@ -50,7 +53,8 @@ public record StepDetails(
                 keyedRun,
                 resumePoint,
                 false,
-                List.of());
+                List.of(),
+                0);
     }
 
     /** The details of a step of format version 1. */

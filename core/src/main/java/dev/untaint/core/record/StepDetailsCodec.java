@@ -13,13 +13,12 @@ import java.util.List;
  *
  * <pre>
  * details:      flags, [step index], [callee's input], [count, suspension...], [outcome, unless OK], [output],
- *               [paired emits], [keyed run], [resume point], [deferred ops]
+ *               [paired emits], [keyed run], [resume point], [random seed (8 bytes)], [deferred ops]
  * suspension:   4 * reply count + kind, digest (4 bytes), reply...
  * reply:        2 * length + 1 if it is a failure, [outcome], body
  * keyed run:    the step's request id - the run's, the run's request id - the first one
  * resume point: 8 * record index + 4 if it may have outputs + the owner's tag, owner, call count,
- *               then suspension digest (4 bytes) and observed fields, or padding in the last step, [random seed (8
- *     bytes)]
+ *               then suspension digest (4 bytes) and observed fields, or padding in the last step
  * </pre>
  */
 final class StepDetailsCodec {
@@ -103,6 +102,9 @@ final class StepDetailsCodec {
         if (details.resumePoint() != null) {
             writeResumePoint(writer, details.resumePoint(), details.callOutcome() != null);
         }
+        if (details.randomSeed() != 0) {
+            writer.writeFixedLong(details.randomSeed());
+        }
         if (!details.deferredOps().isEmpty()) {
             DEFERRED_OPS_CODEC.write(writer, details.deferredOps());
         }
@@ -123,20 +125,24 @@ final class StepDetailsCodec {
         if ((flags & FAILED) != 0) {
             outcome = OUTCOME_CODEC.read(reader);
         }
+        byte[] output = (flags & HAS_OUTPUT) == 0 ? null : reader.readBytes();
+        List<StepDetails.PairedEmit> pairedEmits = readPairedEmits(reader, flags);
+        KeyedRun keyedRun = (flags & HAS_KEYED_RUN) == 0 ? null : readKeyedRun(reader, requestId);
+        ResumePoint point = (flags & HAS_RESUME_POINT) == 0 ? null : readResumePoint(reader, outcome != null);
+        long randomSeed = (flags & HAS_RANDOM_SEED) == 0 ? 0 : reader.readFixedLong();
         return new StepDetails(
                 stepIndex,
                 input,
                 suspensions,
                 (flags & INCOMPLETE) != 0,
                 outcome,
-                (flags & HAS_OUTPUT) == 0 ? null : reader.readBytes(),
-                readPairedEmits(reader, flags),
-                (flags & HAS_KEYED_RUN) == 0 ? null : readKeyedRun(reader, requestId),
-                (flags & HAS_RESUME_POINT) == 0
-                        ? null
-                        : readResumePoint(reader, outcome != null, (flags & HAS_RANDOM_SEED) != 0),
+                output,
+                pairedEmits,
+                keyedRun,
+                point,
                 (flags & MAY_HAVE_ORPHANS) != 0,
-                (flags & HAS_DEFERRED_OPS) == 0 ? List.of() : DEFERRED_OPS_CODEC.read(reader));
+                (flags & HAS_DEFERRED_OPS) == 0 ? List.of() : DEFERRED_OPS_CODEC.read(reader),
+                randomSeed);
     }
 
     private static List<StepDetails.PairedEmit> readPairedEmits(ByteReader reader, long flags) {
@@ -172,7 +178,7 @@ final class StepDetailsCodec {
                 | (details.deferredOps().isEmpty() ? 0 : HAS_DEFERRED_OPS)
                 | (details.keyedRun() == null ? 0 : HAS_KEYED_RUN)
                 | (details.resumePoint() == null ? 0 : HAS_RESUME_POINT)
-                | (details.resumePoint() == null || details.resumePoint().randomSeed() == 0 ? 0 : HAS_RANDOM_SEED);
+                | (details.randomSeed() == 0 ? 0 : HAS_RANDOM_SEED);
     }
 
     private static void writeSuspension(ByteWriter writer, Suspension suspension) {
@@ -233,12 +239,9 @@ final class StepDetailsCodec {
             byte[] padding = new byte[getPaddingBytes(point.recordIndex())];
             writer.writeRaw(padding, 0, padding.length);
         }
-        if (point.randomSeed() != 0) {
-            writer.writeFixedLong(point.randomSeed());
-        }
     }
 
-    private static ResumePoint readResumePoint(ByteReader reader, boolean last, boolean hasSeed) {
+    private static ResumePoint readResumePoint(ByteReader reader, boolean last) {
         long header = reader.readUnsigned();
         if (header >>> 3 >= ResumePoint.MAX_RECORD_COUNT) {
             throw new MalformedDataException(
@@ -261,8 +264,7 @@ final class StepDetailsCodec {
                 callCount,
                 (header & MAY_HAVE_OUTPUTS) != 0,
                 last ? 0 : readDigest(reader),
-                last ? List.of() : FIELDS_CODEC.read(reader),
-                hasSeed ? reader.readFixedLong() : 0);
+                last ? List.of() : FIELDS_CODEC.read(reader));
     }
 
     /** The last step deletes its call's earlier records from a store, so a short record must not name many. */

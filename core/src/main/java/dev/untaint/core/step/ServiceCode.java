@@ -17,7 +17,7 @@ public interface ServiceCode extends Operations {
         return "";
     }
 
-    /** Returns the seed of a new call. A resumable call records it. The default is reproducible, for simulations. */
+    /** Returns the seed of a new call. A call that uses it records it. The default is reproducible, for simulations. */
     default long createRandomSeed(long requestId, String callPath) {
         return Digests.deriveSeed(requestId, callPath);
     }

@@ -28,6 +28,9 @@ public interface StepContext {
     /** Returns the cluster time at the start of the step. */
     long getTimeMillis();
 
+    /** The host must call this before the handler first uses {@link Invocation#randomSeed}, which records the seed. */
+    default void markRandomUse() {}
+
     Value get(String field);
 
     /** Returns the present fields, sorted by name. */

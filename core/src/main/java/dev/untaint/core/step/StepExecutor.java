@@ -51,6 +51,7 @@ public final class StepExecutor implements StepContext {
     private boolean observesStoredKey;
 
     private boolean timeRead;
+    private boolean randomUsed;
     private boolean closed;
 
     /** {@code blind} if the value does not depend on the field's value before the step. */
@@ -100,6 +101,10 @@ public final class StepExecutor implements StepContext {
         return timeRead;
     }
 
+    public synchronized boolean hasUsedRandom() {
+        return randomUsed;
+    }
+
     /** Returns what the step counts against {@link Limits#maxStepBytes}. */
     public synchronized long getRecordBytes() {
         return recordBytes;
@@ -137,6 +142,11 @@ public final class StepExecutor implements StepContext {
     public synchronized long getTimeMillis() {
         timeRead = true;
         return parameters.timeMillis();
+    }
+
+    @Override
+    public synchronized void markRandomUse() {
+        randomUsed = true;
     }
 
     @Override

@@ -59,6 +59,23 @@ class StepDetailsTest extends ShardFixture {
     }
 
     @Test
+    void recordsTheSeedOnlyInTheStepThatUsesIt() {
+        service.define("draw", step -> {
+            step.markRandomUse();
+            return createReturn("number");
+        });
+        service.define("root", _ -> createCall("local", "c", "draw"), _ -> createReturn("done"));
+
+        submit("k", "root");
+        advance(100);
+
+        assertThat(getSteps()).extracting(StreamRecord.Step::callPath).containsExactly("", "0", "");
+        assertThat(getSteps())
+                .extracting(step -> step.details().randomSeed())
+                .containsExactly(0L, service.invocations.getLast().randomSeed(), 0L);
+    }
+
+    @Test
     void timestampsFollowCallerThatIsAheadAlsoAfterCrash() {
         long timestamp = Timestamps.createFirst(process.getWallMillis() + 3_600_000);
         for (long sent : new long[] {timestamp, Long.MAX_VALUE}) {

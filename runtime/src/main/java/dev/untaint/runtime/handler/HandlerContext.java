@@ -79,9 +79,10 @@ final class HandlerContext implements CommandContext {
 
     @Override
     public RandomGenerator random() {
-        long seed = getInvocation().randomSeed();
+        StepContext step = thread.getStep();
         if (random == null) {
-            random = new SplittableRandom(seed);
+            step.markRandomUse();
+            random = new SplittableRandom(invocation.randomSeed());
         }
         return random;
     }

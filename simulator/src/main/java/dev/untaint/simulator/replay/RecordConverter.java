@@ -3,7 +3,6 @@ package dev.untaint.simulator.replay;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
-import dev.untaint.core.record.ResumePoint;
 import dev.untaint.core.record.StepDetails;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
@@ -25,7 +24,6 @@ public final class RecordConverter {
 
     public static RecordedStep convertStep(String service, StreamRecord.Step step) {
         StepDetails details = step.details();
-        ResumePoint point = details.resumePoint();
         byte[] input = step.input() != null ? step.input() : details.calleeInput();
         Outcome outcome = details.callOutcome();
         List<List<Reply>> replies = details.suspensions().stream()
@@ -41,7 +39,7 @@ public final class RecordConverter {
                 new Order(step.epoch(), step.timestamp()),
                 step.timeMillis(),
                 input == null ? null : convertBytes(input),
-                point == null || point.randomSeed() == 0 ? null : point.randomSeed(),
+                details.randomSeed() == 0 ? null : details.randomSeed(),
                 details.incomplete() ? null : replies,
                 step.ops().stream().map(RecordConverter::convertOp).toList(),
                 outcome == null ? null : convertReply(outcome, details.output()));

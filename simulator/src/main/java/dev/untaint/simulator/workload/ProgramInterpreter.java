@@ -169,7 +169,10 @@ public class ProgramInterpreter implements Execution {
     private long readInput(Instruction.ReadInput.Source source, StepContext step) {
         return switch (source) {
             case NOW -> step.getTimeMillis();
-            case RANDOM -> random.nextLong();
+            case RANDOM -> {
+                step.markRandomUse();
+                yield random.nextLong();
+            }
             case REQUEST_ID -> invocation.request().id();
             case LAST_ID -> committedId;
         };

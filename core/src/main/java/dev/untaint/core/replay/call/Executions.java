@@ -149,7 +149,13 @@ final class Executions {
         StepDetails last = original.records.isEmpty()
                 ? StepDetails.NONE
                 : original.records.getLast().getStep().details();
-        return new TaskItem.RecordedCall(Objects.requireNonNull(input), steps, last.callOutcome(), last.output());
+        long randomSeed = 0;
+        for (LoadedRecord record : original.records) {
+            randomSeed =
+                    randomSeed != 0 ? randomSeed : record.getStep().details().randomSeed();
+        }
+        return new TaskItem.RecordedCall(
+                Objects.requireNonNull(input), steps, last.callOutcome(), last.output(), randomSeed);
     }
 
     /** A field that only at_leasts have read gets any value with their results, which saves its lookup. */

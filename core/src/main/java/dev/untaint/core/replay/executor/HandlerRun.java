@@ -76,7 +76,10 @@ abstract class HandlerRun implements CodeRun, StepDriver, StepSink, Operations {
 
     @Override
     public final void runCode() {
-        long seed = Digests.deriveSeed(call.request().id(), call.path());
+        TaskItem.RecordedCall recorded = call.original();
+        long seed = recorded != null && recorded.randomSeed() != 0
+                ? recorded.randomSeed()
+                : Digests.deriveSeed(call.request().id(), call.path());
         context.code()
                 .runHandler(new Invocation(call.request(), call.path(), call.key(), call.handler(), input, seed), this);
     }

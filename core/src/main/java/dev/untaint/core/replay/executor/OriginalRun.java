@@ -106,6 +106,10 @@ final class OriginalRun extends HandlerRun {
         boolean hasRecord = record.timestamp() != Timestamps.NONE;
         if (stopReason != null || result == null) {
             return;
+        } else if (ended.hasUsedRandom() && recorded.randomSeed() == 0) {
+            // A run with another seed may repeat the record by chance, and still differ in a rerun.
+            stopReason = StopReason.SEED_MISSING;
+            return;
         } else if (view.findMismatch(ops) >= 0 || (ended.hasReadTime() && !hasRecord) || !hasRecordedEnd(result)) {
             stopReason = recorded.outcome() == null ? StopReason.RECORD_INCOMPLETE : StopReason.NOT_REPRODUCIBLE;
             return;

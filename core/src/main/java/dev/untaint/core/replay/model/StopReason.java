@@ -22,7 +22,9 @@ public enum StopReason {
     /** Its end is not recorded: a cutover or a crash has aborted it. */
     STILL_RUNNING,
     /** A record of one of its calls is lost, has expired, or lacks the replies. */
-    RECORD_INCOMPLETE;
+    RECORD_INCOMPLETE,
+    /** One of its calls uses {@code random()}, and the release that ran it has not recorded the seed. */
+    SEED_MISSING;
 
     /** Returns whether records that arrive later can refute the reason. */
     public boolean isProvisional() {

@@ -51,12 +51,17 @@ public sealed interface TaskItem {
             @Nullable Predictions rerun)
             implements TaskItem {}
 
-    /** A complete original. A callee without a record has one empty step, and no {@code outcome}. */
+    /**
+     * A complete original. A callee without a record has one empty step, and no {@code outcome}.
+     *
+     * @param randomSeed 0 if no record has it
+     */
     record RecordedCall(
             byte[] input,
             List<OriginalStep> steps,
             @Nullable Outcome outcome,
-            byte @Nullable [] output) {}
+            byte @Nullable [] output,
+            long randomSeed) {}
 
     /**
      * A step of an original.

@@ -32,9 +32,6 @@ final class Attempt {
     /** The call ends without its handler. */
     boolean stopped;
 
-    /** The seed of the call's randomness, or 0 before its first step. */
-    long randomSeed;
-
     /** The input with its sets in the first attempt's order, if this attempt has another. */
     byte @Nullable [] firstInput;
 

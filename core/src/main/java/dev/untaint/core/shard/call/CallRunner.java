@@ -98,12 +98,10 @@ public final class CallRunner {
     Execution getExecution(Call call) {
         if (call.execution == null) {
             Attempt attempt = call.attempt;
-            long seed = attempt != null && attempt.randomSeed != 0
-                    ? attempt.randomSeed
-                    : context.code.createRandomSeed(call.request.id(), call.path);
-            if (attempt != null) {
-                attempt.randomSeed = seed;
+            if (call.transcript.randomSeed == 0) {
+                call.transcript.randomSeed = context.code.createRandomSeed(call.request.id(), call.path);
             }
+            long seed = call.transcript.randomSeed;
             byte[] input = attempt != null && attempt.firstInput != null ? attempt.firstInput : call.input;
             call.execution = context.code.createExecution(
                     new Invocation(call.request, call.path, call.key, call.handler, input, seed, call.attempt != null));

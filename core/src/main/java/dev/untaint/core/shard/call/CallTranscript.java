@@ -22,6 +22,12 @@ final class CallTranscript {
     /** The time that a step has read before it began to wait for confirmations, or 0. */
     long observedTimeMillis;
 
+    /** The seed of the call's randomness, or 0 before its first step. */
+    long randomSeed;
+
+    /** The handler has used {@link #randomSeed} since the last record. */
+    boolean hasUnrecordedSeed;
+
     private List<Suspension> suspensions = List.of();
     private Suspension.@Nullable Kind openKind;
     private int openDigest;
@@ -84,6 +90,7 @@ final class CallTranscript {
         suspensions = List.of();
         unrecordedBytes = 0;
         unrepeatable = false;
+        hasUnrecordedSeed = false;
         recordCount++;
         return taken;
     }

@@ -111,9 +111,8 @@ final class Reexecution {
             }
             StreamRecord.Step first = readRecord(0);
             if (first != null) {
-                long seed =
-                        Objects.requireNonNull(first.details().resumePoint()).randomSeed();
-                attempt.randomSeed = seed != 0 ? seed : Digests.deriveSeed(call.request.id(), call.path);
+                long seed = first.details().randomSeed();
+                call.transcript.randomSeed = seed != 0 ? seed : Digests.deriveSeed(call.request.id(), call.path);
                 restoreReorderedInput(first.details().calleeInput());
                 runStep(new Step(first, 0, List.of()));
             }

@@ -55,6 +55,7 @@ final class StepRecorder {
     void commit(ActiveStep step, StepResult result, @Nullable CallOutput output) {
         Call call = step.call;
         List<Op> ops = step.executor.getOps();
+        call.transcript.hasUnrecordedSeed |= step.executor.hasUsedRandom();
         if (!ops.isEmpty() && (call.query || !trackingEnabled)) {
             call.writePosition = Math.max(call.writePosition, step.key.lastStepPosition);
         }
@@ -217,6 +218,7 @@ final class StepRecorder {
     private static boolean hasDetailsToRecord(ActiveStep step, StepResult result, @Nullable CallOutput output) {
         Call call = step.call;
         return hasReadTime(step)
+                || call.transcript.hasUnrecordedSeed
                 || call.transcript.isFull()
                 || (output != null
                         ? call.transcript.stepIndex > 0
@@ -251,6 +253,7 @@ final class StepRecorder {
         if (attempt != null && output == null) {
             attempt.hasIncompleteRecord |= incomplete;
         }
+        boolean hasSeed = call.transcript.hasUnrecordedSeed || (attempt != null && recordIndex == 0 && output == null);
         List<Suspension> suspensions = call.transcript.takeSuspensions();
         ResumePoint point = attempt == null || (call.childDueMillis != 0 && recordIndex == 0 && output != null)
                 ? null
@@ -260,8 +263,7 @@ final class StepRecorder {
                         call.callCount,
                         call.mayHaveOutputs(),
                         digest,
-                        incomplete ? List.of() : fields,
-                        recordIndex == 0 && output == null ? attempt.randomSeed : 0);
+                        incomplete ? List.of() : fields);
         boolean needsInput = trackingEnabled || (attempt != null && output == null);
         boolean hasEmits = output == null || output.outcome() == Outcome.OK;
         return new StepDetails(
@@ -275,7 +277,8 @@ final class StepRecorder {
                 call.keyedRun,
                 point,
                 call.mayHaveOrphans,
-                hasEmits ? listDeferredOps(step) : List.of());
+                hasEmits ? listDeferredOps(step) : List.of(),
+                hasSeed ? call.transcript.randomSeed : 0);
     }
 
     private static List<StepDetails.DeferredOp> listDeferredOps(ActiveStep step) {

@@ -115,7 +115,8 @@ class HistoryJsonTest {
                 new KeyedRun(1, 2),
                 null,
                 false,
-                deferredOps);
+                deferredOps,
+                0);
         var request = new RequestInfo(2, Ids.NONE, "buyer", TraceId.NONE);
         return new StreamRecord.Step(
                 request,
