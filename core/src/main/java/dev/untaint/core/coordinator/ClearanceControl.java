@@ -4,6 +4,7 @@ import dev.untaint.core.message.ControlMessage.GroupReport;
 import dev.untaint.core.message.ControlMessage.RunSetup;
 import dev.untaint.core.repair.Clearance;
 import dev.untaint.core.repair.Clearance.Phase;
+import dev.untaint.core.repair.EngineSetup;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,9 @@ final class ClearanceControl {
 
     /** A tracer cannot remove members, so each clearance with unfinished commands has a new run. */
     private @Nullable RunControl jointRun;
+
+    /** The last joint run has reached into a corrected history, so the replay engine computes the next one. */
+    private boolean needsEngine;
 
     private boolean isTracing;
     private long traceStartMillis;
@@ -87,7 +91,11 @@ final class ClearanceControl {
             isTraced &= run.requestRoundAfter(traceStartMillis);
         }
         RunControl run = jointRun;
-        if (run != null && !run.getRefusal().isEmpty()) {
+        if (run != null && run.getRefusal().equals(EngineSetup.NEEDED_TEXT)) {
+            needsEngine = true;
+            endClearance();
+            return;
+        } else if (run != null && !run.getRefusal().isEmpty()) {
             backoff.recordRefusal("with the unfinished commands, " + run.getRefusal(), nowMillis);
             endClearance();
             return;
@@ -104,6 +112,10 @@ final class ClearanceControl {
 
     private RunControl createJointRun(Clearance current, long nowMillis) {
         RunSetup setup = containmentRuns.getLast().getSetup().withRepairId(Clearance.RUN_REPAIR_ID);
+        if (needsEngine) {
+            needsEngine = false;
+            setup = setup.withEngine(term.state.getEarlierRepairs().createEngineSetup(null));
+        }
         var run = new RunControl(current.id(), setup, groups, false, nowMillis, term::getClusterMillis);
         run.setRefreshMillis(Long.MAX_VALUE);
         return run;

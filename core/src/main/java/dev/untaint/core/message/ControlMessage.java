@@ -101,6 +101,10 @@ public sealed interface ControlMessage extends Message {
             @Nullable ContainmentScope scope,
             List<Pin> pins,
             @Nullable EngineSetup engine) {
+        public RunSetup withEngine(EngineSetup otherEngine) {
+            return new RunSetup(repairId, epoch, selector, retainedFromMillis, leaders, scope, pins, otherEngine);
+        }
+
         public RunSetup withRepairId(long otherRepairId) {
             return new RunSetup(otherRepairId, epoch, selector, retainedFromMillis, leaders, scope, pins, engine);
         }

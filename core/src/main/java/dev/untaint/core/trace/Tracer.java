@@ -117,6 +117,14 @@ public final class Tracer {
         }
     }
 
+    private String findRefusal(String shortage) {
+        String handover = Refusals.checkEngineRepairs(context.job, retention, memberLoader.getFirstWriteOffset());
+        if (!handover.isEmpty()) {
+            return handover;
+        }
+        return shortage.isEmpty() ? Refusals.checkClosure(context.job, context.members) : shortage;
+    }
+
     private TraceOutput runCall(TraceInput input) {
         workers.enterPhase(TracePhase.MANAGE_MEMORY);
         for (MemberBatch batch : input.members()) {
@@ -137,7 +145,7 @@ public final class Tracer {
             workers.enterPhase(TracePhase.MANAGE_MEMORY);
             String shortage = memory.reserveAfter(phaseWork);
             if (!context.job.frozen()) {
-                refusal = shortage.isEmpty() ? Refusals.checkClosure(context.job, context.members) : shortage;
+                refusal = findRefusal(shortage);
             }
         }
         boolean idle = refusal.isEmpty() && isIdle(input);

@@ -3,6 +3,9 @@ package dev.untaint.core.trace.closure;
 import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.cluster.SpillException;
 import dev.untaint.core.record.Ids;
+import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.EngineRun;
+import dev.untaint.core.repair.EngineSetup;
 import java.time.Instant;
 import java.util.Arrays;
 
@@ -29,6 +32,22 @@ public final class Refusals {
         boolean isNamed = Arrays.binarySearch(job.selector().listNamedIds(), requestId) >= 0;
         return (isNamed ? "the selector names request " : "the closure has request ") + Ids.formatRequestId(requestId)
                 + ", which is past retention" + describeCoverage(job);
+    }
+
+    /**
+     * The tracer knows only the recorded history. So it refuses a member that may have a step before the commit of a
+     * repair that the replay engine computed, or among the copied records of that time.
+     */
+    public static String checkEngineRepairs(TraceJob job, RetentionCheck retention, long firstWriteOffset) {
+        for (Closure closure : job.earlierClosures()) {
+            EngineRun run = closure.engineRun();
+            if (run != null
+                    && (Ids.getTimeMillis(retention.getOldestId()) <= run.idLimitMillis()
+                            || firstWriteOffset < closure.endOffset())) {
+                return EngineSetup.NEEDED_TEXT;
+            }
+        }
+        return "";
     }
 
     public static String checkClosure(TraceJob job, Members members) {
