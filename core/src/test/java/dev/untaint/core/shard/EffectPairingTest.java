@@ -13,6 +13,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The statuses of paired effects, and the release of held ones. */
 class EffectPairingTest extends PairingFixture {
+    private static final long DELAY_MILLIS = 5_000;
+
     @Test
     void attemptedEffectIsNeverExecutedWithItsNewPayload() {
         Emitter emitter = execute("k", "email", "a", "b");
@@ -54,9 +56,9 @@ class EffectPairingTest extends PairingFixture {
     void payloadsArePairedBeforeRequests(long feedMemoryBytes) {
         options = options.withFeedMemoryBytes(feedMemoryBytes);
         crashAndRestart();
-        Emitter first = execute("k", "email", "b");
-        Emitter second = emit("k", "email", HOUR_MILLIS, "c");
-        Emitter otherKey = execute("other", "email", "a");
+        Emitter first = execute("k", "email", DELAY_MILLIS, "b");
+        Emitter otherKey = execute("other", "email", DELAY_MILLIS, "a");
+        Emitter second = emit("k", "email", DELAY_MILLIS, "c");
 
         assertThat(repair(first.createRerun("a"), second.createRerun("b"), otherKey.createRemoval()))
                 .containsExactly("UNCHANGED b b", "CANCELLED c -", "HELD - a", "IRREVERSIBLE a -");
@@ -93,9 +95,9 @@ class EffectPairingTest extends PairingFixture {
 
     @Test
     void emitsArePairedWithTheEffectsOfAnEarlierRemoval() {
-        Emitter restored = execute("k", "email", "a");
-        Emitter removed = execute("k", "email", "b");
-        Emitter cancelled = emit("k", "email", HOUR_MILLIS, "c");
+        Emitter restored = execute("k", "email", DELAY_MILLIS, "a");
+        Emitter removed = execute("k", "email", DELAY_MILLIS, "b");
+        Emitter cancelled = emit("k", "email", DELAY_MILLIS, "c");
         repair(restored.createMember(), removed.createMember(), cancelled.createMember());
         assertThat(group.getRecords(StreamRecord.IrreversibleEffects.class)).hasSize(1);
         crashAndRestart();

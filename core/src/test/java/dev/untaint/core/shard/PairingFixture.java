@@ -62,8 +62,15 @@ abstract class PairingFixture extends ShardFixture {
 
     /** Emits effects, and lets them succeed. */
     Emitter execute(String key, String type, String... payloads) {
+        return execute(key, type, 0, payloads);
+    }
+
+    Emitter execute(String key, String type, long delayMillis, String... payloads) {
         int executionCount = service.executions.size();
-        Emitter emitter = emit(key, type, 0, payloads);
+        Emitter emitter = emit(key, type, delayMillis, payloads);
+        if (delayMillis > 0) {
+            advance(delayMillis + 100);
+        }
         for (int index = executionCount; index < service.executions.size(); index++) {
             service.executions.get(index).onCompletion().accept(true);
             settle();

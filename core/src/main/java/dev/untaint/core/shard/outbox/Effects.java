@@ -230,11 +230,6 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         return emit.getDueMillis() <= context.lossMillis;
     }
 
-    /** Like {@link #getState}, but also valid during the recovery, when it returns false. */
-    public boolean isKnownAsExecuted(long effectId) {
-        return session.isRecovered() && getState(effectId) == State.EXECUTED;
-    }
-
     /** Runs {@code action} when the state of {@code effectId} may no longer be {@link State#ATTEMPTING}. */
     public void awaitAttempt(long effectId, Runnable action) {
         PendingEffect entry = entries.get(effectId);

@@ -4,11 +4,12 @@ import dev.untaint.core.record.Op;
 import dev.untaint.core.repair.EffectBatch;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.FeedItem.MemberEffect;
+import dev.untaint.core.shard.outbox.Effects;
 import dev.untaint.core.step.ServiceCode;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.function.LongPredicate;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,10 +43,18 @@ final class StagedEffects {
     }
 
     /** {@code mayHavePairings} says whether the store may have pairings of the item's key. */
-    void addItem(FeedItem.EffectItem item, boolean mayHavePairings, LongPredicate isExecuted) {
-        if (item instanceof MemberEffect effect && !mayHavePairings && !code.hasReconciler(effect.type())) {
-            add(effect, isExecuted);
-            return;
+    void addItem(FeedItem.EffectItem item, boolean mayHavePairings, LongFunction<Effects.State> getState) {
+        // An attempted effect of an unknown type may have a reconciler.
+        boolean mayBeAttempted = true;
+        if (item instanceof MemberEffect effect) {
+            Effects.State state = getState.apply(effect.effectId());
+            mayBeAttempted = state != Effects.State.NOT_ATTEMPTED;
+            if (!mayHavePairings
+                    && !code.hasReconciler(effect.type())
+                    && (!mayBeAttempted || code.hasEffectType(effect.type()))) {
+                add(effect, state == Effects.State.EXECUTED);
+                return;
+            }
         }
         List<String> types = switch (item) {
             case MemberEffect effect -> List.of(effect.type());
@@ -56,30 +65,26 @@ final class StagedEffects {
                         .toList();
             case FeedItem.CallEmitsWithdrawal _ -> List.of();
         };
+        boolean mayNeedReconciler =
+                mayHavePairings && !code.getReconciledTypes().isEmpty();
         for (String type : types) {
-            if (!code.hasEffectType(type)
-                    && (!(item instanceof MemberEffect effect) || isExecuted.test(effect.effectId()))) {
+            boolean isBlocked = mayBeAttempted && !code.hasEffectType(type);
+            mayNeedReconciler |= isBlocked || code.hasReconciler(type);
+            if (isBlocked) {
                 blockOnType(type);
             }
         }
-        emits.add(
-                item,
-                mayHavePairings
-                        ? !code.getReconciledTypes().isEmpty()
-                        : types.stream().anyMatch(code::hasReconciler));
+        emits.add(item, mayNeedReconciler);
     }
 
     /** A feed has each effect once. {@code isExecuted} may be false in doubt. */
-    void add(MemberEffect effect, LongPredicate isExecuted) {
-        boolean executed = isExecuted.test(effect.effectId());
-        if (!executed) {
+    void add(MemberEffect effect, boolean isExecuted) {
+        if (!isExecuted) {
             unexecutedIds.add(effect.effectId());
-        } else if (!code.hasEffectType(effect.type())) {
-            blockOnType(effect.type());
         }
         if (!EffectBatch.accepts(effect)) {
             large.addBatch(EncodedCompensations.ITEM_CODEC.encode(effect));
-        } else if (executed && code.hasEffectType(effect.type()) && !code.hasCompensator(effect.type())) {
+        } else if (isExecuted && !code.hasCompensator(effect.type())) {
             irreversible.addEffect(effect);
         } else {
             undecided.addEffect(effect);

@@ -179,7 +179,7 @@ final class StagedFeed {
 
     private void stageChunk(DecodedChunk chunk, List<DecodedChunk.Change> changes) {
         for (FeedItem.EffectItem item : chunk.effects) {
-            effects.addItem(item, repair.pairings.keys.mayContain(item.key()), repair.effects::isKnownAsExecuted);
+            effects.addItem(item, repair.pairings.keys.mayContain(item.key()), repair.effects::getState);
         }
         chunk.deliveries.forEach(deliveries::apply);
         SpilledCompensations spilled = compensations.getSpilled();

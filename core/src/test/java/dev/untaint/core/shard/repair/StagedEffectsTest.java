@@ -34,7 +34,7 @@ class StagedEffectsTest {
             var effect =
                     new MemberEffect(effectId, random.nextLong(), effectId % 3 == 0 ? "reservation" : "email", payload);
             expected.put(effectId, effect);
-            staged.add(effect, id -> id % 5 != 0);
+            staged.add(effect, effect.effectId() % 5 != 0);
             assertThat(staged.wasPending(effectId)).isEqualTo(effectId % 5 == 0);
         }
 
@@ -75,7 +75,7 @@ class StagedEffectsTest {
         List<byte[]> batches = List.of(
                 new byte[0],
                 new byte[] {1, 2, 3},
-                Zstd.compress(new byte[] {2}),
+                Zstd.compress(new byte[] {3}),
                 Zstd.compress(new byte[] {1, 0}),
                 Zstd.compress(new byte[1 << 20]));
         for (byte[] batch : batches) {
