@@ -15,7 +15,9 @@ import dev.untaint.core.report.block.RowBlock;
 import dev.untaint.core.report.block.RowBlockWriter;
 import dev.untaint.core.report.change.ChangeScan;
 import dev.untaint.core.report.exposed.ExposedScan;
+import dev.untaint.core.report.honest.HonestScan;
 import dev.untaint.core.report.member.MemberScan;
+import dev.untaint.core.report.revision.RemovalFilter;
 import dev.untaint.core.report.scan.ClosureScan;
 import dev.untaint.core.report.scan.GroupClosure;
 import dev.untaint.core.report.scan.MemoryBudgetException;
@@ -36,6 +38,12 @@ public enum ReportPart {
     VIOLATIONS,
     /** The three before it, and the top fields. */
     PREVIEW,
+    REPLAYED,
+    RESPONSES,
+    STOPPED,
+    PINNED_WRITES,
+    /** The three before it, the counts of the replayed requests, and the handlers that a replay can run. */
+    HONEST,
     EXPOSED,
     EXPOSED_COUNT;
 
@@ -48,6 +56,8 @@ public enum ReportPart {
     public boolean isScan(GroupClosure source) {
         return switch (this) {
             case MEMBER_IDS, TIMED_OUT -> false;
+            case HONEST ->
+                source.closure().engineRun() != null || !source.closure().pins().isEmpty();
             case CHANGES, EFFECTS -> !source.committed();
             default -> true;
         };
@@ -56,7 +66,9 @@ public enum ReportPart {
     /** Writes the part. If it exceeds the memory budget, or its records expire meanwhile, its last block says so. */
     public void produceBlocks(GroupClosure source, ClosureScan scan, ShardAccess shards, PartOutput output) {
         try {
-            runScan(source, scan, shards, output);
+            GroupClosure removed =
+                    source.closure().engineRun() == null ? source : RemovalFilter.selectRemoved(source, scan.memory());
+            runScan(removed, removed.createScan(scan.tasks(), scan.memory()), shards, output);
             if (this != MEMBER_IDS && source.mayHaveLostMemberSteps()) {
                 output.addBlock(new ReportBlock.Gap(
                         "log group " + source.group() + " may have lost records of these requests"));
@@ -84,6 +96,17 @@ public enum ReportPart {
             case EFFECTS -> new ChangeScan(source, scan, shards, Set.of(RowBlock.Kind.EFFECT), output).run();
             case VIOLATIONS -> new ChangeScan(source, scan, shards, Set.of(RowBlock.Kind.VIOLATION), output).run();
             case PREVIEW -> new ChangeScan(source, scan, shards, ChangeScan.SUMMARY_KINDS, output).run();
+            case REPLAYED -> new HonestScan(source.group(), scan, Set.of(RowBlock.Kind.REPLAYED), output).run();
+            case RESPONSES -> new HonestScan(source.group(), scan, Set.of(RowBlock.Kind.RESPONSE), output).run();
+            case STOPPED -> new HonestScan(source.group(), scan, Set.of(RowBlock.Kind.STOPPED), output).run();
+            case PINNED_WRITES ->
+                new HonestScan(source.group(), scan, Set.of(RowBlock.Kind.PINNED_WRITE), output).run();
+            case HONEST -> {
+                new HonestScan(source.group(), scan, HonestScan.SUMMARY_KINDS, output).run();
+                shards.listResubmittableHandlers()
+                        .forEach((shard, names) ->
+                                output.addBlock(new ReportBlock.ResubmittableHandlers(shard.service(), names)));
+            }
             case EXPOSED, EXPOSED_COUNT -> new ExposedScan(source.group(), scan, shards, output).run(this == EXPOSED);
         }
     }

@@ -81,11 +81,13 @@ public final class GroupHistory {
 
     /** Returns the id of the committed repair that has undone a request, or {@link #NO_REPAIR}. */
     public long findUndoingRepairId(long requestId) {
-        return closures.stream()
-                .filter(closure -> closure.contains(requestId))
-                .mapToLong(Closure::repairId)
-                .findFirst()
-                .orElse(NO_REPAIR);
+        Closure removal = Closure.findRemoval(closures, requestId);
+        return removal == null ? OptionalLong.empty() : OptionalLong.of(removal.repairId());
+    }
+
+    /** Returns those of the committed repairs, in epoch order. */
+    public List<Closure> getClosures() {
+        return closures;
     }
 
     /** Returns the closure of the repair of {@code epoch}, unless it has expired. */

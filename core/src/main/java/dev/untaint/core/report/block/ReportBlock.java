@@ -21,6 +21,7 @@ public sealed interface ReportBlock
                 ReportBlock.TopFields,
                 ReportBlock.WriteCounts,
                 ReportBlock.ExposedIds,
+                ReportBlock.ResubmittableHandlers,
                 ReportBlock.Gap,
                 ReportBlock.Expiry,
                 ReportBlock.Refusal {
@@ -66,6 +67,10 @@ public sealed interface ReportBlock
     /** An encoded set of queries whose attempts in {@code epoch} read a corrupted value. */
     @Tag(6)
     record ExposedIds(int epoch, byte[] ids) implements ReportBlock {}
+
+    /** The handlers that one shard declares resubmittable. */
+    @Tag(10)
+    record ResubmittableHandlers(String service, List<String> names) implements ReportBlock {}
 
     /** Reads a part to its end, or throws the error that ends it. */
     static void readAll(InputStream input, Consumer<ReportBlock> sink) throws IOException {

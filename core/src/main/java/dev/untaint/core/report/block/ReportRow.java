@@ -1,8 +1,12 @@
 package dev.untaint.core.report.block;
 
 import dev.untaint.core.record.EffectPairing;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.replay.model.CallChanges;
+import dev.untaint.core.replay.model.StopReason;
 import dev.untaint.core.selection.FoundRequest;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +63,16 @@ public sealed interface ReportRow {
 
     /** A null {@code key} stands for all keys of a shard that did not respond. */
     record Violation(String service, @Nullable String key, String rule) implements ReportRow {}
+
+    /** {@code changes} are those of the root call. */
+    record Replayed(FoundRequest request, CallChanges changes, boolean responseChanged) implements ReportRow {}
+
+    /** {@code origin} is null and {@code pass} is 0 if the root call has no record. */
+    record Stopped(long requestId, @Nullable FoundRequest origin, StopReason reason, int pass) implements ReportRow {}
+
+    /** A write of a removed request that a pin keeps. */
+    record PinnedWrite(RequestInfo request, boolean marked, String service, String key, Op.Write write)
+            implements ReportRow {}
 
     record ExposedQuery(long requestId, String principal) implements ReportRow {}
 

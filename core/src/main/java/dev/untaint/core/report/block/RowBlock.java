@@ -39,7 +39,23 @@ public record RowBlock(Category category, int rowCount, byte[] compressedLines, 
         /** Attempts of queries that read a corrupted value. Has ids, which may repeat. The label is their epoch. */
         EXPOSED,
         /** Attempts of queries that reached no client. Has ids, but no lines. The label is their epoch. */
-        DISCARDED
+        DISCARDED,
+        /** Requests that a replay runs again or restores. */
+        REPLAYED,
+        /** The same with ids, but no lines. The labels are the service and the handler of the root call. */
+        KEPT,
+        /** Requests with a call whose result changes. Has ids, which may repeat, but no lines. */
+        CORRECTED,
+        /** Replayed requests with another response. The labels are the service and the handler of the root call. */
+        RESPONSE,
+        /** Replayed requests that had succeeded, and now fail. Has ids, but no lines. */
+        FAILED,
+        /** Has ids. The labels are the service and the handler of the root call, and the reason. */
+        STOPPED,
+        /** All stopped requests. Has ids, but no lines. The label is the reason of those that no group describes. */
+        UNDESCRIBED_STOPPED,
+        /** The labels are the service, the field, and whether the writer is marked. */
+        PINNED_WRITE
     }
 
     /** What all rows of a block have in common. */

@@ -108,10 +108,18 @@ public final class ChangeScan {
                 || (!stream.released() && !source.topology().isRetired(service));
     }
 
+    private void visitKeys(Consumer<ScanTasks.Results<List<ClosurePreview.Field>>> visitor) {
+        if (scan.closure().engineRun() == null) {
+            ClosurePreview.visitKeys(scan, visitor);
+        } else {
+            RevisionPreview.visitKeys(scan, visitor);
+        }
+    }
+
     private void scanRecords() {
         // The replay is first, since only it can exceed the memory budget.
         if (ranksFields() && source.isReplayable()) {
-            ClosurePreview.visitKeys(scan, keys -> keys.forEach(this::rankFields));
+            visitKeys(keys -> keys.forEach(this::rankFields));
         }
         ScanTasks.ChunkBuffer<ShardRecord> records =
                 scan.tasks().createChunkBuffer(chunk -> writeRows(chunk::forEach, ChangeScan::addRecord));
@@ -137,7 +145,12 @@ public final class ChangeScan {
         Consumer<ScanTasks.Results<ClosurePreview.Effect>> effectWriter =
                 effects -> writeRows(effects, ChangeRows::addPlannedEffect);
         if (!kinds.contains(Kind.EFFECT)) {
-            ClosurePreview.visitKeys(scan, keys -> writeRows(keys, this::addPlannedKey));
+            visitKeys(keys -> writeRows(keys, this::addPlannedKey));
+        } else if (scan.closure().engineRun() != null) {
+            ClosurePreview.visitEffects(scan, effectWriter);
+            if (kinds.size() > 1) {
+                visitKeys(keys -> writeRows(keys, this::addPlannedKey));
+            }
         } else if (kinds.size() == 1) {
             ClosurePreview.visitEffects(scan, effectWriter);
         } else {

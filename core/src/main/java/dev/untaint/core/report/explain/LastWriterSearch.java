@@ -16,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 
 /**
  * Finds the last member of a closure that wrote a field. It reads the field's newest writes first, and beyond a limit
@@ -32,10 +33,26 @@ final class LastWriterSearch {
     private final String key;
     private final String field;
     private final byte[] keyBytes;
+    private final LongPredicate isCandidate;
+    private final long endOffset;
     private long writerId = Ids.NONE;
     private int scannedCount;
 
     LastWriterSearch(GroupClosure source, String service, String key, String field) {
+        this(
+                source,
+                service,
+                key,
+                field,
+                source.closure()::contains,
+                source.closure().endOffset());
+    }
+
+    /** Searches before {@code endOffset} for the requests that {@code isCandidate} accepts, instead of the members. */
+    LastWriterSearch(
+            GroupClosure source, String service, String key, String field, LongPredicate isCandidate, long endOffset) {
+        this.endOffset = endOffset;
+        this.isCandidate = isCandidate;
         this.source = source;
         this.service = service;
         this.key = key;
@@ -52,7 +69,7 @@ final class LastWriterSearch {
                         Map.of(Index.FIELD, Terms.ofField(service, key, field)),
                         true,
                         closure.firstOffset(),
-                        closure.endOffset(),
+                        endOffset,
                         stored -> !recordIfWriter(stored.shardId(), stored.record())
                                 && ++scannedCount < MAX_SCANNED_WRITES);
         if (scannedCount == MAX_SCANNED_WRITES) {
@@ -69,7 +86,7 @@ final class LastWriterSearch {
                 .sorted(Comparator.comparingLong(batch -> -batch.ids()[batch.size() - 1]))
                 .toList();
         for (MemberBatch batch : batches) {
-            WriteCursor steps = reader.findWrites(batch.ids(), fromOffset, closure.endOffset());
+            WriteCursor steps = reader.findWrites(batch.ids(), fromOffset, endOffset);
             for (RecordView step; (step = steps.readNext()) != null; ) {
                 if (steps.getOffset() >= fromOffset
                         && step.getKey().contentEquals(keyBytes)
@@ -87,7 +104,7 @@ final class LastWriterSearch {
                 && step.ops().stream()
                         .anyMatch(op ->
                                 op instanceof Op.Write write && write.field().equals(field))
-                && closure.contains(step.request().id())) {
+                && isCandidate.test(step.request().id())) {
             writerId = step.request().id();
             return true;
         }

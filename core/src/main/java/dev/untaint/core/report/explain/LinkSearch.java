@@ -9,6 +9,7 @@ import dev.untaint.core.record.ByteSlice;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.Pin;
 import dev.untaint.core.report.scan.ClosureScan;
 import dev.untaint.core.trace.closure.TraceContext;
 import dev.untaint.core.trace.fold.EventBlock;
@@ -111,7 +112,8 @@ public final class LinkSearch {
         Map<ShardKey, Map<String, NavigableSet<Long>>> writes = new HashMap<>();
         visitSteps(requestId, (stored, step) -> {
             for (Op op : step.ops()) {
-                if (op instanceof Op.Write write) {
+                String service = context.topology.getShard(stored.shardId()).service();
+                if (op instanceof Op.Write write && !context.job.pins().contains(new Pin(service, write.field()))) {
                     writes.computeIfAbsent(new ShardKey(stored.shardId(), step.key()), _ -> new LinkedHashMap<>())
                             .computeIfAbsent(write.field(), _ -> new TreeSet<>())
                             .add(stored.offset());

@@ -15,11 +15,13 @@ import dev.untaint.core.report.scan.ScanTasks;
 import dev.untaint.core.report.scan.WrittenFields;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,8 +55,8 @@ public final class ExposedQueries {
     }
 
     private final ClosureScan scan;
-    private final WrittenFields fields;
-    private final DirtyVersionCache cache;
+    private final BitSet shardIds;
+    private final Supplier<ExposureCheck> checks;
 
     /** By shard: an offset after which it has no batch with reads from before the repair. */
     private final Map<Integer, Long> lastOffsets = new ConcurrentHashMap<>();
@@ -65,8 +67,16 @@ public final class ExposedQueries {
 
     private ExposedQueries(ClosureScan scan) {
         this.scan = scan;
-        fields = new WrittenFields(scan);
-        cache = new DirtyVersionCache(fields, scan);
+        if (scan.closure().engineRun() != null) {
+            RevisedFields fields = new RevisedFields(scan);
+            shardIds = fields.shardIds;
+            checks = () -> fields;
+        } else {
+            WrittenFields fields = new WrittenFields(scan);
+            DirtyVersionCache cache = new DirtyVersionCache(fields, scan);
+            shardIds = fields.shardIds;
+            checks = () -> new ReadChecker(fields, cache, scan.memory());
+        }
     }
 
     /**
@@ -112,16 +122,16 @@ public final class ExposedQueries {
     }
 
     private boolean scanBatches(Consumer<Set<Integer>> flushShards, Consumer<RangeScan> runner) {
-        if (fields.shardIds.isEmpty()) {
+        if (shardIds.isEmpty()) {
             return true;
         }
-        flushShards.accept(fields.shardIds.stream().boxed().collect(Collectors.toSet()));
+        flushShards.accept(shardIds.stream().boxed().collect(Collectors.toSet()));
         long endOffset = scan.history().getEndOffset();
         List<Long> fromOffsets = Stream.iterate(
                         scan.closure().firstOffset(), offset -> offset < endOffset, offset -> offset + OFFSETS_PER_TASK)
                 .toList();
         scan.tasks().forEach(fromOffsets, fromOffset -> {
-            if (fields.shardIds.stream().anyMatch(shardId -> mayHaveEarlierReads(shardId, fromOffset))) {
+            if (shardIds.stream().anyMatch(shardId -> mayHaveEarlierReads(shardId, fromOffset))) {
                 runner.accept(
                         visitor -> scanRange(fromOffset, Math.min(endOffset, fromOffset + OFFSETS_PER_TASK), visitor));
             }
@@ -131,7 +141,7 @@ public final class ExposedQueries {
 
     private Map<Integer, QueryIdSet> scanRange(long fromOffset, long toOffset, ReadVisitor visitor) {
         Int2ObjectMap<QueryIdSet> idsByEpoch = new Int2ObjectArrayMap<>();
-        try (ReadChecker checker = new ReadChecker(fields, cache, scan.memory())) {
+        try (ExposureCheck checker = checks.get()) {
             scan.history().scanQueryBatches(fromOffset, toOffset, stored -> {
                 QueryBatchView batch =
                         mayHaveEarlierReads(stored.shardId(), stored.offset()) ? openBatch(stored.record()) : null;
@@ -152,7 +162,7 @@ public final class ExposedQueries {
     }
 
     private boolean mayHaveEarlierReads(int shardId, long offset) {
-        return fields.shardIds.get(shardId) && offset <= lastOffsets.getOrDefault(shardId, Long.MAX_VALUE);
+        return shardIds.get(shardId) && offset <= lastOffsets.getOrDefault(shardId, Long.MAX_VALUE);
     }
 
     private @Nullable QueryBatchView openBatch(StreamRecord record) {

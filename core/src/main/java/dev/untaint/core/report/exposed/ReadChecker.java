@@ -14,7 +14,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether reads of queries differ without a closure. One task uses it. */
-final class ReadChecker implements AutoCloseable {
+final class ReadChecker implements ExposureCheck {
     private static final int MAX_RECENT_KEYS = 1 << 14;
 
     /** Larger versions are left to the shared cache, which counts their memory. */
@@ -44,7 +44,8 @@ final class ReadChecker implements AutoCloseable {
         replay = new FieldReplay(fields.context, memory);
     }
 
-    boolean isExposed(int shardId, QueryBatchView batch, int index) {
+    @Override
+    public boolean isExposed(int shardId, QueryBatchView batch, int index) {
         List<Op> ops = internOps(batch.getOps(index));
         RecentKey key = findKey(shardId, batch.getKey(index), ops);
         long position = batch.getKeyVersion(index);

@@ -44,7 +44,7 @@ public record ClosureScan(
     /** Returns the context for folds without the members, or throws {@link MemoryBudgetException}. */
     public TraceContext createContext() {
         TraceJob job = new TraceJob(closure.selector(), closure.epoch(), earlierClosures, 0, Long.MAX_VALUE, true);
-        TraceContext context = new TraceContext(job, history, topology);
+        TraceContext context = new TraceContext(job.withPins(closure.pins()), history, topology);
         context.endOffset = closure.endOffset();
         long memberCount =
                 closure.batches().stream().mapToLong(MemberBatch::size).sum();

@@ -57,6 +57,11 @@ public record GroupClosure(
                 group.getLineage().getAcceptance().timeMillis());
     }
 
+    public GroupClosure withBatches(List<MemberBatch> batches) {
+        Closure other = closure.withContent(batches, closure.firstOffset(), closure.endOffset());
+        return new GroupClosure(group, topology, history, other, earlierClosures, committed, repairOffset, lossMillis);
+    }
+
     /** A scan skips the records that expire while it runs, so ask this afterwards. */
     public boolean hasExpired() {
         return committed && repairOffset < history.getStartOffset();

@@ -41,6 +41,8 @@ public final class RefusalAudit {
     private static final List<ActionRoute> ROUTES = List.of(
             new ActionRoute("POST", "repairs", "repair.create", "cluster"),
             new ActionRoute("POST", "repairs/([^/]+)/apply", "repair.apply", "repair $1"),
+            new ActionRoute("POST", "repairs/([^/]+)/resubmit", "repair.resubmit", "repair $1"),
+            new ActionRoute("POST", "repairs/([^/]+)/revert", "repair.revert", "repair $1"),
             new ActionRoute("POST", "repairs/([^/]+)/cancel", "repair.cancel", "repair $1"),
             new ActionRoute("POST", "repairs/([^/]+)/worklist/sign-offs", "worklist.sign_off", "repair $1"),
             new ActionRoute("POST", "repairs/([^/]+)/worklist/releases", "worklist.release", "repair $1"),

@@ -12,7 +12,20 @@ public enum RepairList {
     VIOLATIONS("violations", "service key rule", "service"),
     EXPOSED("exposed", "request_id principal time", "principal"),
     UNDONE("undone", String.join(" ", RequestRows.COLUMNS) + " cause_request_id input", "service handler"),
+    REPLAYED(
+            "replayed",
+            String.join(" ", RequestRows.COLUMNS) + " restored response_changed " + RepairList.OUTPUT_COLUMNS,
+            "service handler principal"),
+    RESPONSES(
+            "responses",
+            String.join(" ", RequestRows.COLUMNS) + " " + RepairList.OUTPUT_COLUMNS,
+            "service handler principal"),
+    STOPPED("stopped", String.join(" ", RequestRows.COLUMNS) + " reason pass", "service handler principal reason"),
+    PINNED_WRITES(
+            "pinned-writes", "request_id principal marked service key field before after", "service field marked"),
     TIMED_OUT("timed-out", "request_id service", "service");
+
+    private static final String OUTPUT_COLUMNS = "outcome_before output_before outcome_after output_after";
 
     private final String path;
     private final String columns;

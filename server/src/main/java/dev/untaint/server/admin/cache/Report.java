@@ -5,6 +5,7 @@ import dev.untaint.core.report.block.ReportBlock;
 import dev.untaint.core.report.block.ReportGaps;
 import dev.untaint.core.report.exposed.ExposedCount;
 import dev.untaint.core.report.exposed.ExposedList;
+import dev.untaint.core.report.member.RequestSummary;
 import dev.untaint.core.report.scan.ReportMemory;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
@@ -54,6 +55,7 @@ public final class Report implements AutoCloseable {
     /** Unlike {@link #changes}, it replays nothing, so it needs no memory budget. */
     private final ReportSection<Result<ChangesSection>> committedEffects;
 
+    private final ReportSection<Result<HonestSection>> honest;
     private final ReportSection<Result<RowFile>> exposed;
     private final ReportSection<Result<Long>> exposedCount;
     private final ReportSection<WorklistSection> worklist;
@@ -69,6 +71,7 @@ public final class Report implements AutoCloseable {
                 (blocks, files, memory) -> RequestsSection.build(sources.groups(), blocks, files.call(), memory));
         changes = createSection(ReportPart.PREVIEW, (blocks, files, _) -> ChangesSection.build(blocks, files));
         committedEffects = createSection(ReportPart.EFFECTS, (blocks, files, _) -> ChangesSection.build(blocks, files));
+        honest = createSection(ReportPart.HONEST, HonestSection::build);
         exposed = createSection(ReportPart.EXPOSED, this::buildExposed);
         exposedCount = createSection(
                 ReportPart.EXPOSED_COUNT, (blocks, _, memory) -> ExposedCount.countQueries(blocks, memory));
@@ -93,7 +96,7 @@ public final class Report implements AutoCloseable {
 
     /** Ignores the exposed queries, for which nobody need wait. */
     boolean isRunning() {
-        return Stream.of(requests, changes, committedEffects, worklist).anyMatch(ReportSection::isRunning);
+        return Stream.of(requests, changes, committedEffects, honest, worklist).anyMatch(ReportSection::isRunning);
     }
 
     /** Returns the rows of {@code list}, or throws 202 while they are being computed. */
@@ -108,9 +111,17 @@ public final class Report implements AutoCloseable {
                 getChangeRows(subject.committed ? committedEffects : changes, ChangesSection::effects, true);
             case VIOLATIONS -> getChangeRows(changes, ChangesSection::violations, true);
             case EXPOSED -> exposed.getResult(POLL_TIMEOUT);
-            case UNDONE, TIMED_OUT ->
+            case RESPONSES -> getHonestRows(HonestSection::responses);
+            case STOPPED -> getHonestRows(HonestSection::stopped);
+            case PINNED_WRITES -> getHonestRows(HonestSection::pinnedWrites);
+            case UNDONE, TIMED_OUT, REPLAYED ->
                 throw ApiException.createInvalid("the list " + list.getPath() + " has no pages; omit limit and cursor");
         };
+    }
+
+    private Result<RowFile> getHonestRows(Function<HonestSection, RowFile> getFile) throws InterruptedException {
+        Result<HonestSection> section = honest.getResult(POLL_TIMEOUT);
+        return new Result<>(getFile.apply(section.value), section.gaps);
     }
 
     private static Result<RowFile> getChangeRows(
@@ -155,12 +166,18 @@ public final class Report implements AutoCloseable {
                 .put("committed", subject.committed)
                 .putNull("requests")
                 .putNull("changes")
+                .putNull("honest_requests")
                 .putNull("exposed");
         try {
             changes.start();
             requests.start();
+            honest.start();
             json.set("changes", summarizeSection(changes, ChangesSection::summary));
             json.set("requests", summarizeSection(requests, RequestsSection::describeSummary));
+            RequestSummary members = requests.getResult(POLL_TIMEOUT).value.summary();
+            boolean replays =
+                    sources.local().getStatus(subject.repairId).repair().kind().replays();
+            json.set("honest_requests", summarizeSection(honest, section -> section.describeSummary(members, replays)));
             json.set("exposed", summarizeSection(exposedCount, count -> Map.of("total", count)));
             return json.put("ready", true);
         } catch (ApiException error) {
@@ -173,7 +190,7 @@ public final class Report implements AutoCloseable {
 
     @Override
     public void close() {
-        Stream.of(requests, changes, committedEffects, exposed, exposedCount, worklist)
+        Stream.of(requests, changes, committedEffects, honest, exposed, exposedCount, worklist)
                 .forEach(ReportSection::close);
     }
 

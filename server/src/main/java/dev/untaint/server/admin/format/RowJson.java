@@ -3,10 +3,15 @@ package dev.untaint.server.admin.format;
 import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.RecordedOutput;
+import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.replay.model.CallChanges;
 import dev.untaint.core.report.block.ReportGaps;
 import dev.untaint.core.report.block.ReportRow;
+import dev.untaint.core.selection.FoundRequest;
 import io.javalin.http.Context;
 import java.util.List;
 import java.util.Objects;
@@ -63,7 +68,11 @@ public final class RowJson {
                                 ? RequestRows.createUnknown(member.requestId())
                                 : RequestRows.createRow(member.origin(), member.withInput()))
                         .put("marked", member.cause() == MemberBatch.MARKED)
-                        .put("cause_request_id", Json.formatRequestId(member.cause()));
+                        .put(
+                                "cause_request_id",
+                                MemberBatch.isRequestId(member.cause())
+                                        ? Ids.formatRequestId(member.cause())
+                                        : findSenderId(member));
             case ReportRow.MemberId(long requestId, boolean marked) ->
                 createRequestRow(requestId).put("marked", marked);
             case ReportRow.Change change ->
@@ -88,6 +97,26 @@ public final class RowJson {
             case ReportRow.Pairing pairing -> convertPairing(pairing);
             case ReportRow.Violation violation ->
                 createKeyRow(violation.service(), violation.key()).put("rule", violation.rule());
+            case ReportRow.Replayed(FoundRequest request, CallChanges changes, boolean responseChanged) -> {
+                ObjectNode json = RequestRows.createRow(request, false)
+                        .put("restored", changes.restored())
+                        .put("response_changed", responseChanged);
+                yield addOutput(addOutput(json, "before", changes.outputBefore()), "after", changes.outputAfter());
+            }
+            case ReportRow.Stopped stopped ->
+                (stopped.origin() == null
+                                ? RequestRows.createUnknown(stopped.requestId())
+                                : RequestRows.createRow(stopped.origin(), false))
+                        .put("reason", Json.formatConstant(stopped.reason()))
+                        .put("pass", stopped.pass() == 0 ? null : (Integer) stopped.pass());
+            case ReportRow.PinnedWrite pinned ->
+                createRequestRow(pinned.request().id())
+                        .put("principal", pinned.request().principal())
+                        .put("marked", pinned.marked())
+                        .setAll(createKeyRow(pinned.service(), pinned.key()))
+                        .put("field", pinned.write().field())
+                        .set("before", Json.toNode(pinned.write().before()))
+                        .set("after", Json.toNode(pinned.write().after()));
             case ReportRow.ExposedQuery(long requestId, String principal) ->
                 createRequestRow(requestId)
                         .put("principal", principal)
@@ -121,6 +150,25 @@ public final class RowJson {
             }
         }
         return json;
+    }
+
+    private static @Nullable String findSenderId(ReportRow.Member member) {
+        return member.cause() == MemberBatch.UNSENT && member.origin() != null
+                ? Json.formatRequestId(member.origin().request().parentId())
+                : null;
+    }
+
+    /** The output of a failure is its message. */
+    private static ObjectNode addOutput(ObjectNode row, String suffix, @Nullable RecordedOutput output) {
+        if (output == null) {
+            return row.putNull("outcome_" + suffix).putNull("output_" + suffix);
+        }
+        return row.put("outcome_" + suffix, Json.formatConstant(output.outcome()))
+                .set(
+                        "output_" + suffix,
+                        output.outcome() == Outcome.OK
+                                ? Json.parseDocument(output.body())
+                                : Json.toNode(new Value.Bytes(output.body())));
     }
 
     private static ObjectNode createRequestRow(long requestId) {

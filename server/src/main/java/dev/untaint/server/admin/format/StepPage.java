@@ -2,6 +2,9 @@ package dev.untaint.server.admin.format;
 
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.record.StoredRecord;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.report.scan.ReportMemory;
+import dev.untaint.core.selection.GroupHistory;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,12 +18,14 @@ public final class StepPage {
     private final Topology topology;
     private final int maxRows;
     private final List<ObjectNode> rows = new ArrayList<>();
+    private final ReplayAnnotations annotations;
     private long byteCount;
     private @Nullable StoredRecord firstRefused;
 
     public StepPage(Topology topology, int maxRows) {
         this.topology = topology;
         this.maxRows = maxRows;
+        annotations = new ReplayAnnotations(topology);
     }
 
     /** Adds a record, or returns false if the page is full. */
@@ -35,7 +40,15 @@ public final class StepPage {
         }
         byteCount += line.size();
         rows.add(Json.MAPPER.readValue(line.toByteArray(), ObjectNode.class));
+        if (stored.record() instanceof StreamRecord.Step step) {
+            annotations.addRow(stored.shardId(), step, rows.getLast());
+        }
         return true;
+    }
+
+    /** Adds the member {@code replay} to each step whose call a committed repair has run again, or no longer makes. */
+    public void addReplays(GroupHistory history, ReportMemory memory) {
+        annotations.annotateRows(history, memory);
     }
 
     public List<ObjectNode> getRows() {

@@ -53,13 +53,16 @@ public final class ExplainEndpoint {
 
     private final AdminServices services;
     private final Lookups lookups;
+    private final ReplayExplainer replayExplainer;
 
     public ExplainEndpoint(AdminServices services) {
         this.services = services;
         lookups = new Lookups(services.groups());
+        replayExplainer = new ReplayExplainer(services);
     }
 
     public void register(RoutesConfig routes) {
+        replayExplainer.register(routes);
         routes.get(
                 "/v1/repairs/{id}/explain",
                 services.routing().byGroup(LeaderClient.LONG_TIMEOUT, this::findChain, this::explain),
@@ -74,8 +77,14 @@ public final class ExplainEndpoint {
         if (context.queryParam("request_id") != null && context.queryParamMap().size() > 1) {
             throw ApiException.createInvalid("give either request_id, or service, key and field");
         }
-        findChainGroup(context, services.getTopology()); // Refuses invalid parameters before the closure is requested.
-        ReportEndpoints.requireClosure(services.leaders(), repairId);
+        // Refuses invalid parameters before the closure is requested.
+        findChainGroup(context, services.getTopology());
+        if (ReportEndpoints.requireClosure(services.leaders(), repairId)
+                .path("uses_replay_engine")
+                .asBoolean()) {
+            replayExplainer.explain(context, topology -> findChainGroup(context, topology));
+            return;
+        }
         String target = "/v1/repairs/" + repairId + "/explain?"
                 + Parameters.copy(context, List.of("request_id", "service", "key", "field"));
         CauseChain chain = services.routing()

@@ -2,11 +2,13 @@ package dev.untaint.server.admin.report;
 
 import dev.untaint.core.message.InspectionMessage;
 import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.replay.model.StopReason;
 import dev.untaint.core.report.ReportPart;
 import dev.untaint.core.report.block.ReportBlock;
 import dev.untaint.core.report.block.ReportGaps;
 import dev.untaint.core.report.block.ReportRow;
 import dev.untaint.core.report.exposed.ExposedList;
+import dev.untaint.core.report.honest.StoppedList;
 import dev.untaint.core.report.member.MemberList;
 import dev.untaint.core.report.scan.ReportMemory;
 import dev.untaint.server.admin.access.AuditEndpoints;
@@ -52,7 +54,7 @@ public final class ReportEndpoints {
                                     Stream.of(EffectStatus.values()),
                                     Stream.of(InspectionMessage.EffectState.values())))
                             .stream(),
-                    Stream.of(ReportRow.Effect.NOT_EVALUATED))
+                    Stream.of(ReportRow.Effect.NOT_EVALUATED, ReportRow.Pairing.RECONCILIATION_FAILED))
             .toList();
 
     /** Produces the JSON of each row of a list. */
@@ -98,6 +100,7 @@ public final class ReportEndpoints {
     /** Refuses a value that no row can have, before the list is computed. */
     private void checkFilters(Context context, RepairList list) {
         services.checkService(context.queryParam("service"));
+        Parameters.checkChoice(context, "reason", Json.formatConstants(Stream.of(StopReason.values())));
         Parameters.checkChoice(context, "marked", List.of("true", "false"));
         Parameters.checkChoice(context, "status", EFFECT_STATUSES);
         if ((Routing.isGroupCall(context) || context.queryParam("compression") != null)
@@ -173,7 +176,8 @@ public final class ReportEndpoints {
                                     sink::accept)
                             .writeRows(blocks);
                 } else {
-                    blocks.forEachRowBlock(block -> block.forEachLine(sink));
+                    StoppedList.addUndescribed(blocks, RowJson::encodeRow, memory)
+                            .forEachRowBlock(block -> block.forEachLine(sink));
                 }
             };
             if (needsRows) {

@@ -3,6 +3,7 @@ package dev.untaint.server.admin.search;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.repair.Selector;
+import dev.untaint.core.report.scan.ReportMemory;
 import dev.untaint.core.selection.GroupHistory;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Parameters;
@@ -90,6 +91,9 @@ public final class LookupEndpoints {
                         page.offer(stored);
                     }
                 });
+                try (ReportMemory memory = services.createReportMemory()) {
+                    page.addReplays(history, memory);
+                }
                 page.getRows().forEach(row -> Json.writeLine(json, row));
                 if (page.findFirstRefused() != null) {
                     Json.writeLine(json, Json.createObject());

@@ -5,6 +5,7 @@ import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.Selector;
+import dev.untaint.core.report.scan.ReportMemory;
 import dev.untaint.core.selection.GroupHistory;
 import dev.untaint.core.selection.KeyHistorySearch;
 import dev.untaint.core.selection.RequestSearch;
@@ -310,6 +311,9 @@ public final class SearchEndpoints {
         StepPage page = new StepPage(services.getTopology(), Lists.getLimit(context));
         long toOffset = cursor == null ? Long.MAX_VALUE : Parameters.parseCount("cursor", cursor);
         OptionalLong next = search.searchPage(history, toOffset, page::offer, Lists.startPageTimer());
+        try (ReportMemory memory = services.createReportMemory()) {
+            page.addReplays(history, memory);
+        }
         page.getRows().forEach(row -> addKeyHistoryDetails(history, row));
         Json.respond(
                 context,

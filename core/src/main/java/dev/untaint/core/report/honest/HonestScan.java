@@ -1,0 +1,171 @@
+package dev.untaint.core.report.honest;
+
+import dev.untaint.core.history.HistoryReader;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.RecordView;
+import dev.untaint.core.record.RecordedOutput;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.repair.Pin;
+import dev.untaint.core.replay.model.CallChanges;
+import dev.untaint.core.replay.model.CallRevision;
+import dev.untaint.core.replay.model.Removal;
+import dev.untaint.core.replay.model.StopReason;
+import dev.untaint.core.report.block.PartOutput;
+import dev.untaint.core.report.block.ReportRow;
+import dev.untaint.core.report.block.RowBlock.Category;
+import dev.untaint.core.report.block.RowBlock.Kind;
+import dev.untaint.core.report.block.RowBlockWriter;
+import dev.untaint.core.report.revision.RevisedKey;
+import dev.untaint.core.report.revision.RevisionScan;
+import dev.untaint.core.report.scan.ClosureScan;
+import dev.untaint.core.selection.FoundRequest;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists what a repair does to the honest requests whose calls ran in one log group. It runs once, in parallel
+ * tasks.
+ */
+public final class HonestScan {
+    /** What {@link HonestSummary} needs. */
+    public static final Set<Kind> SUMMARY_KINDS =
+            Set.of(Kind.KEPT, Kind.CORRECTED, Kind.RESPONSE, Kind.STOPPED, Kind.PINNED_WRITE);
+
+    private final int group;
+    private final ClosureScan scan;
+    private final Set<Kind> kinds;
+    private final PartOutput output;
+
+    /** The closure of {@code scan} must lack the restored requests. */
+    public HonestScan(int group, ClosureScan scan, Set<Kind> kinds, PartOutput output) {
+        this.group = group;
+        this.scan = scan;
+        this.kinds = EnumSet.copyOf(kinds);
+        this.output = output;
+    }
+
+    public void run() {
+        if (!kinds.equals(Set.of(Kind.PINNED_WRITE))) {
+            RevisionScan.visitKeys(scan, keys -> {
+                RowBlockWriter writer = output.createWriter();
+                keys.forEach(key -> key.forEachCall(call -> addCall(writer, key, call)));
+                writer.flush();
+            });
+        }
+        if (kinds.contains(Kind.STOPPED) && group == 0 && scan.closure().engineRun() != null) {
+            listStoppedIds();
+        }
+        if (kinds.contains(Kind.PINNED_WRITE) && !scan.closure().pins().isEmpty()) {
+            scan.tasks().forEachMemberBatch(scan.closure(), this::listPinnedWrites);
+        }
+    }
+
+    private void addCall(RowBlockWriter writer, RevisedKey key, CallRevision call) {
+        CallChanges changes = call.changes();
+        long id = call.request().id();
+        if (kinds.contains(Kind.CORRECTED)
+                && changes.removal() == null
+                && (changes.resultChanged() || hasChangedResponse(changes))) {
+            writer.addRequestId(Category.of(Kind.CORRECTED), id);
+        }
+        if (!call.path().isEmpty()) {
+            return;
+        }
+        String service = key.getShard().service();
+        var request = new FoundRequest(
+                call.request(), new FoundRequest.RootCall(service, key.getKey(), call.handler(), new byte[0]));
+        Removal removal = changes.removal();
+        if (removal == null && call.kind() != CallRevision.Kind.REMOVED) {
+            var row = new ReportRow.Replayed(request, changes, hasChangedResponse(changes));
+            if (kinds.contains(Kind.KEPT)) {
+                writer.addRequestId(Category.of(Kind.KEPT, service, call.handler()), id);
+                if (row.responseChanged()
+                        && hasSucceeded(changes.outputBefore())
+                        && !hasSucceeded(changes.outputAfter())) {
+                    writer.addRequestId(Category.of(Kind.FAILED), id);
+                }
+            }
+            if (kinds.contains(Kind.REPLAYED)) {
+                writer.addRow(Category.of(Kind.REPLAYED), row);
+            }
+            if (kinds.contains(Kind.RESPONSE) && row.responseChanged()) {
+                writer.addRow(Category.of(Kind.RESPONSE, service, call.handler()), row);
+            }
+        } else if (kinds.contains(Kind.STOPPED)
+                && removal != null
+                && removal.stopReason() != null
+                && isStop(removal.cause())) {
+            writer.addRequest(
+                    Category.of(
+                            Kind.STOPPED,
+                            service,
+                            call.handler(),
+                            removal.stopReason().name()),
+                    id,
+                    new ReportRow.Stopped(id, request, removal.stopReason(), removal.pass()));
+        }
+    }
+
+    private static boolean hasChangedResponse(CallChanges changes) {
+        RecordedOutput before = changes.outputBefore();
+        RecordedOutput after = changes.outputAfter();
+        return before != null
+                && after != null
+                && (before.outcome() != after.outcome() || !Arrays.equals(before.body(), after.body()));
+    }
+
+    private static boolean hasSucceeded(@Nullable RecordedOutput output) {
+        return output != null && output.outcome() == Outcome.OK;
+    }
+
+    private static boolean isStop(long cause) {
+        return cause == MemberBatch.STOPPED || cause == MemberBatch.ABORTED;
+    }
+
+    /** A request whose root call has no record has no revision either, but every group's closure has its id. */
+    private void listStoppedIds() {
+        RowBlockWriter writer = output.createWriter();
+        for (MemberBatch batch : scan.closure().batches()) {
+            for (int index = 0; index < batch.size(); index++) {
+                if (isStop(batch.getCause(index))) {
+                    StopReason reason = batch.getCause(index) == MemberBatch.ABORTED
+                            ? StopReason.STILL_RUNNING
+                            : StopReason.RECORD_INCOMPLETE;
+                    writer.addRequestId(Category.of(Kind.UNDESCRIBED_STOPPED, reason.name()), batch.getId(index));
+                }
+            }
+        }
+        writer.flush();
+    }
+
+    private void listPinnedWrites(MemberBatch members) {
+        Set<Pin> pins = Set.copyOf(scan.closure().pins());
+        RowBlockWriter writer = output.createWriter();
+        HistoryReader log = scan.history().createReader();
+        scan.visitWritingSteps(members, (offset, shard, projection) -> {
+            Predicate<Op> isPinned =
+                    op -> op instanceof Op.Write write && pins.contains(new Pin(shard.service(), write.field()));
+            // The projection has no values.
+            RecordView record =
+                    ((StreamRecord.Step) projection.decode()).ops().stream().anyMatch(isPinned)
+                            ? log.read(offset)
+                            : null;
+            if (record != null && record.decode() instanceof StreamRecord.Step step) {
+                boolean marked = members.getCause(members.indexOf(step.request().id())) == MemberBatch.MARKED;
+                step.ops().stream()
+                        .filter(isPinned)
+                        .map(Op.Write.class::cast)
+                        .forEach(write -> writer.addRow(
+                                Category.of(
+                                        Kind.PINNED_WRITE, shard.service(), write.field(), Boolean.toString(marked)),
+                                new ReportRow.PinnedWrite(step.request(), marked, shard.service(), step.key(), write)));
+            }
+        });
+        writer.flush();
+    }
+}
