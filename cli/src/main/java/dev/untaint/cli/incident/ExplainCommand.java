@@ -91,23 +91,46 @@ final class ExplainCommand implements Callable<Integer> {
 
     private void printLink(JsonNode link) {
         PrintWriter out = options.getOut();
-        JsonNode via = link.path("via");
         TerminalText.printLine(out, 0, StepText.describeRequest(link.path("request")));
+        if (link.hasNonNull("stop")) {
+            TerminalText.printLine(
+                    out,
+                    1,
+                    "is stopped in pass %s: %s"
+                            .formatted(
+                                    link.at("/stop/pass"),
+                                    link.at("/stop/reason").asString()));
+        } else if (link.path("result").asString("").equals("replayed")) {
+            TerminalText.printLine(out, 1, "is replayed");
+        }
         TerminalText.printLine(
                 out,
                 1,
                 switch (link.path("reason").asString()) {
                     case "marked" -> "is marked by the selector";
+                    case "retained" -> "stays removed: the selector of another repair marks it";
+                    case "restored" -> "is restored";
                     case "sent" -> "was sent by";
-                    default ->
-                        via.isObject()
-                                ? "ran %s on %s key %s, after %s by"
-                                        .formatted(
-                                                StepText.describeOp(via.path("read")),
-                                                StepText.getText(via, "service"),
-                                                StepText.formatValue(via.path("key")),
-                                                StepText.describeOp(via.path("write")))
-                                : "read a value written by";
+                    default -> describeRead(link.path("via"), link.hasNonNull("cause_request_id"));
                 });
+    }
+
+    private static String describeRead(JsonNode via, boolean hasCause) {
+        if (!via.isObject()) {
+            return hasCause ? "read a value written by" : "read a value that has changed";
+        }
+        String key = StepText.getText(via, "service") + " key " + StepText.formatValue(via.path("key"));
+        return via.has("corrected")
+                ? "reads %s%s from %s on %s%s"
+                        .formatted(
+                                StepText.formatValue(via.path("corrected")),
+                                via.path("recorded").equals(via.path("corrected"))
+                                        ? ""
+                                        : " instead of " + StepText.formatValue(via.path("recorded")),
+                                StepText.formatValue(via.path("field")),
+                                key,
+                                hasCause ? ", because of" : "")
+                : "ran %s on %s, after %s by"
+                        .formatted(StepText.describeOp(via.path("read")), key, StepText.describeOp(via.path("write")));
     }
 }

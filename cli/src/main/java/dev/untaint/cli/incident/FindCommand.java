@@ -131,7 +131,7 @@ public final class FindCommand {
                 TerminalText.printLine(out, depth, StepText.describeCall(step));
             }
             lastPath = path;
-            step.path("ops").forEach(op -> TerminalText.printLine(out, depth + 1, StepText.describeOp(op)));
+            printOps(out, depth + 1, step);
             printOmittedCount(out, depth + 1, step);
         }
         if (request.path("truncated").asBoolean()) {
@@ -139,11 +139,32 @@ public final class FindCommand {
         }
     }
 
+    private static void printOps(PrintWriter out, int depth, JsonNode step) {
+        step.path("ops").forEach(op -> TerminalText.printLine(out, depth, StepText.describeOp(op)));
+        JsonNode replay = step.path("replay");
+        if (replay.isObject()
+                && step.path("ops").size()
+                                + replay.path("ops").size()
+                                + replay.path("new_calls").size()
+                        > 0) {
+            boolean isEmpty =
+                    replay.path("ops").isEmpty() && replay.path("new_calls").isEmpty();
+            TerminalText.printLine(
+                    out,
+                    depth,
+                    "since repair " + StepText.getText(replay, "repair_id") + " instead:"
+                            + (isEmpty ? " nothing" : ""));
+            replay.path("ops").forEach(op -> TerminalText.printLine(out, depth + 1, StepText.describeOp(op)));
+            replay.path("new_calls")
+                    .forEach(call -> TerminalText.printLine(out, depth + 1, "call " + StepText.describeCall(call)));
+        }
+    }
+
     private static void printRecord(PrintWriter out, JsonNode record) {
         boolean step = record.has("ops");
         TerminalText.printLine(
                 out, 0, step ? StepText.describeRequest(record) : "the repair of epoch " + record.path("epoch"));
-        record.path("ops").forEach(op -> TerminalText.printLine(out, 1, StepText.describeOp(op)));
+        printOps(out, 1, record);
         record.path("changes").forEach(change -> TerminalText.printLine(out, 1, StepText.describeChange(change)));
         printOmittedCount(out, 1, record);
     }

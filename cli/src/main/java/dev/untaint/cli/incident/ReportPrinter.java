@@ -1,29 +1,27 @@
 package dev.untaint.cli.incident;
 
-import dev.untaint.cli.terminal.Table;
-import dev.untaint.cli.terminal.TerminalText;
 import dev.untaint.client.AdminClient;
-import java.io.PrintWriter;
+import dev.untaint.client.RepairStatus;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /** Prints the summary of a repair for a terminal, section by section as the server computes them. */
 final class ReportPrinter {
 
-    private static final int MAX_SAMPLE_ROWS = 20;
     private static final Duration EXPOSED_TIMEOUT = Duration.ofSeconds(5);
     private static final int MAX_VIOLATION_ROWS = 1_000;
 
     private final ConnectionOptions options;
     private final AdminClient admin;
     private final String id;
+    private final ReportTables tables;
 
     ReportPrinter(ConnectionOptions options, AdminClient admin, String id) {
         this.options = options;
         this.admin = admin;
         this.id = id;
+        tables = new ReportTables(options, admin, id);
     }
 
     /** Returns the number of requests that the report covers. With {@code refresh}, it is computed again. It fails
@@ -33,32 +31,39 @@ final class ReportPrinter {
             admin.refreshSummary(id);
         }
         String asOf = readAsOf();
+        RepairStatus status = admin.getRepair(id);
+        var honestWork =
+                new HonestWorkPrinter(options, tables, status, admin.awaitSummarySection(id, "honest_requests"));
+        honestWork.printTotals();
         JsonNode changes = admin.awaitSummarySection(id, "changes");
-        printGaps(
+        tables.printGaps(
                 "broken rules may be missing" + (committed ? "" : ", and effects and values may not be evaluated"),
                 changes);
-        printTable("Changed fields by service", changes.path("services"), "service", "fields");
-        printSample("Changes", "changes", MAX_SAMPLE_ROWS, "service", "key", "field", "before", "after");
-        printTable(
+        tables.printTable("Changed fields by service", changes.path("services"), "service", "fields");
+        tables.printSample(
+                "Changes", "changes", ReportTables.MAX_SAMPLE_ROWS, "service", "key", "field", "before", "after");
+        tables.printTable(
                 "Fields that tainted the most requests",
                 changes.path("top_fields"),
                 "service",
                 "key",
                 "field",
                 "tainted_requests");
-        printTable("Effects of the tainted requests", changes.path("effects"), "service", "type", "status", "count");
-        printSample(
+        tables.printTable(
+                "Effects of the tainted requests", changes.path("effects"), "service", "type", "status", "count");
+        tables.printSample(
                 "Keys that break a rule of their service", "violations", MAX_VIOLATION_ROWS, "service", "key", "rule");
         JsonNode requests = admin.awaitSummarySection(id, "requests");
-        printTable(
-                "Tainted requests by handler",
+        tables.printTable(
+                (status.isReplay() ? "Removed" : "Tainted") + " requests by handler",
                 requests.path("handlers"),
                 "service",
                 "handler",
                 "requests",
                 "marked_requests",
                 "writes");
-        printGaps("the handlers and writes of some requests are missing", requests);
+        tables.printGaps("the handlers and writes of some requests are missing", requests);
+        honestWork.printDetails();
         printExposed(committed || refresh);
         options.getOut().flush();
         if (!committed && !readAsOf().equals(asOf)) {
@@ -86,41 +91,12 @@ final class ReportPrinter {
                                 exposed.path("total").asLong())
                 : "still being counted; see " + options.formatCommand("repair preview", id);
         options.getOut().printf("%nQueries that were served a corrupted value: %s%n", count);
-        printGaps("exposed queries may be missing", exposed);
+        tables.printGaps("exposed queries may be missing", exposed);
     }
 
     private String readAsOf() throws InterruptedException {
         return admin.get(AdminClient.getRepairPath(id) + "/summary")
                 .path("as_of")
                 .asString();
-    }
-
-    private void printGaps(String consequence, JsonNode section) {
-        if (section.path("incomplete").asBoolean(false)) {
-            String reasons = section.path("incomplete_reasons")
-                    .valueStream()
-                    .map(JsonNode::asString)
-                    .collect(Collectors.joining("; "));
-            TerminalText.printLine(options.getOut(), 0, "Warning: " + consequence + ": " + reasons);
-        }
-    }
-
-    private void printSample(String title, String list, int maxRows, String... columns) throws InterruptedException {
-        JsonNode page = admin.get(AdminClient.getRepairPath(id) + "/" + list + "?limit=" + maxRows);
-        JsonNode rows = page.path("items");
-        long total = page.path("total").asLong();
-        String rest = " (%d of %,d; all: %s)"
-                .formatted(rows.size(), total, options.formatCommand("repair export", id + " " + list));
-        String heading = title + (page.path("incomplete").asBoolean() ? " (incomplete)" : "");
-        printTable(rows.size() < total ? heading + rest : heading, rows, columns);
-    }
-
-    private void printTable(String title, JsonNode rows, String... columns) {
-        PrintWriter out = options.getOut();
-        out.printf("%n%s%s%n", title, rows.isEmpty() ? ": none" : "");
-        if (!rows.isEmpty()) {
-            Table.of(rows, columns).print(out);
-        }
-        out.flush();
     }
 }

@@ -28,7 +28,7 @@ public final class StepText {
     public static String describeOp(JsonNode op) {
         String name = getText(op, "op");
         String access = name + " " + formatValue(op.path("field"));
-        String before = " (was " + formatValue(op.path("before")) + ")";
+        String before = op.has("before") ? " (was " + formatValue(op.path("before")) + ")" : "";
         return switch (name) {
             case "get" -> access;
             case "at_least" -> access + " >= " + op.path("value") + ": " + op.path("result");
@@ -36,8 +36,8 @@ public final class StepText {
             case "delete" -> access + before;
             case "add" -> access + " %+d".formatted(op.path("delta").asLong()) + before;
             case "apply" ->
-                access + " " + getText(op, "operation") + "(" + formatValue(op.path("argument")) + ") = "
-                        + formatValue(op.path("result")) + before;
+                access + " " + getText(op, "operation") + "(" + formatValue(op.path("argument")) + ")"
+                        + (op.has("result") ? " = " + formatValue(op.path("result")) : "") + before;
             case "send" -> "send " + getText(op, "request_id") + " to " + describeCall(op);
             case "emit" ->
                 "emit " + getText(op, "effect_id") + " " + getText(op, "type") + " " + formatValue(op.path("payload"));

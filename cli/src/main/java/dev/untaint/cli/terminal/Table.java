@@ -10,7 +10,8 @@ import tools.jackson.databind.JsonNode;
 /** Rows of escaped cells in aligned columns. A long cell is truncated. */
 public final class Table {
     private static final int MAX_CELL_CHARS = 100;
-    private static final List<String> VALUE_COLUMNS = List.of("before", "after", "payload");
+    private static final List<String> VALUE_COLUMNS =
+            List.of("before", "after", "output_before", "output_after", "payload", "new_payload");
 
     private final List<List<String>> rows = new ArrayList<>();
     private final int[] widths;
@@ -33,7 +34,7 @@ public final class Table {
     /** A field's value stays JSON, so that the string "1" differs from the number. */
     private static String formatMember(JsonNode row, String column) {
         JsonNode member = row.at("/" + column);
-        if (VALUE_COLUMNS.contains(column)) {
+        if (VALUE_COLUMNS.contains(column) && !member.isMissingNode()) {
             return StepText.formatValue(member);
         }
         return member.isNull() || member.isMissingNode() ? "-" : member.asString(member.toString());

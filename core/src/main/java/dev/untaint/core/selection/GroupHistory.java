@@ -82,7 +82,7 @@ public final class GroupHistory {
     /** Returns the id of the committed repair that has undone a request, or {@link #NO_REPAIR}. */
     public long findUndoingRepairId(long requestId) {
         Closure removal = Closure.findRemoval(closures, requestId);
-        return removal == null ? OptionalLong.empty() : OptionalLong.of(removal.repairId());
+        return removal == null ? NO_REPAIR : removal.repairId();
     }
 
     /** Returns those of the committed repairs, in epoch order. */
