@@ -8,6 +8,8 @@ public enum ApplyOption {
     ALLOW_COMPENSATIONS,
     /** Requests may call or send to other keys than they did. */
     ALLOW_MOVED_REQUESTS,
+    /** The repair may miss tainted requests, because an accepted loss follows its first request. */
+    ALLOW_HISTORY_GAPS,
     /** Releases all effects and child requests that the repair holds. */
     RELEASE_HELD
 }

@@ -57,7 +57,13 @@ class ProgressCheckTest {
             return envelope;
         }
         var finish = new FinishReport(
-                report.finish().epoch(), 0, true, 0, 0, new Activity(++reportedProgress, List.of("a shard")));
+                report.finish().epoch(),
+                0,
+                true,
+                0,
+                0,
+                new Activity(++reportedProgress, List.of("a shard")),
+                List.of());
         return envelope.withMessage(new GroupReport(
                 report.stamp(),
                 report.runs(),

@@ -40,6 +40,9 @@ final class ApplyOptions {
     @Option(names = "--allow-moved-requests", description = "Confirms that requests move to other keys.")
     boolean allowMovedRequests;
 
+    @Option(names = "--allow-history-gaps", description = "Confirms a repair across an accepted loss of history.")
+    boolean allowHistoryGaps;
+
     @Option(names = "--release-held", description = "Releases all effects and child requests that the repair holds.")
     boolean releaseHeld;
 
@@ -54,6 +57,7 @@ final class ApplyOptions {
             case KEEP_PINNED_WRITES -> keepPinnedWrites;
             case ALLOW_COMPENSATIONS -> allowCompensations;
             case ALLOW_MOVED_REQUESTS -> allowMovedRequests;
+            case ALLOW_HISTORY_GAPS -> allowHistoryGaps;
             case RELEASE_HELD -> releaseHeld;
         };
     }

@@ -6,12 +6,10 @@ import dev.untaint.core.repair.RepairKind;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What the committed repairs mean for the next run: their pins, their selectors, and which may be its target. */
+/** What the committed repairs mean for the next run: their pins, their reverts, and which may be its target. */
 record EarlierRepairs(Map<Long, Repair> repairs, Collection<Pin> servicePins, PolicyState policies) {
     /** Returns why {@code create} cannot have its target, or null. */
     @Nullable CommandResult findTargetError(MetadataCommand.Create create) {
@@ -48,19 +46,13 @@ record EarlierRepairs(Map<Long, Repair> repairs, Collection<Pin> servicePins, Po
         if (repair == null || !repair.kind().replays()) {
             return new EngineSetup(RepairKind.REMOVE, 0, List.of());
         }
-        Set<Long> revertedIds = Stream.concat(streamCommitted(), Stream.of(repair))
+        List<Long> revertedIds = Stream.concat(streamCommitted(), Stream.of(repair))
                 .filter(reverting -> reverting.kind() == RepairKind.REVERT)
                 .map(Repair::targetRepairId)
-                .collect(Collectors.toSet());
+                .toList();
         Repair target = repairs.get(repair.targetRepairId());
         Repair.Committed commit = target == null ? null : target.findCommit();
-        return new EngineSetup(
-                repair.kind(),
-                commit == null ? 0 : commit.epoch(),
-                streamCommitted()
-                        .filter(earlier -> !earlier.kind().hasTarget() && !revertedIds.contains(earlier.id()))
-                        .map(Repair::selector)
-                        .toList());
+        return new EngineSetup(repair.kind(), commit == null ? 0 : commit.epoch(), revertedIds);
     }
 
     private Stream<Repair> streamCommitted() {

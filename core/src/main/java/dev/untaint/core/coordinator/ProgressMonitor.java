@@ -5,6 +5,7 @@ import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.coordinator.RepairStatus.Phase;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.ControlMessage.FinishReport;
+import dev.untaint.core.repair.Finding;
 import dev.untaint.core.repair.TraceCounts;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,7 +91,14 @@ final class ProgressMonitor {
                     repair,
                     status.phase(),
                     describeReapplicationWaits(done.commit().epoch()),
-                    status.counts(),
+                    status.counts()
+                            .plusFindings(
+                                    Finding.Kind.LOST_REPLAYS,
+                                    groups.streamReports()
+                                            .filter(report -> report.finish()
+                                                    .lostReplayEpochs()
+                                                    .contains(done.commit().epoch()))
+                                            .count()),
                     status.changedFields(),
                     status.sweptFields());
         }

@@ -9,6 +9,7 @@ import dev.untaint.core.message.CopyPage;
 import dev.untaint.core.message.LineageMessage.CommittedRepair;
 import dev.untaint.core.message.LineageMessage.StateReply;
 import dev.untaint.core.message.LineageMessage.StateRequest;
+import dev.untaint.core.repair.EngineRun;
 import dev.untaint.core.repair.MemberBatch;
 import java.util.List;
 import java.util.Map;
@@ -140,10 +141,13 @@ final class GroupResumption {
             propose(new GroupCommand.Barrier());
             return;
         }
+        // The revisions of a replay do not fit a part of the history, so the group only removes its members.
+        EngineRun run = part.closure().engineRun();
         var repair = new PreparedRepair(
                 runId,
                 attempt,
                 part.closure()
+                        .withEngineRun(run == null ? null : run.withoutRevisions())
                         .withContent(
                                 List.of(),
                                 state.getExpiredOffset(),

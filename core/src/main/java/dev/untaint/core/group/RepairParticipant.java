@@ -7,6 +7,7 @@ import dev.untaint.core.message.ControlMessage.GroupDirective;
 import dev.untaint.core.message.ControlMessage.RunDirective;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.message.StreamSummary;
+import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.LiveLoad;
 import dev.untaint.core.repair.WorkShare;
 import java.util.ArrayList;
@@ -318,6 +319,11 @@ final class RepairParticipant {
                 unfinished != null,
                 changedFields,
                 longestHoldMillis,
-                new ControlMessage.Activity(finishProgress.updateProgress(progress, nowMillis), waitingFor));
+                new ControlMessage.Activity(finishProgress.updateProgress(progress, nowMillis), waitingFor),
+                term.state.getSavedClosures().stream()
+                        .filter(closure -> closure.engineRun() != null
+                                && !closure.engineRun().hasRevisions())
+                        .map(Closure::epoch)
+                        .toList());
     }
 }

@@ -1,5 +1,6 @@
 package dev.untaint.core.group;
 
+import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.message.ControlMessage;
@@ -363,6 +364,10 @@ abstract class TraceRun {
         List<Finding> findings = new ArrayList<>();
         for (ShardSession session : setup.scope() == null ? sessions : List.<ShardSession>of()) {
             findings.addAll(session.getStream().getState().summary().heldWork());
+            if (oldestMemberMillis - ClusterClock.MAX_SKEW_MILLIS
+                    < term.state.getStreamLineages().getLossMillis(session.getId())) {
+                findings.add(new Finding(Finding.Kind.HISTORY_GAPS, "", 1));
+            }
             if (isStaging() && session.getStream().isOffline()) {
                 boolean hasWork = getOutput().shardsWithWork().contains(session.getId());
                 findings.add(new Finding(Finding.Kind.OFFLINE_SHARDS, "", hasWork ? 1 : 0));

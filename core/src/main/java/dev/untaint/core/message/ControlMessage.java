@@ -182,6 +182,7 @@ public sealed interface ControlMessage extends Message {
      *
      * @param minFinishedEpoch the last epoch that all of the group's shards have finished
      * @param hasUnfinishedWork a shard that has work in {@code epoch} has not finished it
+     * @param lostReplayEpochs the repairs of the replay engine that the group has lost, and applied without revisions
      */
     record FinishReport(
             int epoch,
@@ -189,7 +190,8 @@ public sealed interface ControlMessage extends Message {
             @Since(7) boolean hasUnfinishedWork,
             long changedFields,
             long longestHoldMillis,
-            Activity activity) {}
+            Activity activity,
+            List<Integer> lostReplayEpochs) {}
 
     /** {@code progress} changes whenever work gets done. {@code waitingFor} names what the rest depends on. */
     record Activity(long progress, List<String> waitingFor) {}

@@ -14,7 +14,9 @@ public enum Confirmation {
     KEEP_PINNED_WRITES("pinned fields would keep %d writes of marked requests"),
     ALLOW_COMPENSATIONS("%d effects, or those of shards that are down, would be compensated"
             + " while an emit of their type is held or changed," + " or a child request is held"),
-    ALLOW_MOVED_REQUESTS("%d requests would move to other keys");
+    ALLOW_MOVED_REQUESTS("%d requests would move to other keys"),
+    ALLOW_HISTORY_GAPS("%d shards may have lost records of the repair's requests in an accepted loss, so the repair"
+            + " may miss tainted requests, such as the children of a lost step");
 
     private final String descriptionFormat;
 
@@ -45,6 +47,7 @@ public enum Confirmation {
     public long countCases(TraceCounts counts) {
         return switch (this) {
             case KEEP_PINNED_WRITES -> counts.countFindings(Kind.MARKED_PINNED_WRITES);
+            case ALLOW_HISTORY_GAPS -> counts.countFindings(Kind.HISTORY_GAPS);
             case ALLOW_COMPENSATIONS -> countAmbiguousCompensations(counts);
             case ALLOW_MOVED_REQUESTS -> counts.countFindings(Kind.MOVED_REQUESTS);
         };

@@ -27,7 +27,11 @@ public record Finding(Kind kind, String subject, long count) {
         /** By the receiver's service and handler. It includes those of earlier repairs. */
         HELD_CHILDREN,
         /** Shards that have work in the repair and are down, so that their compensations are not known. */
-        OFFLINE_SHARDS
+        OFFLINE_SHARDS,
+        /** Shards whose log may have lost records, by an accepted loss, since the repair's first request. */
+        HISTORY_GAPS,
+        /** Log groups that have lost the result of a done replay, and have only removed its members. */
+        LOST_REPLAYS
     }
 
     /** Returns one finding for each kind and subject whose sum is not 0, in a canonical order. */

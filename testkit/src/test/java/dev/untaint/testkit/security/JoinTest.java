@@ -23,6 +23,7 @@ import dev.untaint.launcher.Ports;
 import dev.untaint.runtime.ClusterJoin;
 import dev.untaint.runtime.EmbeddedShard;
 import dev.untaint.runtime.JoinOptions;
+import dev.untaint.server.replica.LogFormatter;
 import dev.untaint.testkit.TestCluster;
 import dev.untaint.transport.JoinExchange;
 import java.net.InetSocketAddress;
@@ -127,9 +128,9 @@ class JoinTest {
 
                 for (LogNodeConfig node : file.getLogNodes()) {
                     Files.move(node.dataDirectory(), directory.resolve(node.name()));
+                    LogFormatter.formatNode(node);
                     cluster.startNode(node.name());
                 }
-
                 await().atMost(Duration.ofMinutes(1))
                         .untilAsserted(() -> assertThatThrownBy(admin::getClusterStatus)
                                 .hasMessageContaining("s0-0 has acknowledgements that this log lacks"));

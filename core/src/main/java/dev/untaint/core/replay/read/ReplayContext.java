@@ -5,10 +5,12 @@ import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.history.History;
 import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.Pin;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.replay.job.ReplayJob;
 import dev.untaint.core.trace.collection.PageAllocator;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 
@@ -31,6 +33,7 @@ public final class ReplayContext {
     final ExpiredFields expiredFields;
 
     private final Set<Pin> pins;
+    private final List<Selector> standingSelectors;
 
     public ReplayContext(ReplayJob job, History history, Topology topology, MemoryBudget budget, long cacheBytes) {
         budgetBytes = budget.getMaxBytes();
@@ -43,6 +46,13 @@ public final class ReplayContext {
         cache = new RecordCache(cacheBytes);
         expiredFields = new ExpiredFields(history);
         pins = Set.copyOf(job.pins());
+        // Only a closure keeps all ids of its selector.
+        standingSelectors = job.trace().earlierClosures().stream()
+                .filter(closure -> replays && !job.setup().revertedRepairIds().contains(closure.repairId()))
+                .filter(closure -> closure.engineRun() == null
+                        || !closure.engineRun().kind().hasTarget())
+                .map(Closure::selector)
+                .toList();
     }
 
     public boolean isPinned(String service, String field) {
@@ -59,7 +69,7 @@ public final class ReplayContext {
 
     /** Returns whether the selector of another repair keeps {@code request} removed. */
     public boolean isRetained(RequestInfo request) {
-        for (Selector selector : job.setup().standingSelectors()) {
+        for (Selector selector : standingSelectors) {
             if (selector.matches(request)) {
                 return true;
             }

@@ -59,6 +59,11 @@ public final class RepairStatusJson {
         List<String> warnings = new ArrayList<>(activityWarnings);
         SelectorResolver.describeDefaultStart(repair.selector()).ifPresent(warnings::add);
         SelectorResolver.describeHandlerExclusion(repair.selector()).ifPresent(warnings::add);
+        if (status.counts().countFindings(Finding.Kind.LOST_REPLAYS) > 0) {
+            warnings.add(
+                    "a log group has lost this repair's reruns in an accepted loss, and has only removed its removed"
+                            + " requests: its keys may have values that were computed from theirs");
+        }
         if (commit != null && commit.isAdopted()) {
             COUNT_NAMES.stream()
                     .filter(name -> json.required(name).longValue() == 0)

@@ -15,8 +15,9 @@ record ApplyRequest(
         boolean keepPinnedWrites,
         boolean allowCompensations,
         boolean allowMovedRequests,
+        boolean allowHistoryGaps,
         boolean releaseHeld) {
-    static final ApplyRequest EMPTY = new ApplyRequest(null, null, null, false, false, false, false, false);
+    static final ApplyRequest EMPTY = new ApplyRequest(null, null, null, false, false, false, false, false, false);
 
     ApplyBound toBound() {
         return new ApplyBound(reviewedRequests, marginPercent, maxTaintedRequests, unbounded);
@@ -31,6 +32,7 @@ record ApplyRequest(
             case KEEP_PINNED_WRITES -> keepPinnedWrites;
             case ALLOW_COMPENSATIONS -> allowCompensations;
             case ALLOW_MOVED_REQUESTS -> allowMovedRequests;
+            case ALLOW_HISTORY_GAPS -> allowHistoryGaps;
         };
     }
 
