@@ -27,6 +27,7 @@ public sealed interface InspectionMessage extends ShardMessage {
      *
      * @param recordedBeforeMillis after a flush, each command with an earlier id from this shard is in the log, or
      *     never will be
+     * @param resubmittableHandlers empty without a flush
      */
     @Tag(113)
     record Inspected(
@@ -35,7 +36,8 @@ public sealed interface InspectionMessage extends ShardMessage {
             boolean hasRules,
             Counters counters,
             List<KeyResult> keys,
-            List<EffectState> effects)
+            List<EffectState> effects,
+            List<String> resubmittableHandlers)
             implements Answer {}
 
     /** Asks for a page of the child requests that the shard has sent, and that are interrupted or wait. */

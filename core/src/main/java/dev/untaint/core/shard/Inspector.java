@@ -165,7 +165,8 @@ final class Inspector {
                                 context.code.hasRules(),
                                 counters,
                                 keys,
-                                effects));
+                                effects,
+                                question.flush() ? context.code.listResubmittableHandlers() : List.of()));
     }
 
     private EffectState getEffectState(EffectPreview effect) {

@@ -12,6 +12,11 @@ public interface ServiceCode extends Operations {
     /** Returns null if the service has no handler {@code name}. */
     @Nullable HandlerInfo findHandler(String name);
 
+    /** Returns the names of the handlers that are {@link HandlerInfo#resubmittable}, for reports. */
+    default List<String> listResubmittableHandlers() {
+        return List.of();
+    }
+
     /** Identifies the code, for the history. */
     default String getVersion() {
         return "";

@@ -107,6 +107,14 @@ public final class ServiceHost implements ServiceCode {
     }
 
     @Override
+    public List<String> listResubmittableHandlers() {
+        return handlerInfos.entrySet().stream()
+                .filter(entry -> entry.getValue().resubmittable())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    @Override
     public String getVersion() {
         return service.version();
     }

@@ -1,5 +1,6 @@
 package dev.untaint.server.admin.scan;
 
+import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.group.LogGroup;
 import dev.untaint.core.group.StreamState;
 import dev.untaint.core.report.scan.ShardAccess;
@@ -8,7 +9,10 @@ import dev.untaint.server.admin.routing.AdminServices;
 import dev.untaint.server.admin.routing.LocalReplicas;
 import dev.untaint.server.replica.ShardInspections;
 import dev.untaint.server.replica.ShardInspector;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -18,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class GroupShards implements ShardAccess {
     /** A shard that keeps its lease is asked this often. Under load, some of many shards miss any one timeout. */
     static final int MAX_FLUSH_ATTEMPTS = 15;
+
+    private static final Duration HANDLERS_TIMEOUT = Duration.ofSeconds(5);
 
     private final LocalReplicas local;
     private final ShardInspections inspections;
@@ -36,6 +42,16 @@ final class GroupShards implements ShardAccess {
     @Override
     public Set<Integer> flushQueryReads(Set<Integer> shardIds) {
         return flushShards(inspections, shardIds, local::selectLiveShards);
+    }
+
+    @Override
+    public Map<ShardInfo, List<String>> listResubmittableHandlers() {
+        Map<ShardInfo, List<String>> namesByShard = new HashMap<>();
+        getSharedInspector()
+                .inspectGroup(true, HANDLERS_TIMEOUT)
+                .forEach((shard, response) ->
+                        response.ifPresent(inspected -> namesByShard.put(shard, inspected.resubmittableHandlers())));
+        return namesByShard;
     }
 
     @Override
