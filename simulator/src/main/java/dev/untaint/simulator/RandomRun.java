@@ -44,6 +44,7 @@ public final class RandomRun {
     private final long seed;
     private final EventQueue events;
     private final Scale scale;
+    private final boolean hasReplays;
     private final Simulation simulation;
     private int burstCount;
     private boolean isHealed;
@@ -63,6 +64,12 @@ public final class RandomRun {
 
     /** {@code transcript} receives one line per message, fault and response, or is null. */
     public RandomRun(long seed, Scale scale, @Nullable Consumer<String> transcript) {
+        this(seed, scale, false, transcript);
+    }
+
+    /** With {@code hasReplays}, repairs are of all kinds, and what programs do depends on what they read. */
+    public RandomRun(long seed, Scale scale, boolean hasReplays, @Nullable Consumer<String> transcript) {
+        this.hasReplays = hasReplays;
         this.seed = seed;
         this.scale = scale;
         events = new EventQueue(seed, transcript);
@@ -96,7 +103,8 @@ public final class RandomRun {
                         .filter(ClientRequest::isAcknowledged)
                         .count(),
                 simulation.getCluster().getDurableState().getTopology().getChanges(),
-                simulation.getCluster().getDurableState().getMoves());
+                simulation.getCluster().getDurableState().getMoves(),
+                simulation.getCoverage());
     }
 
     private ClusterOptions drawOptions() {
@@ -118,13 +126,16 @@ public final class RandomRun {
                 random.nextInt(1, 4), random.nextInt(1, 4), random.nextInt(1, 3), retentionMillis, drift, shardOptions);
     }
 
+    /** A replay does not enforce the limits that depend on state, so its result would not be unique. */
     private Limits drawLimits() {
         Limits limits = Limits.DEFAULTS;
-        return limits.withStateLimits(
-                events.drawBoolean(0.2) ? events.getRandom().nextInt(1, 4) : limits.maxFieldsPerKey(),
-                limits.maxValueBytes(),
-                limits.maxScanBytes(),
-                events.drawBoolean(0.5) ? SMALL_STEP_BYTES : limits.maxStepBytes());
+        return hasReplays
+                ? limits
+                : limits.withStateLimits(
+                        events.drawBoolean(0.2) ? events.getRandom().nextInt(1, 4) : limits.maxFieldsPerKey(),
+                        limits.maxValueBytes(),
+                        limits.maxScanBytes(),
+                        events.drawBoolean(0.5) ? SMALL_STEP_BYTES : limits.maxStepBytes());
     }
 
     private List<ServiceKey> createKeys() {
@@ -141,11 +152,18 @@ public final class RandomRun {
         Cluster cluster = simulation.getCluster();
         List<ServiceKey> keys = createKeys();
         var workload = new RandomWorkload(
-                cluster, simulation.getClients(), simulation.getAdministrator(), simulation.getResponder(), keys);
+                cluster,
+                simulation.getClients(),
+                simulation.getAdministrator(),
+                simulation.getResponder(),
+                keys,
+                hasReplays ? simulation.getDeployment() : null);
         long durationMicros = events.drawMicros(1_500, 10_000);
         int requestCount = scale == Scale.LARGE
                 ? 5_000
-                : events.drawBoolean(HEAVY_PROBABILITY) ? random.nextInt(300, 1_500) : random.nextInt(20, 120);
+                : events.drawBoolean(HEAVY_PROBABILITY)
+                        ? random.nextInt(300, hasReplays ? 600 : 1_500)
+                        : random.nextInt(20, 120);
 
         workload.start(durationMicros, requestCount);
         DrainWorkload.start(cluster, simulation.getAdministrator(), durationMicros);

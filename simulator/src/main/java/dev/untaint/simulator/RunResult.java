@@ -4,6 +4,8 @@ import dev.untaint.core.cluster.LayoutChange;
 import dev.untaint.core.placement.Move;
 import dev.untaint.simulator.invariant.Violation;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** The outcome of one seed, with counts that show whether it exercised anything. */
 public record RunResult(
@@ -14,7 +16,15 @@ public record RunResult(
         boolean isRepairedBeforeHealing,
         long acknowledgedCount,
         List<LayoutChange> layoutChanges,
-        List<Move> moves) {
+        List<Move> moves,
+        Map<String, Long> coverage) {
+    /** Returns how often all {@code results} together use each rule of a replay. */
+    public static Map<String, Long> sumCoverage(List<RunResult> results) {
+        Map<String, Long> sums = new TreeMap<>();
+        results.forEach(result -> result.coverage.forEach((rule, count) -> sums.merge(rule, count, Long::sum)));
+        return sums;
+    }
+
     @Override
     public String toString() {
         return "seed " + seed + ": " + (violations.isEmpty() ? "passed" : violations.getFirst());

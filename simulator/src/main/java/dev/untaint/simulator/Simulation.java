@@ -13,10 +13,13 @@ import dev.untaint.simulator.invariant.Invariant;
 import dev.untaint.simulator.invariant.ReferenceModel;
 import dev.untaint.simulator.invariant.RunRecord;
 import dev.untaint.simulator.invariant.Violation;
+import dev.untaint.simulator.replay.CorrectedHistories;
+import dev.untaint.simulator.replay.Coverage;
 import dev.untaint.simulator.workload.Administrator;
 import dev.untaint.simulator.workload.CallRegistry;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.Clients;
+import dev.untaint.simulator.workload.Deployment;
 import dev.untaint.simulator.workload.EffectSink;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
@@ -50,7 +53,8 @@ public final class Simulation {
     private final Clients clients;
     private final Administrator administrator;
     private final Responder responder;
-    private boolean isResubmittable = true;
+    private final Deployment deployment = new Deployment();
+    private Map<String, Long> coverage = Map.of();
 
     public Simulation(EventQueue events, ClusterOptions options) {
         this.events = events;
@@ -58,17 +62,20 @@ public final class Simulation {
         cluster = new Cluster(
                 events,
                 options,
-                process -> new ProgramService(
-                        calls, sink, process, EnumSet.copyOf(deployedOperations), () -> isResubmittable));
+                process -> new ProgramService(calls, sink, process, EnumSet.copyOf(deployedOperations), deployment));
         cluster.getDurableState().addListener(calls::onDurable);
         clients = new Clients(events, calls);
         administrator = new Administrator(cluster);
         responder = new Responder(cluster, administrator);
     }
 
-    /** Removes the declaration that lets requests of the command handler be resubmitted. */
-    public void disableResubmission() {
-        isResubmittable = false;
+    public Deployment getDeployment() {
+        return deployment;
+    }
+
+    /** Returns how often the run has used each rule of a replay, once it has finished. */
+    public Map<String, Long> getCoverage() {
+        return coverage;
     }
 
     public Cluster getCluster() {
@@ -114,13 +121,17 @@ public final class Simulation {
                 return List.of(new Violation(ExactlyOnceInvariant.PROMISE, "no convergence: " + work.get()));
             }
         }
-        List<ClientRequest> finalReads = readKeys(new ReferenceModel(cluster).getWrittenKeys());
+        CorrectedHistories histories = new CorrectedHistories(cluster, calls, deployment);
+        ReferenceModel model = new ReferenceModel(cluster, histories.getEpochs());
+        coverage = Coverage.countRules(histories);
+        List<ClientRequest> finalReads = readKeys(model.getWrittenKeys());
         if (!finalReads.stream().allMatch(ClientRequest::isAcknowledged)) {
             return List.of(new Violation(ExactlyOnceInvariant.PROMISE, "the final reads failed: " + finalReads));
         }
         RunRecord run = new RunRecord(
                 cluster,
-                new ReferenceModel(cluster),
+                model,
+                histories,
                 calls,
                 clients.getRequests(),
                 clients.getRequests().stream()
@@ -171,7 +182,9 @@ public final class Simulation {
 
     private static boolean isUnfinished(Repair repair) {
         return switch (repair.state()) {
-            case Repair.Unapplied _ -> repair.plan() == null;
+            case Repair.Unapplied _ ->
+                repair.plan() == null
+                        || !Administrator.listMissingConfirmations(repair).isEmpty();
             case Repair.Queued _, Repair.Committed _ -> true;
             case Repair.Done _, Repair.Cancelled _ -> false;
         };

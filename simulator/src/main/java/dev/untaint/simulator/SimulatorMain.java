@@ -24,6 +24,9 @@ public final class SimulatorMain implements Callable<Integer> {
     @CommandLine.Option(names = "--scale", description = "One of ${COMPLETION-CANDIDATES}.")
     private RandomRun.Scale scale = RandomRun.Scale.SMALL;
 
+    @CommandLine.Option(names = "--all-repairs", description = "Mixes replays, resubmits and reverts with removals.")
+    private boolean hasReplays;
+
     @CommandLine.Option(names = "--replay", paramLabel = "SEED", description = "Prints the transcript of one seed.")
     private @Nullable Long replayedSeed;
 
@@ -35,21 +38,25 @@ public final class SimulatorMain implements Callable<Integer> {
 
     /** Runs {@code seedCount} seeds in parallel, and returns their results in order. */
     static Stream<RunResult> runSeeds(long firstSeed, int seedCount, RandomRun.Scale scale) {
+        return runSeeds(firstSeed, seedCount, scale, false);
+    }
+
+    static Stream<RunResult> runSeeds(long firstSeed, int seedCount, RandomRun.Scale scale, boolean hasReplays) {
         return LongStream.range(firstSeed, firstSeed + seedCount)
                 .parallel()
-                .mapToObj(seed -> new RandomRun(seed, scale, null).run());
+                .mapToObj(seed -> new RandomRun(seed, scale, hasReplays, null).run());
     }
 
     @Override
     public Integer call() {
         if (replayedSeed != null) {
-            List<Violation> violations = new RandomRun(replayedSeed, scale, System.out::println)
+            List<Violation> violations = new RandomRun(replayedSeed, scale, hasReplays, System.out::println)
                     .run()
                     .violations();
             violations.forEach(System.out::println);
             return violations.isEmpty() ? 0 : 1;
         }
-        List<RunResult> results = runSeeds(firstSeed, seedCount, scale)
+        List<RunResult> results = runSeeds(firstSeed, seedCount, scale, hasReplays)
                 .peek(result -> {
                     if (!result.violations().isEmpty()) {
                         System.out.println(result);
@@ -71,6 +78,7 @@ public final class SimulatorMain implements Callable<Integer> {
                         .sum(),
                 results.stream().mapToLong(result -> result.moves().size()).sum(),
                 results.stream().mapToLong(RunResult::acknowledgedCount).sum());
+        RunResult.sumCoverage(results).forEach((rule, count) -> System.out.printf("%10d %s%n", count, rule));
         return failedCount == 0 ? 0 : 1;
     }
 }

@@ -114,7 +114,7 @@ class CommitCountTest {
                 new Scenario(new ClusterOptions(2, SERVICE_COUNT, 1, ClusterOptions.LONG_RETENTION_MILLIS, 0, options));
         IntStream.range(0, SERVICE_COUNT).forEach(service -> scenario.waitUntilServing(getKey(service)));
         if (!resubmittable) {
-            scenario.getSimulation().disableResubmission();
+            scenario.getSimulation().getDeployment().disableReplay();
         }
         ClientRequest request = scenario.getSimulation()
                 .getClients()

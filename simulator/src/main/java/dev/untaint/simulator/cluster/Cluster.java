@@ -15,6 +15,7 @@ import dev.untaint.core.coordinator.MetadataSnapshot;
 import dev.untaint.core.group.GroupSnapshot;
 import dev.untaint.core.group.LogGroup;
 import dev.untaint.core.history.MemoryHistory;
+import dev.untaint.core.message.InspectionMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.shard.Shard;
 import dev.untaint.core.step.ServiceCode;
@@ -266,5 +267,11 @@ public final class Cluster {
     public ShardNode getOwner(String service, String key) {
         return shardNodes.get(Objects.requireNonNull(durableState.getTopology().findOwner(service, key))
                 .id());
+    }
+
+    /** Sends {@code request} from a log node to the home machine of a key. Nobody waits for the answer. */
+    public void sendInspection(String service, String key, InspectionMessage request) {
+        ShardInfo shard = getOwner(service, key).getInfo();
+        network.inject(new Envelope(NodeIds.ofLogNode(shard.group(), 0), shard.id(), request));
     }
 }

@@ -17,6 +17,7 @@ import dev.untaint.core.history.History;
 import dev.untaint.core.history.MemoryHistory;
 import dev.untaint.core.log.ReplicatedLog;
 import dev.untaint.core.placement.Move;
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.simulator.environment.EventQueue;
@@ -29,6 +30,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -217,6 +219,17 @@ public final class DurableState {
 
     public long getCommitTimestamp(int epoch) {
         return epoch <= commitTimestamps.size() ? commitTimestamps.get(epoch - 1) : NEVER;
+    }
+
+    /** Passes each record to {@code action} in commit order, with the epoch that its stream has activated by then. */
+    public void forEachRecordWithEpoch(ObjIntConsumer<DurableRecord> action) {
+        Map<Integer, Integer> epochsByShard = new HashMap<>();
+        for (DurableRecord durable : records) {
+            if (durable.record() instanceof StreamRecord.Activation activation) {
+                findInheritingShards(durable).forEach(shard -> epochsByShard.put(shard.id(), activation.epoch()));
+            }
+            action.accept(durable, epochsByShard.getOrDefault(durable.shard().id(), 0));
+        }
     }
 
     public long getDoneTimestamp(int epoch) {

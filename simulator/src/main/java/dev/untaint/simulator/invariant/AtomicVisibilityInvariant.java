@@ -38,7 +38,7 @@ final class AtomicVisibilityInvariant implements Invariant {
             }
             if (request.getProgram().isQuery()) {
                 checkQuery(run.model(), request, visibleEpoch, report);
-            } else if (run.model().getRemovalEpoch(request.getResponse().requestId()) <= visibleEpoch) {
+            } else if (run.model().isRemoved(request.getResponse().requestId(), visibleEpoch)) {
                 report.accept(request + " was acknowledged although epoch " + visibleEpoch + " had undone it");
             }
         }

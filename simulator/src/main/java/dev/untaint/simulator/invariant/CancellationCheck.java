@@ -3,14 +3,22 @@ package dev.untaint.simulator.invariant;
 import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.Pin;
 import dev.untaint.core.repair.Selector;
+import dev.untaint.oracle.replay.Action;
 import dev.untaint.simulator.cluster.DurableRecord;
 import dev.untaint.simulator.cluster.DurableState.RepairTimes;
+import dev.untaint.simulator.replay.RecordConverter;
+import dev.untaint.simulator.replay.SentChild;
 import dev.untaint.simulator.workload.Administrator;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -22,11 +30,18 @@ record CancellationCheck(RunRecord run, Repair repair) {
     private static final Pattern RETENTION_REASON = Pattern.compile(
             "(?:request (?<id>r\\p{XDigit}+), which is|reaches back) past retention: .* covers is (?<time>[^;]+)");
 
+    private static final Pattern PIN_REASON = Pattern.compile("the pin (?<service>\\w+)/(?<field>\\w+) is refused");
+
     /** Returns why {@code reason} is wrong, or null. */
     @Nullable String findError(String reason) {
         RepairTimes times = run.getDurableState().getRepairTimes(repair.id());
         Matcher retention = RETENTION_REASON.matcher(reason);
-        if (retention.find()) {
+        Matcher pin = PIN_REASON.matcher(reason);
+        if (pin.find()) {
+            return hasChangedHistory(new Pin(pin.group("service"), pin.group("field")))
+                    ? null
+                    : "no repair has changed that field";
+        } else if (retention.find()) {
             return findRetentionError(
                     times, Instant.parse(retention.group("time")).toEpochMilli(), retention.group("id"));
         } else if (reason.contains(MemoryBudget.CONTENTION_TEXT)) {
@@ -47,15 +62,30 @@ record CancellationCheck(RunRecord run, Repair repair) {
         if (coveredFromMillis > pinnedMillis - run.cluster().getOptions().retentionMillis()) {
             return "the retention covers an earlier time";
         } else if (idText == null) {
-            return getSelector().getSearchStartMillis() < coveredFromMillis ? null : "its selector is covered";
+            boolean restoresExpiredMember = findFirstRestorableMillis() < coveredFromMillis;
+            return restoresExpiredMember || getSelector().getSearchStartMillis() < coveredFromMillis
+                    ? null
+                    : "its selector is covered";
         }
         long requestId = Ids.parseRequestId(idText);
-        if (!mayBeMember(requestId)) {
+        if (!mayBeMember(requestId) && !mayBeReplayed(requestId, coveredFromMillis)) {
             return "that request is in no valid closure";
         }
         return isCovered(requestId, coveredFromMillis, times.createdTimestamp())
                 ? "all steps of that request are retained"
                 : null;
+    }
+
+    /** Returns the time of the oldest member of the target repair or a later one, or {@link Long#MAX_VALUE}. */
+    private long findFirstRestorableMillis() {
+        if (!repair.kind().hasTarget()) {
+            return Long.MAX_VALUE;
+        }
+        return run.model().getClosures().stream()
+                .dropWhile(closure -> closure.repairId() != repair.targetRepairId())
+                .mapToLong(closure -> closure.findFirstMemberMillis())
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     /** A child request counts from its first step, if that was durable when the repair was created. */
@@ -73,18 +103,63 @@ record CancellationCheck(RunRecord run, Repair repair) {
         return run.getDurableState().getCreatedSelector(repair.id());
     }
 
+    private boolean hasChangedHistory(Pin pin) {
+        return run.histories().getEpochs().stream().anyMatch(epoch -> {
+            int number = epoch.closure().epoch();
+            return !groupWrites(epoch.steps(), pin, number)
+                    .equals(groupWrites(run.getDurableState().getRecords(), pin, number - 1));
+        });
+    }
+
+    /**
+     * Returns the writes to the field of {@code pin} up to {@code lastEpoch}, with request ids and timestamps,
+     * by key.
+     */
+    private static Map<String, List<List<Object>>> groupWrites(List<DurableRecord> records, Pin pin, int lastEpoch) {
+        Map<String, List<List<Object>>> writes = new HashMap<>();
+        for (DurableRecord durable : records) {
+            if (durable.record() instanceof StreamRecord.Step step
+                    && step.epoch() <= lastEpoch
+                    && durable.shard().service().equals(pin.service())) {
+                RecordConverter.convertStep(pin.service(), step).actions().stream()
+                        .filter(action -> action instanceof Action.Write write
+                                && write.field().equals(pin.field()))
+                        .forEach(write -> writes.computeIfAbsent(step.key(), _ -> new ArrayList<>())
+                                .add(List.of(step.request().id(), step.timestamp(), write)));
+            }
+        }
+        return writes;
+    }
+
+    /**
+     * A rerun can write any field, so it can reach each request that has not ended before both the retained history and
+     * the oldest restorable request.
+     */
+    private boolean mayBeReplayed(long requestId, long coveredFromMillis) {
+        long firstRerunMillis = Math.min(coveredFromMillis, findFirstRestorableMillis());
+        return (repair.kind().hasTarget() && (run.model().isMember(requestId) || hasSentMember(requestId)))
+                || (repair.kind().replays()
+                        && run.getDurableState().getRecords().stream()
+                                .noneMatch(durable -> durable.record() instanceof StreamRecord.Step step
+                                        && step.request().id() == requestId
+                                        && step.outcome() == Outcome.OK
+                                        && step.timeMillis() + MAX_CLOCK_SKEW_MILLIS < firstRerunMillis));
+    }
+
+    private boolean hasSentMember(long requestId) {
+        return SentChild.listAll(run.getDurableState()).stream()
+                .anyMatch(child -> child.request().parentId() == requestId
+                        && run.model().isMember(child.request().id()));
+    }
+
     private boolean mayBeMember(long requestId) {
         return Arrays.binarySearch(getSelector().listNamedIds(), requestId) >= 0
                 || IntStream.rangeClosed(0, run.getDurableState().getEpoch())
-                        .anyMatch(
-                                epoch -> new TaintBounds(listSurvivingSteps(epoch), getSelector()::matches, _ -> false)
-                                        .isPossibleMember(requestId));
-    }
-
-    private List<DurableRecord> listSurvivingSteps(int epoch) {
-        return run.getDurableState().getRecords().stream()
-                .filter(durable -> durable.record() instanceof StreamRecord.Step step
-                        && run.model().getRemovalEpoch(step.request().id()) > epoch)
-                .toList();
+                        .anyMatch(epoch -> new TaintBounds(
+                                        run.model()
+                                                .listSteps(run.getDurableState().getRecords(), epoch),
+                                        getSelector()::matches,
+                                        _ -> false)
+                                .isPossibleMember(requestId));
     }
 }

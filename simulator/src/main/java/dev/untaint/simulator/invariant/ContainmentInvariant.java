@@ -8,6 +8,7 @@ import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.Containment;
 import dev.untaint.simulator.cluster.DurableRecord;
 import dev.untaint.simulator.cluster.DurableState;
+import dev.untaint.simulator.replay.CorrectedHistories;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.Responder.ContainedPeriod;
 import java.util.Arrays;
@@ -120,7 +121,10 @@ final class ContainmentInvariant implements Invariant {
 
     /** The joint closure of the principals of {@code periods}, in the records before {@code endTimestamp}. */
     private record Taint(
-            RunRecord run, List<ContainedPeriod> periods, long endTimestamp, Map<Integer, TaintBounds> boundsByEpoch) {
+            RunRecord run,
+            List<ContainedPeriod> periods,
+            long endTimestamp,
+            Map<Integer, List<TaintBounds>> boundsByEpoch) {
         /**
          * Returns whether every trace that may release work between the two timestamps must have held the request.
          *
@@ -128,16 +132,16 @@ final class ContainmentInvariant implements Invariant {
          */
         boolean isCertain(long requestId, boolean hasStarted, long fromTimestamp, long toTimestamp) {
             return IntStream.rangeClosed(getEpoch(fromTimestamp), getEpoch(toTimestamp))
-                    .allMatch(epoch -> {
-                        TaintBounds bounds = boundsByEpoch.computeIfAbsent(epoch, this::computeBounds);
-                        long endedId = hasStarted ? requestId : bounds.findRetainedSenderId(requestId);
-                        return bounds.isCertainMember(requestId, fromTimestamp)
-                                || bounds.isCertainMember(
-                                        endedId,
-                                        Math.min(
-                                                DurableState.NEVER - 1,
-                                                run.getDurableState().getCommitTimestamp(epoch + 1)));
-                    });
+                    .allMatch(epoch -> boundsByEpoch.computeIfAbsent(epoch, this::computeBounds).stream()
+                            .allMatch(bounds -> {
+                                long endedId = hasStarted ? requestId : bounds.findRetainedSenderId(requestId);
+                                return bounds.isCertainMember(requestId, fromTimestamp)
+                                        || bounds.isCertainMember(
+                                                endedId,
+                                                Math.min(
+                                                        DurableState.NEVER - 1,
+                                                        run.getDurableState().getCommitTimestamp(epoch + 1)));
+                            }));
         }
 
         private int getEpoch(long timestamp) {
@@ -148,20 +152,24 @@ final class ContainmentInvariant implements Invariant {
             return epoch;
         }
 
-        private TaintBounds computeBounds(int epoch) {
-            List<DurableRecord> steps = run.getDurableState().getRecords().stream()
-                    .filter(durable -> durable.timestamp() < endTimestamp
-                            && durable.record() instanceof StreamRecord.Step step
-                            && run.model().getRemovalEpoch(step.request().id()) > epoch)
+        /** Returns the bounds for each set of pins that may be in force. */
+        private List<TaintBounds> computeBounds(int epoch) {
+            List<DurableRecord> steps = run
+                    .model()
+                    .listSteps(run.getDurableState().getRecords(), epoch)
+                    .stream()
+                    .filter(durable -> durable.timestamp() < endTimestamp)
                     .toList();
             Set<Long> honestIds = findHonestIds(epoch);
             // The joint run also has the containments that are not reported to be in force yet.
             List<ContainedPeriod> traced = periods.size() > 1 ? run.responder().getPeriods() : periods;
-            return new TaintBounds(
-                    steps,
-                    request -> hasPrincipal(traced, request),
-                    request -> !honestIds.contains(request.id())
-                            && periods.stream().anyMatch(period -> isInRange(period, request)));
+            return run.histories().listPossiblePins(epoch).stream()
+                    .map(pins -> new TaintBounds(
+                            CorrectedHistories.removePinnedOps(steps, pins),
+                            request -> hasPrincipal(traced, request),
+                            request -> !honestIds.contains(request.id())
+                                    && periods.stream().anyMatch(period -> isInRange(period, request))))
+                    .toList();
         }
 
         /** Returns what the repairs up to {@code epoch} have excluded, with its descendants. */

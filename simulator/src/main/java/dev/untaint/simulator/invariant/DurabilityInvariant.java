@@ -5,6 +5,7 @@ import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.simulator.cluster.DurableState;
+import dev.untaint.simulator.replay.SentChild;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.EffectSink;
 import dev.untaint.simulator.workload.ExecutedStep;
@@ -96,12 +97,9 @@ final class DurabilityInvariant implements Invariant {
                 startCounts.merge(step.request().id(), 1, Integer::sum);
             }
         });
-        run.forEachOp(Op.Send.class, (step, send) -> {
-            RequestInfo sender = step.request();
-            RequestInfo child = new RequestInfo(send.childId(), sender.id(), sender.principal(), sender.traceId());
-            boolean isUndone = run.model().isMember(child.id())
-                    || run.model().getClosures().stream()
-                            .anyMatch(closure -> closure.selector().matches(child));
+        SentChild.listAll(run.getDurableState()).forEach(sent -> {
+            RequestInfo child = sent.request();
+            boolean isUndone = run.model().getClosures().stream().anyMatch(sent::isRemovedBy);
             int startCount = Objects.requireNonNullElse(startCounts.remove(child.id()), 0);
             if (startCount > 1 || (startCount < 1 && !isUndone)) {
                 report.accept("child request " + child.id() + " started " + startCount + " times");

@@ -1,21 +1,22 @@
 package dev.untaint.simulator.invariant;
 
-import dev.untaint.core.record.Op;
-import dev.untaint.core.record.StreamRecord;
-import dev.untaint.core.repair.EffectBatch;
+import dev.untaint.core.record.EffectStatus;
 import dev.untaint.simulator.workload.EffectSink;
 import dev.untaint.simulator.workload.EffectType;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
-/** P5: each effect of a member has one status, which agrees with the outside world. Every other effect is executed. */
+/**
+ * P5: each status of an effect agrees with the outside world, which gets each effect under one id and with one payload.
+ * Every effect that keeps an emit is executed.
+ */
 final class EffectInvariant implements Invariant {
     @Override
     public String getPromise() {
@@ -26,60 +27,84 @@ final class EffectInvariant implements Invariant {
     public void check(RunRecord run, Consumer<String> report) {
         Map<Long, List<EffectSink.Delivery>> deliveries =
                 run.deliveries().stream().collect(Collectors.groupingBy(EffectSink.Delivery::effectId));
-        Map<Long, StreamRecord.EffectResolved> resolutions = new TreeMap<>();
-        run.forEachRecord(
-                StreamRecord.class,
-                (durable, record) -> EffectBatch.forEachStatus(record, resolved -> {
-                    if (resolutions.put(resolved.effectId(), resolved) != null
-                            || durable.timestamp() > run.getDurableState().getDoneTimestamp(resolved.epoch())) {
-                        report.accept("an effect is reported twice, or after its repair was done: " + durable);
-                    }
-                }));
+        Map<Long, List<EffectRow>> rowsByEffect = new TreeMap<>();
+        for (EffectRow row : EffectRow.listAll(run)) {
+            if (row.hasEffect() && row.isListed() && !row.endsReconciliation()) {
+                List<EffectRow> rows = rowsByEffect.computeIfAbsent(row.effectId(), _ -> new ArrayList<>());
+                if (!row.isLate()
+                        && (rows.stream().anyMatch(other -> other.epoch() == row.epoch())
+                                || row.timestamp() > run.getDurableState().getDoneTimestamp(row.epoch()))) {
+                    report.accept("an effect is reported twice, or after its repair was done: " + row);
+                }
+                rows.add(row);
+            }
+        }
         Set<Long> effectIds = new HashSet<>();
-        BiConsumer<Long, Op.Emit> checkEmit = (requestId, emit) -> {
-            if (!effectIds.add(emit.effectId())) {
-                report.accept("two effects have the id " + emit.effectId());
+        for (EmittedEffect effect : EmittedEffect.listAll(run)) {
+            long id = effect.emit().effectId();
+            if (!effectIds.add(id)) {
+                report.accept("two effects have the id " + id);
             }
-            List<EffectSink.Delivery> attempts = deliveries.getOrDefault(emit.effectId(), List.of());
-            StreamRecord.EffectResolved resolved = resolutions.remove(emit.effectId());
-            if (!isConsistent(run, requestId, emit, resolved, attempts)) {
-                report.accept(emit + " of " + requestId + " has the report " + resolved + " and " + attempts);
+            List<EffectSink.Delivery> attempts = deliveries.getOrDefault(id, List.of());
+            List<EffectRow> rows = Objects.requireNonNullElse(rowsByEffect.remove(id), List.of());
+            if (!isConsistent(run, EffectType.valueOf(effect.emit().type()), rows, attempts)
+                    || !agreesWithClosures(run, effect, rows)) {
+                report.accept(effect + " has the reports " + rows + " and " + attempts);
             }
-        };
-        run.forEachOp(
-                Op.Emit.class, (step, emit) -> checkEmit.accept(step.request().id(), emit));
-        UndecidedEmit.listEmits(run).forEach(undecided -> checkEmit.accept(undecided.requestId(), undecided.emit()));
-        resolutions.values().forEach(resolved -> report.accept("no step emitted " + resolved));
+        }
+        rowsByEffect.values().forEach(rows -> report.accept("no step emitted " + rows));
+    }
+
+    /** In a run with nothing but removals, only the repair that removes its request reports an effect. */
+    private static boolean agreesWithClosures(RunRecord run, EmittedEffect effect, List<EffectRow> rows) {
+        List<Integer> epochs =
+                rows.stream().filter(row -> !row.isLate()).map(EffectRow::epoch).toList();
+        return run.model().hasCorrectedHistory()
+                || epochs.equals(
+                        run.model().isMember(effect.requestId())
+                                ? List.of(run.model().getRemovalEpoch(effect.requestId()))
+                                : List.of());
     }
 
     private static boolean isConsistent(
-            RunRecord run,
-            long requestId,
-            Op.Emit emit,
-            StreamRecord.@Nullable EffectResolved resolved,
-            List<EffectSink.Delivery> attempts) {
+            RunRecord run, EffectType type, List<EffectRow> rows, List<EffectSink.Delivery> attempts) {
         boolean isExecuted = attempts.stream().anyMatch(attempt -> !attempt.isCompensation() && attempt.isSuccessful());
-        List<EffectSink.Delivery> compensations =
-                attempts.stream().filter(EffectSink.Delivery::isCompensation).toList();
-        if (!run.model().isMember(requestId)) {
-            return resolved == null && isExecuted && compensations.isEmpty();
+        long explainedCompensationCount = 0;
+        boolean mustBeExecuted = true;
+        for (EffectRow row : rows) {
+            long commitTimestamp = run.getDurableState().getCommitTimestamp(row.epoch());
+            long doneTimestamp = run.getDurableState().getDoneTimestamp(row.epoch());
+            List<EffectSink.Delivery> compensations = attempts.stream()
+                    .filter(attempt -> attempt.isCompensation()
+                            && attempt.timestamp() > commitTimestamp
+                            && attempt.timestamp() < doneTimestamp)
+                    .toList();
+            boolean hasEnded = attempts.stream()
+                    .allMatch(attempt -> attempt.isCompensation() || attempt.timestamp() < doneTimestamp);
+            boolean agrees = switch (row.status()) {
+                case CANCELLED -> attempts.isEmpty();
+                case IRREVERSIBLE -> hasEnded && isExecuted && type != EffectType.RESERVATION;
+                case COMPENSATED ->
+                    hasEnded
+                            && isExecuted
+                            && attempts.getLast().isCompensation()
+                            && compensations.stream().anyMatch(EffectSink.Delivery::isSuccessful);
+                case COMPENSATION_FAILED ->
+                    hasEnded && compensations.stream().anyMatch(attempt -> !attempt.isSuccessful());
+                case UNKNOWN -> hasEnded && compensations.isEmpty();
+                case UNCHANGED, CHANGED -> row.isLate() || compensations.isEmpty();
+                case HELD -> false;
+            };
+            if (!agrees) {
+                return false;
+            }
+            explainedCompensationCount += row.isLate() ? 0 : compensations.size();
+            mustBeExecuted &= row.status() != EffectStatus.CANCELLED && row.status() != EffectStatus.UNKNOWN;
         }
-        if (resolved == null || resolved.epoch() != run.model().getRemovalEpoch(requestId)) {
-            return false;
-        }
-        long doneTimestamp = run.getDurableState().getDoneTimestamp(resolved.epoch());
-        boolean hasCompensator = EffectType.valueOf(emit.type()) == EffectType.RESERVATION;
-        return attempts.stream().allMatch(attempt -> attempt.timestamp() < doneTimestamp)
-                && switch (resolved.status()) {
-                    case CANCELLED -> attempts.isEmpty();
-                    case IRREVERSIBLE -> isExecuted && !hasCompensator;
-                    case COMPENSATED ->
-                        isExecuted
-                                && attempts.getLast().isCompensation()
-                                && compensations.stream().anyMatch(EffectSink.Delivery::isSuccessful);
-                    case COMPENSATION_FAILED -> compensations.stream().anyMatch(attempt -> !attempt.isSuccessful());
-                    case UNKNOWN -> compensations.isEmpty();
-                    case UNCHANGED, CHANGED, HELD -> false;
-                };
+        return (isExecuted || !mustBeExecuted)
+                && explainedCompensationCount
+                        == attempts.stream()
+                                .filter(EffectSink.Delivery::isCompensation)
+                                .count();
     }
 }

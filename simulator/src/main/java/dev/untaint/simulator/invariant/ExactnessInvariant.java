@@ -22,9 +22,11 @@ final class ExactnessInvariant implements Invariant {
 
     @Override
     public void check(RunRecord run, Consumer<String> report) {
-        Verdict verdict = OracleAdapter.verify(run);
-        verdict.examples().forEach(report);
-        checkStatuses(run, verdict, report);
+        if (!run.model().hasCorrectedHistory()) {
+            Verdict verdict = OracleAdapter.verify(run);
+            verdict.examples().forEach(report);
+            checkStatuses(run, verdict, report);
+        }
         run.getDurableState().getRepairs().forEach(repair -> checkSelectorEnd(run, repair, report));
         for (int group = 1; group < run.getDurableState().getTopology().getGroupCount(); group++) {
             if (!listMembers(run.getDurableState().getClosures(group))
@@ -42,7 +44,9 @@ final class ExactnessInvariant implements Invariant {
             long requestId = ((StreamRecord.Step) durable.record()).request().id();
             int lastEpoch =
                     Math.min(run.getDurableState().getEpoch(), run.model().getRemovalEpoch(requestId) - 1);
-            if (lastEpoch > epoch && !run.model().explainsCommandStep(step, durable.position(), lastEpoch)) {
+            if (lastEpoch > epoch
+                    && run.model().findCorrectedHistory(lastEpoch) == null
+                    && !run.model().explainsCommandStep(step, durable.position(), lastEpoch)) {
                 report.accept(step + " survives, but would have another result in history " + lastEpoch);
             }
         }
@@ -59,7 +63,7 @@ final class ExactnessInvariant implements Invariant {
             if (!request.getProgram().isQuery()
                     && request.getPrincipal().equals(repair.selector().principal())
                     && request.getEndMillis() < endMillis
-                    && run.model().getRemovalEpoch(request.getResponse().requestId()) > commit.epoch()) {
+                    && !run.model().isRemoved(request.getResponse().requestId(), commit.epoch())) {
                 report.accept("repair " + repair.id() + " omits " + request + ", which ended "
                         + (endMillis - request.getEndMillis()) + " ms earlier and whose id is "
                         + (Ids.getTimeMillis(request.getResponse().requestId())

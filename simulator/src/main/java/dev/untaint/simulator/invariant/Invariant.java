@@ -16,8 +16,9 @@ public interface Invariant {
             new AtomicVisibilityInvariant(),
             new EffectInvariant(),
             new SurvivingEmitInvariant(),
-            new ContainmentInvariant(),
-            new SerialHistoryInvariant());
+            new PairingInvariant(),
+            new ReplayInvariant(),
+            new ContainmentInvariant());
 
     /** Returns the promise's id, such as {@code P1}. */
     String getPromise();

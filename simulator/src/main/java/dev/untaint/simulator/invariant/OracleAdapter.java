@@ -11,16 +11,15 @@ import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.Inclusion;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Selector;
-import dev.untaint.oracle.OperationEvaluator;
 import dev.untaint.oracle.Oracle;
 import dev.untaint.oracle.Verdict;
 import dev.untaint.oracle.Verification;
 import dev.untaint.simulator.cluster.DurableRecord;
 import dev.untaint.simulator.cluster.DurableState;
+import dev.untaint.simulator.replay.CorrectedHistories;
 import dev.untaint.simulator.replay.RecordConverter;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.ServiceKey;
-import dev.untaint.simulator.workload.ServiceOperation;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -31,9 +30,6 @@ import java.util.stream.IntStream;
 
 /** Translates a run into the oracle's own types, whose names are qualified where they collide with those of core. */
 final class OracleAdapter {
-    static final OperationEvaluator EVALUATOR =
-            (_, operation, current, argument) -> RecordConverter.convertValue(ServiceOperation.valueOf(operation)
-                    .apply(RecordConverter.restoreValue(current), RecordConverter.restoreValue(argument)));
 
     private OracleAdapter() {}
 
@@ -42,7 +38,7 @@ final class OracleAdapter {
                 run.model().getClosures().stream()
                         .map(closure -> convertClosure(closure, run))
                         .toList(),
-                EVALUATOR);
+                CorrectedHistories.EVALUATOR);
         var page = new HistoryPageWriter(true);
         run.getDurableState().getRecords().forEach(durable -> addRecord(page, run.getDurableState(), durable));
         oracle.readHistoryPage(page.toByteArray(), _ -> {});

@@ -8,6 +8,7 @@ import dev.untaint.core.step.Limits;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.DurableRecord;
 import dev.untaint.simulator.cluster.DurableState;
+import dev.untaint.simulator.replay.CorrectedHistories;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.ExecutedStep;
 import dev.untaint.simulator.workload.Instruction;
@@ -15,6 +16,7 @@ import dev.untaint.simulator.workload.ServiceKey;
 import dev.untaint.simulator.workload.ServiceOperation;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,11 +24,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The values that steps must have seen. The history records no value that was read, so the oracle cannot check those.
- * "History e" is each key's durable writes without the closures of repairs 1 to e.
+ * "History e" is each key's durable writes without the closures of repairs 1 to e. Once a repair has replayed or
+ * pinned, it is the serial oracle's state at the cutover, and the writes since.
  */
 public final class ReferenceModel {
     private static final int NEVER_REMOVED = Integer.MAX_VALUE;
@@ -35,8 +39,18 @@ public final class ReferenceModel {
     private final List<Closure> closures;
     private final Map<Long, Integer> removalEpochs = new HashMap<>();
     private final Map<ServiceKey, List<DurableRecord>> writesByKey = new LinkedHashMap<>();
+    private final Map<Integer, CorrectedHistories.Epoch> correctedEpochs = new HashMap<>();
 
+    /** Creates the model of a run whose repairs are all removals without pins. */
     public ReferenceModel(Cluster cluster) {
+        this(cluster, List.of());
+    }
+
+    public ReferenceModel(Cluster cluster, List<CorrectedHistories.Epoch> epochs) {
+        epochs.stream()
+                .dropWhile(epoch -> epoch.closure().engineRun() == null
+                        && epoch.closure().pins().isEmpty())
+                .forEach(epoch -> correctedEpochs.put(epoch.closure().epoch(), epoch));
         DurableState durableState = cluster.getDurableState();
         limits = cluster.getOptions().shardOptions().limits();
         closures = durableState.getClosures(0);
@@ -50,6 +64,10 @@ public final class ReferenceModel {
                 writesByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(durable);
             }
         }
+        epochs.stream()
+                .flatMap(epoch -> epoch.state().keySet().stream())
+                .sorted(Comparator.comparing(ServiceKey::toString))
+                .forEach(key -> writesByKey.putIfAbsent(key, List.of()));
     }
 
     static LongStream streamMembers(Closure closure) {
@@ -64,18 +82,44 @@ public final class ReferenceModel {
         return closures;
     }
 
+    /** Returns null if all repairs up to {@code epoch} only left out their members' steps. */
+    CorrectedHistories.@Nullable Epoch findCorrectedHistory(int epoch) {
+        return correctedEpochs.get(epoch);
+    }
+
+    /** Returns whether any repair has replayed or pinned. */
+    boolean hasCorrectedHistory() {
+        return !correctedEpochs.isEmpty();
+    }
+
+    boolean isRemoved(long requestId, int epoch) {
+        return Closure.findRemoval(closures.subList(0, Math.min(epoch, closures.size())), requestId) != null;
+    }
+
+    /** Returns the steps of history {@code epoch}. Those of each key are in order. */
+    List<DurableRecord> listSteps(List<DurableRecord> records, int epoch) {
+        CorrectedHistories.Epoch corrected = findCorrectedHistory(epoch);
+        return Stream.concat(
+                        corrected == null ? Stream.empty() : corrected.steps().stream(),
+                        records.stream()
+                                .filter(durable ->
+                                        durable.record() instanceof StreamRecord.Step step && !isReplaced(step, epoch)))
+                .toList();
+    }
+
+    /** Returns whether any repair has removed the request, even if a later one has restored it. */
     boolean isMember(long requestId) {
         return removalEpochs.containsKey(requestId);
     }
 
-    /** Returns the epoch of the repair that removed the request, or {@link Integer#MAX_VALUE}. */
+    /** Returns the epoch of the first repair that removed the request, or {@link Integer#MAX_VALUE}. */
     int getRemovalEpoch(long requestId) {
         return removalEpochs.getOrDefault(requestId, NEVER_REMOVED);
     }
 
     /** Returns whether a command's step saw history {@code epoch} up to its own position. */
     boolean explainsCommandStep(ExecutedStep step, long position, int epoch) {
-        Map<String, Value> fields = new TreeMap<>();
+        Map<String, Value> fields = copyInitialFields(step, epoch);
         getWrites(step).stream()
                 .takeWhile(write -> write.position() < position)
                 .forEach(write -> applyWrites(write, epoch, fields));
@@ -87,7 +131,7 @@ public final class ReferenceModel {
      * the query started, and none that was not durable when it was answered.
      */
     boolean explainsQueryStep(ExecutedStep step, ClientRequest query, int epoch) {
-        Map<String, Value> fields = new TreeMap<>();
+        Map<String, Value> fields = copyInitialFields(step, epoch);
         for (DurableRecord write : getWrites(step)) {
             if (write.timestamp() > query.getEndTimestamp()) {
                 break;
@@ -100,13 +144,25 @@ public final class ReferenceModel {
         return explainsAccesses(step, fields);
     }
 
+    private Map<String, Value> copyInitialFields(ExecutedStep step, int epoch) {
+        CorrectedHistories.Epoch corrected = findCorrectedHistory(epoch);
+        return new TreeMap<>(corrected == null ? Map.of() : corrected.state().getOrDefault(step.getTarget(), Map.of()));
+    }
+
+    /** Returns whether history {@code epoch} does not use the record {@code step}. */
+    private boolean isReplaced(StreamRecord.Step step, int epoch) {
+        return correctedEpochs.containsKey(epoch)
+                ? step.epoch() < epoch
+                : getRemovalEpoch(step.request().id()) <= epoch;
+    }
+
     private List<DurableRecord> getWrites(ExecutedStep step) {
         return writesByKey.getOrDefault(step.getTarget(), List.of());
     }
 
     private void applyWrites(DurableRecord write, int epoch, Map<String, Value> fields) {
         StreamRecord.Step step = (StreamRecord.Step) write.record();
-        if (getRemovalEpoch(step.request().id()) <= epoch) {
+        if (isReplaced(step, epoch)) {
             return;
         }
         for (Op op : step.ops()) {

@@ -3,9 +3,9 @@ package dev.untaint.simulator.invariant;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RecordedOutput;
-import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StepDetails;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.simulator.replay.SentChild;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.ExecutedStep;
 import dev.untaint.simulator.workload.Instruction;
@@ -59,15 +59,13 @@ final class ResumptionInvariant implements Invariant {
             }
         });
         run.forEachRecord(StreamRecord.RequestInterrupted.class, (_, record) -> report.accept("it has " + record));
-        run.forEachOp(Op.Send.class, (step, send) -> {
-            RequestInfo child = step.request().createChild(send.childId());
-            if (!run.model().isMember(child.id())
-                    && run.model().getClosures().stream()
-                            .noneMatch(closure -> closure.selector().matches(child))) {
-                new ProgramCheck(steps, child.id(), report)
-                        .checkCall("", run.calls().decodeProgram(send.input()));
+        for (SentChild child : SentChild.listAll(run.getDurableState())) {
+            if (run.model().getClosures().stream().noneMatch(child::isRemovedBy)) {
+                new ProgramCheck(steps, child.request().id(), report)
+                        .checkRequest(
+                                run, run.calls().decodeProgram(child.send().input()));
             }
-        });
+        }
         // A client's command does not wait for a deployment, nor without a limit for a query handler.
         Set<Long> exemptIds = steps.values().stream()
                 .filter(step -> step.details().suspensions().stream()
@@ -79,12 +77,37 @@ final class ResumptionInvariant implements Invariant {
         for (ClientRequest request : run.acknowledgedRequests()) {
             if (request.getIdempotencyKey() != null
                     && !exemptIds.contains(request.getResponse().requestId())) {
-                new ProgramCheck(steps, request.getResponse().requestId(), report).checkCall("", request.getProgram());
+                new ProgramCheck(steps, request.getResponse().requestId(), report)
+                        .checkRequest(run, request.getProgram());
             }
         }
     }
 
     private record ProgramCheck(Map<StepId, StreamRecord.Step> steps, long requestId, Consumer<String> report) {
+        /** Only the oracle can follow a branch, and it does not model the retirement of a service. */
+        void checkRequest(RunRecord run, Program program) {
+            if (!hasBranch(program)) {
+                checkCall("", program);
+            } else if (!hasRefusedCall() && !run.histories().isComplete(requestId)) {
+                report.accept("a step of request " + requestId + " never ran, or not as its program says");
+            }
+        }
+
+        private static boolean hasBranch(Program program) {
+            return program.instructions().stream()
+                    .anyMatch(instruction -> instruction instanceof Instruction.Choose
+                            || (instruction instanceof Instruction.Call call
+                                    && call.callees().stream().anyMatch(ProgramCheck::hasBranch)));
+        }
+
+        private boolean hasRefusedCall() {
+            return steps.values().stream()
+                    .filter(step -> step.request().id() == requestId)
+                    .flatMap(step -> step.details().suspensions().stream())
+                    .flatMap(suspension -> suspension.replies().stream())
+                    .anyMatch(reply -> new String(reply.body(), StandardCharsets.UTF_8).endsWith(" is retired"));
+        }
+
         /** Returns whether the caller has recorded that this call was refused, and the callee has no record. */
         private boolean wasRefusedAsRetired(@Nullable RecordedOutput reply, String path, Program callee) {
             return reply != null
@@ -122,6 +145,11 @@ final class ResumptionInvariant implements Invariant {
                 switch (instruction) {
                     case Instruction.Compute _, Instruction.Load _, Instruction.Reduce _, Instruction.ReadInput _ -> {}
                     case Instruction.Sleep _ -> stepIndex++;
+                    case Instruction.Choose _, Instruction.IfUpgraded _ ->
+                        throw new IllegalArgumentException("cannot follow " + instruction);
+                    case Instruction.Return _ -> {
+                        return true;
+                    }
                     case Instruction.Fail _ -> {
                         return false;
                     }

@@ -5,6 +5,7 @@ import dev.untaint.core.record.StreamRecord;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.DurableRecord;
 import dev.untaint.simulator.cluster.DurableState;
+import dev.untaint.simulator.replay.CorrectedHistories;
 import dev.untaint.simulator.workload.Administrator;
 import dev.untaint.simulator.workload.CallRegistry;
 import dev.untaint.simulator.workload.ClientRequest;
@@ -22,6 +23,7 @@ import java.util.function.BiConsumer;
 public record RunRecord(
         Cluster cluster,
         ReferenceModel model,
+        CorrectedHistories histories,
         CallRegistry calls,
         List<ClientRequest> requests,
         List<ClientRequest> acknowledgedRequests,

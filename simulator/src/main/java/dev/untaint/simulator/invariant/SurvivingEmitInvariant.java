@@ -32,6 +32,9 @@ final class SurvivingEmitInvariant implements Invariant {
     @Override
     public void check(RunRecord run, Consumer<String> report) {
         checkDeferredEmits(run, report);
+        if (run.model().hasCorrectedHistory()) {
+            return; // PairingInvariant checks the emits of a corrected history.
+        }
         Map<Long, Content> contentsById = collectEffects(run);
         Set<Long> usedIds = new HashSet<>();
         run.forEachOp(Op.Emit.class, (step, emit) -> {

@@ -4,7 +4,7 @@ import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.cluster.DurableRecord;
-import java.util.ArrayList;
+import dev.untaint.simulator.replay.CorrectedHistories;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -19,17 +19,22 @@ final class UnfinishedClosure {
         if (run.cluster().getOptions().retentionMillis() < ClusterOptions.LONG_RETENTION_MILLIS) {
             return false;
         }
-        List<DurableRecord> earlierSteps = new ArrayList<>();
+        List<DurableRecord> earlierSteps = run
+                .model()
+                .listSteps(run.getDurableState().getRecords(), epoch)
+                .stream()
+                .filter(durable -> durable.timestamp() < timestamp)
+                .toList();
         Set<Long> unfinishedIds = new HashSet<>();
         run.forEachRecord(StreamRecord.Step.class, (durable, step) -> {
             if (durable.timestamp() > timestamp && step.callPath().isEmpty()) {
                 unfinishedIds.add(step.request().id());
-            } else if (durable.timestamp() < timestamp
-                    && run.model().getRemovalEpoch(step.request().id()) > epoch) {
-                earlierSteps.add(durable);
             }
         });
         Predicate<RequestInfo> isUnfinished = request -> unfinishedIds.contains(request.id());
-        return new TaintBounds(earlierSteps, isUnfinished, isUnfinished).isCertainMember(requestId, timestamp);
+        return run.histories().listPossiblePins(epoch).stream()
+                .allMatch(pins -> new TaintBounds(
+                                CorrectedHistories.removePinnedOps(earlierSteps, pins), isUnfinished, isUnfinished)
+                        .isCertainMember(requestId, timestamp));
     }
 }

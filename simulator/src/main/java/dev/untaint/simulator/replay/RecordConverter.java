@@ -1,5 +1,6 @@
 package dev.untaint.simulator.replay;
 
+import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
@@ -7,14 +8,17 @@ import dev.untaint.core.record.StepDetails;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.oracle.replay.Action;
+import dev.untaint.oracle.replay.Key;
 import dev.untaint.oracle.replay.Order;
 import dev.untaint.oracle.replay.RecordedStep;
+import dev.untaint.oracle.replay.RepairResult;
 import dev.untaint.oracle.replay.Reply;
 import dev.untaint.oracle.replay.Request;
 import dev.untaint.oracle.replay.Target;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +27,13 @@ public final class RecordConverter {
     private RecordConverter() {}
 
     public static RecordedStep convertStep(String service, StreamRecord.Step step) {
+        return convertStep(service, step, step.ops());
+    }
+
+    /** Converts {@code step} as if it had {@code ops}. */
+    static RecordedStep convertStep(String service, StreamRecord.Step step, List<Op> ops) {
         StepDetails details = step.details();
+
         byte[] input = step.input() != null ? step.input() : details.calleeInput();
         Outcome outcome = details.callOutcome();
         List<List<Reply>> replies = details.suspensions().stream()
@@ -41,7 +51,7 @@ public final class RecordConverter {
                 input == null ? null : convertBytes(input),
                 details.randomSeed() == 0 ? null : details.randomSeed(),
                 details.incomplete() ? null : replies,
-                step.ops().stream().map(RecordConverter::convertOp).toList(),
+                ops.stream().map(RecordConverter::convertOp).toList(),
                 outcome == null ? null : convertReply(outcome, details.output()));
     }
 
@@ -62,6 +72,17 @@ public final class RecordConverter {
                 Reply.Status.INTERRUPTED;
         };
         return new Reply(status, body == null ? null : convertBytes(body));
+    }
+
+    /** {@code pairing} must have an emit. */
+    public static RepairResult.Emit convertEmit(String service, EffectPairing pairing) {
+        EffectPairing.Emit emit = Objects.requireNonNull(pairing.emit());
+        return new RepairResult.Emit(
+                emit.request().id(),
+                new Key(service, pairing.key()),
+                pairing.type(),
+                convertBytes(emit.payload()),
+                pairing.kind().delayMillis());
     }
 
     public static Action.Send convertSend(Op.Send send) {
@@ -96,6 +117,25 @@ public final class RecordConverter {
         NavigableMap<String, Value> restored = new TreeMap<>();
         fields.forEach((field, value) -> restored.put(field, restoreValue(value)));
         return restored;
+    }
+
+    /** A derived read loses its updates, so the result observes no more than {@code action}. */
+    static Op restoreOp(Action action) {
+        return switch (action) {
+            case Action.Get get -> new Op.Get(get.field(), 0);
+            case Action.DerivedRead read -> new Op.DerivedRead(read.field(), 0, List.of());
+            case Action.GetAll _ -> new Op.GetAll();
+            case Action.AtLeast guard -> new Op.AtLeast(guard.field(), guard.threshold(), false);
+            case Action.Put put -> new Op.Put(put.field(), Value.ABSENT, restoreValue(put.value()));
+            case Action.Add add -> new Op.Add(add.field(), Value.ABSENT, add.delta());
+            case Action.Apply apply ->
+                new Op.Apply(
+                        apply.field(), Value.ABSENT, apply.operation(), restoreValue(apply.argument()), Value.ABSENT);
+            case Action.Send(long id, Target(Key key, String handler), var input, long delayMillis) ->
+                new Op.Send(id, key.service(), key.name(), handler, input.bytes(), delayMillis);
+            case Action.Emit emit ->
+                new Op.Emit(emit.effectId(), emit.type(), emit.payload().bytes(), emit.delayMillis());
+        };
     }
 
     private static Action convertOp(Op op) {

@@ -9,6 +9,9 @@ import dev.untaint.core.coordinator.RepairStatus;
 import dev.untaint.core.group.LogGroup;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.repair.Confirmation;
+import dev.untaint.core.repair.Pin;
+import dev.untaint.core.repair.RepairKind;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.LogNode;
@@ -17,6 +20,7 @@ import dev.untaint.simulator.environment.Replica;
 import dev.untaint.simulator.environment.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +31,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Submits commands to any coordinator that believes it leads, retries them until they are answered, and polls. */
 public final class Administrator {
@@ -58,6 +63,8 @@ public final class Administrator {
     private final Set<String> shardProblems = new TreeSet<>();
     private final Map<String, Long> submissionMillis = new HashMap<>();
 
+    private final Map<Long, Set<Confirmation>> confirmationsByRepair = new HashMap<>();
+    private double releaseProbability;
     private int pendingCount;
 
     public Administrator(Cluster cluster) {
@@ -85,15 +92,31 @@ public final class Administrator {
      * @param onCreated gets the repair's id
      */
     public void createRepair(LongFunction<Selector> createSelector, boolean isApplied, Consumer<Long> onCreated) {
+        createRepair(RepairKind.REMOVE, createSelector, 0, List.of(), isApplied, onCreated);
+    }
+
+    /** Creates a repair of any kind. {@code targetRepairId} is that of a resubmit or a revert, and else 0. */
+    public void createRepair(
+            RepairKind kind,
+            LongFunction<Selector> createSelector,
+            long targetRepairId,
+            List<Pin> pins,
+            boolean isApplied,
+            Consumer<Long> onCreated) {
         String idempotencyKey = "repair-" + getCreatedCount();
         submissionMillis.put(idempotencyKey, events.getMillis());
         LongFunction<MetadataCommand> createCommand = timeMillis -> new MetadataCommand.Create(
                 createSelector.apply(timeMillis),
+                "",
                 isApplied,
                 idempotencyKey,
                 0,
                 timeMillis,
-                cluster.getRetentionMillis());
+                cluster.getRetentionMillis(),
+                0,
+                kind,
+                targetRepairId,
+                pins);
         new Submission(createCommand, result -> onCreated.accept(((CommandResult.Accepted) result).repairId()), true)
                 .run();
     }
@@ -110,6 +133,41 @@ public final class Administrator {
     /** Submits a command whose refusal is acceptable. */
     public void submitAfter(long delayMicros, MetadataCommand command) {
         events.schedule(delayMicros, new Submission(_ -> command, _ -> {}));
+    }
+
+    /** Runs {@code action} later. Until then, it counts as a pending command. */
+    void scheduleAction(long delayMicros, Runnable action) {
+        pendingCount++;
+        events.schedule(delayMicros, () -> {
+            pendingCount--;
+            action.run();
+        });
+    }
+
+    /** Sets the probability with which an apply also releases all that the repair holds. */
+    public void setReleaseProbability(double releaseProbability) {
+        this.releaseProbability = releaseProbability;
+    }
+
+    /** Returns an apply with the confirmations that the repair has asked for so far. */
+    MetadataCommand.Apply createApply(long repairId, long maxTaintedRequests) {
+        return new MetadataCommand.Apply(
+                repairId,
+                maxTaintedRequests,
+                List.copyOf(getConfirmations(repairId)),
+                events.drawBoolean(releaseProbability));
+    }
+
+    /** Returns those for whose lack {@code repair} has stopped before its commit. The next poll gives them. */
+    public static List<Confirmation> listMissingConfirmations(Repair repair) {
+        return Stream.of(Confirmation.values())
+                .filter(confirmation -> repair.state() instanceof Repair.Unapplied(String reason)
+                        && reason.contains(confirmation.getApiName()))
+                .toList();
+    }
+
+    public Set<Confirmation> getConfirmations(long repairId) {
+        return confirmationsByRepair.computeIfAbsent(repairId, _ -> EnumSet.noneOf(Confirmation.class));
     }
 
     /** Returns the simulated time at which the administrator first asked for {@code repair}. */
@@ -152,6 +210,13 @@ public final class Administrator {
 
     private void pollStatuses() {
         events.schedule(POLL_MICROS, this::pollStatuses);
+        for (Repair repair : cluster.getDurableState().getRepairs()) {
+            List<Confirmation> missing = listMissingConfirmations(repair);
+            if (!missing.isEmpty()) {
+                getConfirmations(repair.id()).addAll(missing);
+                submitAfter(0, createApply(repair.id(), Long.MAX_VALUE));
+            }
+        }
         for (LogNode node : cluster.getMetadataNodes()) {
             List<RepairStatus> statuses =
                     isLeading(node) ? node.getCoordinator().listStatuses() : List.of();

@@ -47,6 +47,7 @@ public final class CallRegistry {
     private record Transfer(CallId call, boolean isOutput, Payload payload) {}
 
     private final SplittableRandom durations = new SplittableRandom(0);
+    private final SplittableRandom secretSeeds = new SplittableRandom(1);
     private final List<Payload> payloads = new ArrayList<>();
     private final Map<Program, Program> programs = new HashMap<>();
     private final IdentityHashMap<Program, Program> programsByInstance = new IdentityHashMap<>();
@@ -141,7 +142,8 @@ public final class CallRegistry {
         }
         if (durable.record() instanceof StreamRecord.Step step
                 && !(step.ops().isEmpty() && step.details().pairedEmits().isEmpty())
-                && step.hasHandlerRun()) {
+                && step.hasHandlerRun()
+                && !step.request().isReconciler()) {
             CallId id = new CallId(step.request().id(), step.callPath());
             Deque<ExecutedStep> steps = unrecordedSteps.get(id);
             if (steps == null || steps.isEmpty()) {
@@ -161,6 +163,11 @@ public final class CallRegistry {
     /** It does not depend on a call's seed, so a step that has timed out can succeed when it is repeated. */
     long drawDurationMicros(long maxMicros) {
         return durations.nextLong(maxMicros);
+    }
+
+    /** Returns a seed for {@code random()} that nobody can derive from the request. */
+    long drawSecretSeed() {
+        return secretSeeds.nextLong();
     }
 
     public List<ExecutedStep> getDurableSteps() {

@@ -2,6 +2,7 @@ package dev.untaint.simulator.workload;
 
 import dev.untaint.simulator.environment.EventQueue;
 import dev.untaint.simulator.environment.SimulatedProcess;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -9,7 +10,8 @@ import java.util.function.Consumer;
 /** The outside world. It records each attempt to execute or compensate an effect, and answers after a delay. */
 public final class EffectSink {
     /** An attempt; {@code timestamp} is the logical time at which the shard started it. */
-    public record Delivery(long effectId, boolean isCompensation, boolean isSuccessful, long timestamp) {}
+    public record Delivery(
+            long effectId, String payload, boolean isCompensation, boolean isSuccessful, long timestamp) {}
 
     private final EventQueue events;
     private final List<Delivery> deliveries = new ArrayList<>();
@@ -33,9 +35,18 @@ public final class EffectSink {
         return deliveries;
     }
 
-    void deliver(long effectId, boolean isCompensation, SimulatedProcess process, Consumer<Boolean> onCompletion) {
+    void deliver(
+            long effectId,
+            byte[] payload,
+            boolean isCompensation,
+            SimulatedProcess process,
+            Consumer<Boolean> onCompletion) {
         var delivery = new Delivery(
-                effectId, isCompensation, !events.drawBoolean(failureProbability), events.createTimestamp());
+                effectId,
+                new String(payload, StandardCharsets.UTF_8),
+                isCompensation,
+                !events.drawBoolean(failureProbability),
+                events.createTimestamp());
         events.log(delivery::toString);
         deliveries.add(delivery);
         process.executeAfter(

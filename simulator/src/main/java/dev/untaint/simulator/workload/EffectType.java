@@ -5,5 +5,7 @@ public enum EffectType {
     /** Has no compensator. */
     PAYOUT,
     /** Has a compensator. */
-    RESERVATION
+    RESERVATION,
+    /** Has a reconciler. Its payload is a decimal number, or empty for 0. */
+    TRANSFER
 }

@@ -46,10 +46,18 @@ public sealed interface Instruction {
 
     record Fail() implements Instruction {}
 
+    record Return() implements Instruction {}
+
     record Load(long number) implements Instruction {}
 
     /** Replaces the register with its remainder. */
     record Reduce(long modulus) implements Instruction {}
+
+    /** Runs the option whose index is the register, modulo their number. */
+    record Choose(List<List<Instruction>> options) implements Instruction {}
+
+    /** Runs {@code instruction} only in an upgraded version of the code, and then restores the register. */
+    record IfUpgraded(Instruction instruction) implements Instruction {}
 
     /** Adds the register to the value, delta, argument or threshold, or appends it to the payload. */
     record PlusRegister(Instruction instruction) implements Instruction {}

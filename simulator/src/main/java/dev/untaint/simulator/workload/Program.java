@@ -3,9 +3,14 @@ package dev.untaint.simulator.workload;
 import java.util.List;
 
 /** What one call does. A query only reads, and calls only queries. */
-public record Program(ServiceKey target, boolean isQuery, List<Instruction> instructions) {
+public record Program(ServiceKey target, boolean isQuery, List<Instruction> instructions, boolean isReplayable) {
     static final String QUERY_HANDLER = "query";
     static final String COMMAND_HANDLER = "command";
+    static final String UNREPLAYABLE_HANDLER = "unreplayable";
+
+    public Program(ServiceKey target, boolean isQuery, List<Instruction> instructions) {
+        this(target, isQuery, instructions, true);
+    }
 
     public static Program createCommand(ServiceKey target, Instruction... instructions) {
         return new Program(target, false, List.of(instructions));
@@ -15,7 +20,12 @@ public record Program(ServiceKey target, boolean isQuery, List<Instruction> inst
         return new Program(target, true, List.of(instructions));
     }
 
+    /** Returns a copy whose handler is not resubmittable. */
+    public Program withoutReplay() {
+        return new Program(target, isQuery, instructions, false);
+    }
+
     String getHandler() {
-        return isQuery ? QUERY_HANDLER : COMMAND_HANDLER;
+        return isQuery ? QUERY_HANDLER : isReplayable ? COMMAND_HANDLER : UNREPLAYABLE_HANDLER;
     }
 }

@@ -28,8 +28,8 @@ final class ProgramExecution extends ProgramInterpreter {
     private int calleeCount;
     private boolean isAborted;
 
-    ProgramExecution(CallRegistry registry, SimulatedProcess process, Invocation invocation) {
-        super(registry, invocation);
+    ProgramExecution(CallRegistry registry, int version, SimulatedProcess process, Invocation invocation) {
+        super(registry, version, invocation);
         this.process = process;
         id = new CallId(invocation.request().id(), invocation.callPath());
         durableSteps = registry.listDurableSteps(invocation).iterator();

@@ -30,6 +30,7 @@ public class ProgramInterpreter implements Execution {
     final Program program;
     final Deque<Instruction> instructions;
 
+    private final int version;
     private final RandomGenerator random;
     private long register;
     private long lastId;
@@ -38,7 +39,8 @@ public class ProgramInterpreter implements Execution {
 
     private boolean ignoresFailures;
 
-    public ProgramInterpreter(CallRegistry registry, Invocation invocation) {
+    public ProgramInterpreter(CallRegistry registry, int version, Invocation invocation) {
+        this.version = version;
         this.registry = registry;
 
         this.invocation = invocation;
@@ -156,7 +158,18 @@ public class ProgramInterpreter implements Execution {
             case Instruction.FieldAccess _, Instruction.Send _, Instruction.Emit _ -> {
                 return executeOp(instruction, step);
             }
+            case Instruction.Return _ -> {
+                return createReturn();
+            }
             case Instruction.Compute _ -> {}
+            case Instruction.Choose(var options) ->
+                options.get(Math.floorMod(register, options.size())).reversed().forEach(instructions::addFirst);
+            case Instruction.IfUpgraded(Instruction inner) -> {
+                if (version > 0) {
+                    instructions.addFirst(new Instruction.Load(register));
+                    instructions.addFirst(inner);
+                }
+            }
             case Instruction.Load(long number) -> register = number;
             case Instruction.Reduce(long modulus) -> register = Math.floorMod(register, modulus);
             case Instruction.ReadInput(var source) -> register += Math.floorMod(readInput(source, step), INPUT_MODULUS);
@@ -173,7 +186,7 @@ public class ProgramInterpreter implements Execution {
                 step.markRandomUse();
                 yield random.nextLong();
             }
-            case REQUEST_ID -> invocation.request().id();
+            case REQUEST_ID -> invocation.request().getSentId();
             case LAST_ID -> committedId;
         };
     }

@@ -5,9 +5,11 @@ import dev.untaint.core.step.Execution;
 import dev.untaint.core.step.HandlerInfo;
 import dev.untaint.core.step.Invocation;
 import dev.untaint.core.step.ServiceCode;
+import dev.untaint.core.step.ServiceCode.PayloadChange;
+import dev.untaint.core.step.StepDriver;
 import dev.untaint.simulator.environment.SimulatedProcess;
+import java.util.List;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,19 +19,44 @@ public record ProgramService(
         EffectSink sink,
         SimulatedProcess process,
         Set<ServiceOperation> operations,
-        BooleanSupplier isResubmittable)
+        Deployment deployment)
         implements ServiceCode {
     @Override
     public @Nullable HandlerInfo findHandler(String name) {
-        if (process.isOutdated() && name.equals(Program.COMMAND_HANDLER)) {
+        if (process.isOutdated() && deployment.mayLackHandler() && name.equals(Program.COMMAND_HANDLER)) {
             return null;
         }
-        return new HandlerInfo(name.equals(Program.QUERY_HANDLER), true, isResubmittable.getAsBoolean());
+        return new HandlerInfo(name.equals(Program.QUERY_HANDLER), true, deployment.isReplayable(name));
     }
 
     @Override
     public Execution createExecution(Invocation invocation) {
-        return new ProgramExecution(registry, process, invocation);
+        return new ProgramExecution(registry, deployment.getVersion(), process, invocation);
+    }
+
+    @Override
+    public long createRandomSeed(long requestId, String callPath) {
+        return registry.drawSecretSeed();
+    }
+
+    @Override
+    public void runHandler(Invocation invocation, StepDriver driver) {
+        driver.runExecution(new ProgramInterpreter(registry, deployment.getVersion(), invocation));
+    }
+
+    @Override
+    public Set<String> getReconciledTypes() {
+        return process.isOutdated() ? Set.of() : Set.of(EffectType.TRANSFER.name());
+    }
+
+    @Override
+    public Execution createReconciliation(Invocation invocation, PayloadChange change) {
+        return new ReconcilerExecution(registry, change);
+    }
+
+    @Override
+    public List<String> getPinnedFields() {
+        return deployment.getPinnedFields();
     }
 
     @Override
@@ -44,7 +71,7 @@ public record ProgramService(
 
     @Override
     public void executeEffect(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion) {
-        sink.deliver(effectId, false, process, onCompletion);
+        sink.deliver(effectId, payload, false, process, onCompletion);
     }
 
     @Override
@@ -59,6 +86,6 @@ public record ProgramService(
 
     @Override
     public void compensateEffect(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion) {
-        sink.deliver(effectId, true, process, onCompletion);
+        sink.deliver(effectId, payload, true, process, onCompletion);
     }
 }

@@ -9,7 +9,9 @@ import dev.untaint.simulator.cluster.ShardNode;
 import dev.untaint.simulator.environment.EventQueue;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class RandomWorkload {
     private static final List<String> FORGERS = List.of("forger-0", "forger-1", "forger-2");
     private static final int MAX_REPAIRS = 3;
+    private static final int MAX_MIXED_REPAIRS = 6;
     private static final int PROBE_COUNT = 30;
     private static final long PROBE_MICROS = 4_000_000;
     private static final int MAX_SELECTED_REQUESTS = 3;
@@ -30,17 +33,34 @@ public final class RandomWorkload {
     private final ProgramGenerator generator;
     private final double forgeryProbability;
     private final double keyProbability;
+    /** Each run has its own mix of the commands that exercise particular rules of a replay. */
+    private final List<Supplier<Program>> specialCommands;
+
+    private final double divergenceProbability;
+    private final @Nullable ReplayWorkload replays;
     private long endMicros;
 
+    /** {@code deployment} is null if all repairs are removals, and no program depends on what it reads. */
     public RandomWorkload(
-            Cluster cluster, Clients clients, Administrator administrator, Responder responder, List<ServiceKey> keys) {
+            Cluster cluster,
+            Clients clients,
+            Administrator administrator,
+            Responder responder,
+            List<ServiceKey> keys,
+            @Nullable Deployment deployment) {
         this.cluster = cluster;
         this.events = cluster.getEvents();
         this.clients = clients;
         this.administrator = administrator;
         this.responder = responder;
         this.keys = keys;
-        generator = new ProgramGenerator(events, keys);
+        generator = new ProgramGenerator(events, keys, deployment != null);
+        replays = deployment == null ? null : new ReplayWorkload(cluster, administrator, deployment, keys);
+        specialCommands = Stream.<Supplier<Program>>of(
+                        generator::drawChainLink, generator::drawBranchingCommand, generator::drawSlowSender)
+                .filter(_ -> deployment != null && events.drawBoolean(0.35))
+                .toList();
+        divergenceProbability = deployment == null ? 0 : events.drawElement(List.of(0.0, 0.0, 0.2));
         keyProbability = events.drawElement(List.of(0.0, 0.1, 0.5));
         forgeryProbability = events.getRandom().nextDouble(0.03, 0.4);
     }
@@ -62,7 +82,9 @@ public final class RandomWorkload {
                         new ContainmentWorkload(cluster, clients, responder, keys, forger)::start);
             }
         }
-        for (int repair = events.getRandom().nextInt(MAX_REPAIRS); repair >= 0; repair--) {
+        for (int repair = events.getRandom().nextInt(replays == null ? MAX_REPAIRS : MAX_MIXED_REPAIRS);
+                repair >= 0;
+                repair--) {
             // One repair is always applied and never cancelled, so that no run is without one.
             boolean isOptional = repair > 0;
             events.schedule(
@@ -98,7 +120,15 @@ public final class RandomWorkload {
     }
 
     private void submitRequest() {
-        submitProgram(generator.drawProgram(events.drawBoolean(0.35)));
+        if (events.drawBoolean(divergenceProbability)) {
+            // It could not be resumed after an upgrade, so it has no idempotency key.
+            submitAttempt("user", generator.drawDivergingCommand(), null);
+        } else {
+            submitProgram(
+                    !specialCommands.isEmpty() && events.drawBoolean(0.5)
+                            ? events.drawElement(specialCommands).get()
+                            : generator.drawProgram(events.drawBoolean(0.35)));
+        }
     }
 
     /** Some commands have an idempotency key, and are repeated whatever their responses are. */
@@ -128,14 +158,20 @@ public final class RandomWorkload {
 
     private void createRepair(boolean isOptional) {
         boolean isApplied = !isOptional || events.drawBoolean(0.5);
-        administrator.createRepair(drawInclusion(drawSelector()), isApplied, repairId -> {
+        LongFunction<Selector> createSelector = drawInclusion(drawSelector());
+        Consumer<Long> onCreated = repairId -> {
             if (isOptional && events.drawBoolean(0.2)) {
                 submitLater(new MetadataCommand.Cancel(repairId, Administrator.CANCEL_REASON));
             }
             if (!isApplied && events.drawBoolean(0.9)) {
-                submitLater(new MetadataCommand.Apply(repairId, events.drawBoolean(0.1) ? 3 : Long.MAX_VALUE));
+                submitLater(administrator.createApply(repairId, events.drawBoolean(0.1) ? 3 : Long.MAX_VALUE));
             }
-        });
+        };
+        if (replays == null) {
+            administrator.createRepair(createSelector, isApplied, onCreated);
+        } else {
+            replays.createRepair(createSelector, isOptional, isApplied, onCreated);
+        }
     }
 
     private void submitLater(MetadataCommand command) {

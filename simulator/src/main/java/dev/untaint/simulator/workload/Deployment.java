@@ -1,0 +1,57 @@
+package dev.untaint.simulator.workload;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The version and the declarations of the code that all simulated services run. */
+public final class Deployment {
+    /** For each upgrade, the number of repairs that had committed. */
+    private final List<Integer> upgradeEpochs = new ArrayList<>();
+
+    private List<String> pinnedFields = List.of();
+
+    private boolean allowsReplay = true;
+    private boolean mayLackHandler = true;
+
+    /** Upgrades all processes at once. No repair may be open, so that each sees one version. */
+    public void upgradeCode(int epoch) {
+        upgradeEpochs.add(epoch);
+    }
+
+    public int getVersion() {
+        return upgradeEpochs.size();
+    }
+
+    /** Returns the version that the repair of {@code epoch} ran. */
+    public int getVersion(int epoch) {
+        return (int) upgradeEpochs.stream()
+                .filter(upgradeEpoch -> upgradeEpoch < epoch)
+                .count();
+    }
+
+    /** Removes the declaration that the command handler is resubmittable. */
+    public void disableReplay() {
+        allowsReplay = false;
+    }
+
+    /** Gives outdated processes the command handler. Otherwise a replay's result would depend on who runs it. */
+    public void requireHandler() {
+        mayLackHandler = false;
+    }
+
+    boolean mayLackHandler() {
+        return mayLackHandler;
+    }
+
+    public boolean isReplayable(String handler) {
+        return allowsReplay && handler.equals(Program.COMMAND_HANDLER);
+    }
+
+    public List<String> getPinnedFields() {
+        return pinnedFields;
+    }
+
+    public void setPinnedFields(List<String> fields) {
+        pinnedFields = fields;
+    }
+}

@@ -1,0 +1,114 @@
+package dev.untaint.simulator.workload;
+
+import dev.untaint.core.coordinator.Repair;
+import dev.untaint.core.message.InspectionMessage;
+import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.record.HeldChild;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.Pin;
+import dev.untaint.core.repair.RepairKind;
+import dev.untaint.core.repair.Selector;
+import dev.untaint.simulator.cluster.Cluster;
+import dev.untaint.simulator.cluster.DurableState;
+import dev.untaint.simulator.environment.EventQueue;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.LongFunction;
+
+/** Draws the kinds, targets and pins of repairs, upgrades the code between them, and releases what they hold. */
+final class ReplayWorkload {
+    private static final long POLL_MICROS = 100_000;
+    private static final int MAX_POLL_COUNT = 100;
+
+    private final DurableState state;
+    private final EventQueue events;
+    private final Administrator administrator;
+    private final Deployment deployment;
+    private final List<ServiceKey> keys;
+    private final double pinProbability;
+    /** The field that the services may start to pin. */
+    private final String serviceField;
+
+    ReplayWorkload(Cluster cluster, Administrator administrator, Deployment deployment, List<ServiceKey> keys) {
+        this.state = cluster.getDurableState();
+        this.events = cluster.getEvents();
+        this.administrator = administrator;
+        this.deployment = deployment;
+        this.keys = keys;
+        deployment.requireHandler();
+        serviceField = events.drawElement(ProgramGenerator.FIELDS);
+        pinProbability = events.drawBoolean(0.3) ? 0.5 : 0;
+        administrator.setReleaseProbability(events.drawBoolean(0.5) ? 0.5 : 0);
+        state.addListener(durable -> {
+            if (durable.record() instanceof StreamRecord.EffectsPaired paired) {
+                paired.pairings().stream()
+                        .filter(pairing -> pairing.status() == EffectStatus.HELD && events.drawBoolean(0.5))
+                        .forEach(pairing -> scheduleRelease(
+                                cluster,
+                                durable.shard().service(),
+                                pairing.key(),
+                                _ -> new InspectionMessage.ReleaseEffects(
+                                        0,
+                                        List.of(new InspectionMessage.HeldEffect(
+                                                pairing.key(), pairing.getEffectId())))));
+            } else if (durable.record() instanceof StreamRecord.SendHeld(HeldChild child) && events.drawBoolean(0.5)) {
+                scheduleRelease(
+                        cluster,
+                        durable.shard().service(),
+                        child.key(),
+                        epoch -> new InspectionMessage.ReleaseChildren(
+                                0, epoch, List.of(new InspectionMessage.HeldChildId(child.key(), child.getId()))));
+            }
+        });
+    }
+
+    void createRepair(
+            LongFunction<Selector> createSelector, boolean isOptional, boolean isApplied, Consumer<Long> onCreated) {
+        boolean hasOpenRepair = administrator.hasPendingCommands()
+                || !state.getRepairs().stream()
+                        .allMatch(repair ->
+                                repair.state() instanceof Repair.Done || repair.state() instanceof Repair.Cancelled);
+        if (!hasOpenRepair && events.drawBoolean(0.4)) {
+            deployment.upgradeCode(state.getEpoch());
+        }
+        if (pinProbability > 0 && events.drawBoolean(0.2)) {
+            administrator.scheduleAction(
+                    events.drawMicros(1, 1_000), () -> deployment.setPinnedFields(List.of(serviceField)));
+        }
+        if (isOptional && events.drawBoolean(0.45)) {
+            createUndo(isApplied, onCreated, MAX_POLL_COUNT);
+        } else {
+            RepairKind kind = events.drawBoolean(0.65) ? RepairKind.REPLAY : RepairKind.REMOVE;
+            administrator.createRepair(kind, createSelector, 0, drawPins(), isApplied, onCreated);
+        }
+    }
+
+    private void createUndo(boolean isApplied, Consumer<Long> onCreated, int remainingPollCount) {
+        RepairKind kind = events.drawBoolean(0.5) ? RepairKind.RESUBMIT : RepairKind.REVERT;
+        List<Repair> targets = state.getRepairs().stream()
+                .filter(repair -> repair.findCommit() != null
+                        && (kind == RepairKind.RESUBMIT || !repair.kind().hasTarget()))
+                .toList();
+        if (!targets.isEmpty()) {
+            administrator.createRepair(
+                    kind, _ -> Selector.NONE, events.drawElement(targets).id(), drawPins(), isApplied, onCreated);
+        } else if (remainingPollCount > 0) {
+            administrator.scheduleAction(POLL_MICROS, () -> createUndo(isApplied, onCreated, remainingPollCount - 1));
+        }
+    }
+
+    /** Sends the operator's request once, so it may have no effect. {@code createRequest} gets the last finished epoch. */
+    private void scheduleRelease(
+            Cluster cluster, String service, String key, IntFunction<InspectionMessage> createRequest) {
+        administrator.scheduleAction(
+                events.drawMicros(20, 1_500),
+                () -> cluster.sendInspection(service, key, createRequest.apply(state.getDoneEpoch())));
+    }
+
+    private List<Pin> drawPins() {
+        return events.drawBoolean(pinProbability)
+                ? List.of(new Pin(events.drawElement(keys).service(), events.drawElement(ProgramGenerator.FIELDS)))
+                : List.of();
+    }
+}
