@@ -23,6 +23,9 @@ final class EffectCandidate {
     boolean isInOutbox;
     boolean isAttempted;
 
+    /** {@link Long#MAX_VALUE} unless it is pending. */
+    long dueMillis = Long.MAX_VALUE;
+
     @Nullable EmitCandidate partner;
 
     EffectCandidate(EffectPairing.Kind kind, EffectPairing.Effect effect, byte @Nullable [] previousPayload) {

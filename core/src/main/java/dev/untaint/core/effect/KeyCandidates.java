@@ -33,6 +33,12 @@ final class KeyCandidates {
     /** The pairings of the earlier emits of the changed calls. */
     final List<EffectPairing> lostEmits = new ArrayList<>();
 
+    /** The pairings of all emits before this repair. */
+    final List<EffectPairing> storedEmits;
+
+    /** The store has nothing about an effect that an earlier repair has resolved. */
+    boolean lacksStatus;
+
     private final LongOpenHashSet removedRequestIds = new LongOpenHashSet(0);
     private final Predicate<Op.Emit> mayHaveLostAttempt;
 
@@ -54,6 +60,7 @@ final class KeyCandidates {
         this.key = key;
         epoch = irreversible.getEpoch();
         PairingLayout.readPairings(store, Table.PAIRED_EFFECT, key).forEach(this::addStoredEffect);
+        storedEmits = PairingLayout.readPairings(store, Table.PAIRED_EMIT, key);
         List<FeedItem.CallEmits> calls = new ArrayList<>();
         for (FeedItem.EffectItem item : items) {
             if (item instanceof FeedItem.MemberEffect member) {
@@ -66,8 +73,7 @@ final class KeyCandidates {
                     removedRequestIds.add(requestId);
                 }
                 call.originals()
-                        .forEach(original ->
-                                addOriginal(new FeedItem.MemberEffect(key, requestId, original), call.callId()));
+                        .forEach(original -> addOriginal(new FeedItem.MemberEffect(key, requestId, original), call));
             }
         }
         addEmits(calls);
@@ -89,18 +95,19 @@ final class KeyCandidates {
         }
     }
 
-    private void addOriginal(FeedItem.MemberEffect original, @Nullable String callId) {
+    private void addOriginal(FeedItem.MemberEffect original, FeedItem.@Nullable CallEmits call) {
         long id = original.effectId();
         if (!seenEffectIds.add(id)) {
             return;
         }
         PairingLayout.StatusMarker marker = PairingLayout.readMarker(store, id);
         // The tracer's members are in no earlier closure.
-        if (callId != null && irreversible.containsEffect(id)) {
+        if (call != null && irreversible.containsEffect(id)) {
             addEffect(original.getKind(), original.createEffect(false), null);
         } else if (marker == null || marker.status() == EffectStatus.UNCHANGED || hasEntry(Table.ATTEMPT, id)) {
             EffectCandidate candidate = addEffect(original.getKind(), original.createEffect(false), original.payload());
-            candidate.ownCallId = callId;
+            candidate.ownCallId = call == null ? null : call.callId();
+            lacksStatus |= call != null && call.wasRemoved() && marker == null && !candidate.isInOutbox;
             candidate.isRecordedAsUnchanged = marker != null && marker.epoch() == epoch;
         } else if (!marker.status().isReversed()) {
             addEffect(original.getKind(), original.createEffect(marker.status() == EffectStatus.UNKNOWN), null);
@@ -118,9 +125,11 @@ final class KeyCandidates {
         boolean hasAttempt = hasEntry(Table.ATTEMPT, effect.id());
         byte[] stored = store.get(Table.EFFECT.createKey(effect.id()));
         candidate.isInOutbox = hasAttempt || stored != null;
-        candidate.isAttempted = hasAttempt
-                || stored == null
-                || mayHaveLostAttempt.test(StoredEffect.CODEC.decode(stored).emit());
+        Op.Emit pending = hasAttempt || stored == null
+                ? null
+                : StoredEffect.CODEC.decode(stored).emit();
+        candidate.isAttempted = pending == null || mayHaveLostAttempt.test(pending);
+        candidate.dueMillis = pending == null ? Long.MAX_VALUE : pending.getDueMillis();
         effects.add(candidate);
         return candidate;
     }
@@ -129,7 +138,7 @@ final class KeyCandidates {
         Set<CallId> changedCalls = new HashSet<>();
         calls.forEach(call -> changedCalls.add(new CallId(call.request().id(), call.callId())));
         Set<EffectPairing.EmitId> recordedIds = new HashSet<>();
-        for (EffectPairing stored : PairingLayout.readPairings(store, Table.PAIRED_EMIT, key)) {
+        for (EffectPairing stored : storedEmits) {
             EffectPairing.Emit emit = Objects.requireNonNull(stored.emit());
             long requestId = emit.request().id();
             if (stored.source().epoch() == epoch) {

@@ -5,6 +5,7 @@ import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.repair.Finding;
 import dev.untaint.core.step.ServiceCode;
 import dev.untaint.core.store.Store;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +54,45 @@ public record PairingPlanner(
             }
         }
         return decisions;
+    }
+
+    /** Returns what {@link #planKey} would change of the findings of {@code service}. */
+    public KeyForecast forecastKey(String service, String key, List<FeedItem.EffectItem> items) {
+        var candidates = new KeyCandidates(store, irreversible, mayHaveLostAttempt, key, items);
+        List<@Nullable Finding> findings = new ArrayList<>();
+        candidates.storedEmits.stream()
+                .filter(stored -> code.hasCompensator(stored.type()))
+                .forEach(stored -> findings.add(createFinding(service, stored.type(), stored.status(), -1)));
+        candidates.emits.stream()
+                .filter(candidate -> !candidate.isPaired && code.hasCompensator(candidate.kind.type()))
+                .forEach(
+                        candidate -> findings.add(createFinding(service, candidate.kind.type(), EffectStatus.HELD, 1)));
+        long validUntilMillis = Long.MAX_VALUE;
+        for (EffectCandidate candidate : candidates.effects) {
+            if (code.hasCompensator(candidate.kind.type()) && (candidate.partner != null || hasNewPartner(candidate))) {
+                // An attempt that is still running may succeed.
+                EffectStatus status = candidate.partner == null && candidate.isAttempted && candidate.isInOutbox
+                        ? EffectStatus.COMPENSATED
+                        : decideStatus(candidate);
+                findings.add(createFinding(service, candidate.kind.type(), status, 1));
+                validUntilMillis = Math.min(validUntilMillis, candidate.dueMillis);
+            }
+        }
+        return new KeyForecast(
+                Finding.sumCounts(findings.stream().flatMap(Stream::ofNullable)),
+                validUntilMillis,
+                candidates.lacksStatus);
+    }
+
+    /** Returns null if no confirmation depends on {@code status}. */
+    public static @Nullable Finding createFinding(String service, String type, EffectStatus status, long count) {
+        Finding.Kind kind = switch (status) {
+            case COMPENSATED -> Finding.Kind.COMPENSATED_EFFECTS;
+            case HELD -> Finding.Kind.HELD_EFFECTS;
+            case CHANGED -> Finding.Kind.CHANGED_EFFECTS;
+            default -> null;
+        };
+        return kind == null ? null : new Finding(kind, service + "/" + type, count);
     }
 
     private PairingDecision decideEmit(

@@ -220,6 +220,11 @@ final class GroupState {
         }
     }
 
+    /** Returns the last epoch whose closure has expired, or 0. */
+    int getObsoleteEpoch() {
+        return committed.isEmpty() ? getEpoch() : committed.getFirst().closure().epoch() - 1;
+    }
+
     boolean mayHaveLostMemberSteps(Closure closure) {
         return closure.findFirstMemberMillis() < lineage.getAcceptance().timeMillis();
     }

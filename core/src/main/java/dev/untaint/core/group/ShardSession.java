@@ -184,6 +184,7 @@ final class ShardSession {
                     workShare,
                     term.state.getStreamLineages().getLossMillis(shard.id()),
                     term.state.listExpiredScopes(state.summary().finishedEpoch()),
+                    term.state.getObsoleteEpoch(),
                     replay);
             directiveMillis = now;
             term.node.send(shard.id(), directive);
@@ -271,7 +272,6 @@ final class ShardSession {
     String getRefusal() {
         return feed != null && feed.isDelivered() && status != null && status.problemPermanent()
                 ? shard.getName() + " cannot apply the repair: " + status.problem()
-                        + "; set or delete that field, or correct the operation, and then repair again"
                 : "";
     }
 

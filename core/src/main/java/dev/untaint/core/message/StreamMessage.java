@@ -193,6 +193,7 @@ public sealed interface StreamMessage extends ShardMessage {
      * @param feed absent if the shard has nothing staged. A committed epoch without a feed has no work for the shard.
      * @param lossMillis the time of the group's last accepted loss, or 0
      * @param expiredScopes those of {@code commits}, and of the repair before them
+     * @param expiredEpoch the closures up to it have left the history
      */
     @Tag(8)
     record ShardDirective(
@@ -207,6 +208,7 @@ public sealed interface StreamMessage extends ShardMessage {
             WorkShare workShare,
             long lossMillis,
             List<ExpiredScope> expiredScopes,
+            int expiredEpoch,
             ReplayDirective replay)
             implements FromGroup {
         /** Creates the directive of a group that has lost nothing, and has no run of the replay engine. */
@@ -232,6 +234,7 @@ public sealed interface StreamMessage extends ShardMessage {
                     workShare,
                     0,
                     List.of(),
+                    0,
                     ReplayDirective.NONE);
         }
     }

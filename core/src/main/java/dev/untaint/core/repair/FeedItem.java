@@ -73,6 +73,7 @@ public sealed interface FeedItem {
      * @param originals the emits of the call's live execution, even if an earlier repair has removed or changed them
      * @param emits those of the corrected history, in program order
      * @param isRemoved the corrected history has no step of the request
+     * @param wasRemoved an earlier repair has removed the request
      */
     @Tag(10)
     record CallEmits(
@@ -81,7 +82,8 @@ public sealed interface FeedItem {
             String callId,
             List<Op.Emit> originals,
             List<CorrectedEmit> emits,
-            boolean isRemoved)
+            boolean isRemoved,
+            boolean wasRemoved)
             implements EffectItem {}
 
     /** The repair no longer changes the call of an earlier {@link CallEmits}. */

@@ -101,6 +101,7 @@ final class Session extends SessionScope {
     void onLayoutChanged() {
         outbox.rerouteEntries();
         repair.heldChildren.onLayoutChanged();
+        repair.pairings.heldEmits.onLayoutChanged();
         effects.releaseHeldEffects();
         execute(calls.admission::retryParkedCalls);
     }
@@ -112,8 +113,7 @@ final class Session extends SessionScope {
         outbox.restore(
                 state,
                 () -> calls.inbox.markers.restore(
-                        state,
-                        () -> outbox.interruptedChildren.restore(() -> repair.heldChildren.restore(restoreEffects))));
+                        state, () -> outbox.interruptedChildren.restore(() -> repair.restoreHeldWork(restoreEffects))));
     }
 
     private void finishRecovery(RecoveredState state) {

@@ -64,6 +64,23 @@ public final class PairingLayout {
         return readEntry(store, Table.EFFECT_STATUS.createKey(effectId), MARKER_CODEC);
     }
 
+    /**
+     * Returns whether nothing needs an entry of {@code table} once the closures up to {@code expiredEpoch} have left
+     * the history. A person has yet to decide about a held or changed emit.
+     */
+    public static boolean isExpired(Table table, byte[] entryKey, byte[] value, int expiredEpoch) {
+        if (table == Table.IRREVERSIBLE_BATCH) {
+            return Table.parseId(entryKey) <= expiredEpoch;
+        } else if (table == Table.EFFECT_STATUS) {
+            return MARKER_CODEC.decode(value).epoch <= expiredEpoch;
+        }
+        EffectPairing pairing = EffectPairing.CODEC.decode(value);
+        // The emit of a late pairing may follow the repair of its epoch, but precedes the next.
+        return pairing.source().epoch() + (pairing.source().isLate() ? 1 : 0) <= expiredEpoch
+                && pairing.status() != EffectStatus.HELD
+                && pairing.status() != EffectStatus.CHANGED;
+    }
+
     /** Returns the one entry of a batch, so that the sweep costs the store nothing per effect. */
     public static Mutation createBatchEntry(StreamRecord.IrreversibleEffects record) {
         byte[] prefix = Table.IRREVERSIBLE_BATCH.createKey(record.epoch());

@@ -3,6 +3,7 @@ package dev.untaint.core.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.message.InspectionMessage;
+import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.FeedItem;
@@ -199,6 +200,52 @@ class EffectPairingTest extends PairingFixture {
                 .map(PairingFixture::formatRow)
                 .containsExactly("CHANGED a x", "CANCELLED b -", "HELD - y", "HELD - z")
                 .isEqualTo(repair(calls.toArray(FeedItem[]::new)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void applyReleasesOnlyWhatItsRepairHolds(boolean crashes) {
+        repair(execute("earlier", "email", "a").createRerun("a", "old"));
+        stageAndFence(execute("k", "email", "b").createRerun("b", "new"));
+
+        group.commit(true);
+
+        assertThat(finishRepair()).containsExactly("UNCHANGED b -", "HELD - new");
+        assertThat(service.executions.getLast().effectId()).isEqualTo(getHeldId());
+        service.executions.getLast().onCompletion().accept(true);
+        if (crashes) {
+            restartAfter(HOUR_MILLIS);
+        }
+        assertThat(listExecutedPayloads()).containsExactly("a", "b", "new");
+    }
+
+    @Test
+    void expiryKeepsOnlyHeldAndChangedEntries() {
+        repair(execute("k", "email", "batched").createMember());
+        repair(
+                execute("k", "email", "a").createRerun("x", "held"),
+                execute("k", "email", "paired").createRemoval());
+        long heldId = getHeldId();
+
+        group.expireClosures(epoch);
+        advance(2_000);
+
+        assertThat(repair(execute("k", "email", "b").createRerun("b", "batched", "paired", "a")))
+                .containsExactly("UNCHANGED a a", "UNCHANGED b -", "HELD - x", "HELD - batched", "HELD - paired");
+        assertThat(release(heldId)).containsExactly(heldId);
+    }
+
+    @Test
+    void pairingOfTheLargestPayloadsFitsAnAppend() {
+        int maxBytes = options.limits().maxInputBytes();
+        Emitter emitter = execute("k", "email", "a".repeat(maxBytes));
+        stageAndFence(emitter.createRerun("b".repeat(maxBytes), "c".repeat(maxBytes)));
+
+        group.commit(true);
+
+        advance(200);
+        assertThat(streamRows().map(EffectPairing::status)).containsExactly(EffectStatus.CHANGED, EffectStatus.HELD);
+        assertThat(group.summary.finishedEpoch()).isEqualTo(epoch);
     }
 
     private long getHeldId() {

@@ -166,7 +166,11 @@ final class FakeGroup {
     }
 
     void commit() {
-        commits.add(new Commit(commits.size() + 1, 7, process.getWallMillis()));
+        commit(false);
+    }
+
+    void commit(boolean releasesHeld) {
+        commits.add(new Commit(commits.size() + 1, 7, process.getWallMillis(), releasesHeld));
         fence = null;
         completeFeed();
     }
@@ -187,7 +191,16 @@ final class FakeGroup {
                 feed,
                 StreamMessage.ShardLayout.INITIAL,
                 Policy.EMPTY,
-                WorkShare.IDLE);
+                WorkShare.IDLE,
+                0,
+                List.of(),
+                expiredEpoch,
+                StreamMessage.ReplayDirective.NONE);
+    }
+
+    void expireClosures(int lastEpoch) {
+        expiredEpoch = lastEpoch;
+        sendDirective();
     }
 
     void send(Message message) {

@@ -208,7 +208,13 @@ final class CallRevisions {
             }
         }
         return new FeedItem.CallEmits(
-                data.fields.name.key(), data.origin.request(), data.call.path, originals, emits, isRequestRemoved);
+                data.fields.name.key(),
+                data.origin.request(),
+                data.call.path,
+                originals,
+                emits,
+                isRequestRemoved,
+                data.wasRemoved);
     }
 
     /** No element is below -1. */

@@ -2,6 +2,7 @@ package dev.untaint.core.shard.repair;
 
 import dev.untaint.core.effect.PairingDecision;
 import dev.untaint.core.effect.PairingPlanner;
+import dev.untaint.core.message.StreamMessage.Commit;
 import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.repair.FeedItem.MemberEffect;
 import dev.untaint.core.shard.repair.StagedEmits.TakenKey;
@@ -41,7 +42,7 @@ final class EffectPairer {
     private final RepairFollower repair;
     private final SessionScope session;
     private final ShardContext context;
-    private final int epoch;
+    private final Commit commit;
     private final StagedEmits staged;
     private final EffectResolver resolver;
     private final RepairPacer pacer;
@@ -61,11 +62,11 @@ final class EffectPairer {
     /** The first of the unplanned keys is awaited. */
     private boolean hasUrgentKey;
 
-    EffectPairer(RepairFollower repair, int epoch, StagedEmits staged, EffectResolver resolver, RepairPacer pacer) {
+    EffectPairer(RepairFollower repair, Commit commit, StagedEmits staged, EffectResolver resolver, RepairPacer pacer) {
         this.repair = repair;
         session = repair.session;
         context = repair.context;
-        this.epoch = epoch;
+        this.commit = commit;
         this.staged = staged;
         this.resolver = resolver;
         this.pacer = pacer;
@@ -151,7 +152,7 @@ final class EffectPairer {
             return;
         }
         planning = true;
-        PairingPlanner planner = repair.pairings.createPlanner(epoch);
+        PairingPlanner planner = repair.pairings.createPlanner(commit.epoch());
         session.submit(
                 () -> planKeys(planner, page),
                 plans -> {
@@ -215,7 +216,7 @@ final class EffectPairer {
             batch.add(decisions.removeFirst());
             byteCount += batch.getLast().estimateBytes();
         }
-        if (!repair.pairings.recordDecisions(epoch, batch)) {
+        if (!repair.pairings.recordDecisions(commit, batch)) {
             batch.reversed().forEach(decisions::addFirst);
             return false;
         }

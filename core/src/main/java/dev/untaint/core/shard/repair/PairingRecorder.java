@@ -3,6 +3,7 @@ package dev.untaint.core.shard.repair;
 import dev.untaint.core.effect.IrreversibleIndex;
 import dev.untaint.core.effect.PairingDecision;
 import dev.untaint.core.effect.PairingPlanner;
+import dev.untaint.core.message.StreamMessage.Commit;
 import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Ids;
@@ -15,20 +16,25 @@ import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Appends pairings, atomically with what they do to the outbox, and starts their reconcilers. Owner thread only. */
 public final class PairingRecorder {
     private static final long INDEX_IDLE_MILLIS = 60_000;
 
+    public final HeldEmits heldEmits;
+
     final PairedKeys keys;
 
     private final RepairFollower repair;
     private final SessionScope session;
     private final ShardContext context;
+    private final PairingExpiry expiry;
 
     private @Nullable IrreversibleIndex index;
     private long indexExpiryMillis;
+    private long recordCount;
 
     PairingRecorder(RepairFollower repair) {
         this.repair = repair;
@@ -36,6 +42,8 @@ public final class PairingRecorder {
         context = repair.context;
 
         keys = new PairedKeys(session, context);
+        heldEmits = new HeldEmits(session, context);
+        expiry = new PairingExpiry(repair);
     }
 
     /** A crash keeps or loses {@code record} together with the one just appended. Returns its position. */
@@ -62,14 +70,20 @@ public final class PairingRecorder {
                 context.store, context.code, index, repair.effects::mayHaveLostAttempt, context.getDueClockMillis());
     }
 
-    void onTick(long nowMillis) {
+    /** Returns the number of pairings that this session has recorded. */
+    long getRecordCount() {
+        return recordCount;
+    }
+
+    void onTick(long nowMillis, int expiredEpoch) {
+        expiry.onTick(nowMillis, expiredEpoch);
         if (nowMillis >= indexExpiryMillis) {
             index = null;
         }
     }
 
     /** Returns false, and records nothing, if the shard has run out of ids. */
-    boolean recordDecisions(int epoch, List<PairingDecision> decisions) {
+    boolean recordDecisions(Commit commit, List<PairingDecision> decisions) {
         LongArrayFIFOQueue ids = new LongArrayFIFOQueue();
         for (int count = decisions.stream().mapToInt(PairingRecorder::countIds).sum(); count > 0; count--) {
             ids.enqueue(context.ids.createId(context.getClusterMillis(), false));
@@ -79,12 +93,17 @@ public final class PairingRecorder {
         }
         List<EffectPairing> pairings = new ArrayList<>();
         decisions.forEach(decision -> pairings.add(assignId(decision.pairing(), ids)));
-        var record = new StreamRecord.EffectsPaired(epoch, pairings);
+        var record = new StreamRecord.EffectsPaired(commit.epoch(), pairings);
         long position = session.stream.append(record);
         for (PairingDecision decision : decisions) {
             updateOutbox(decision.pairing(), position);
         }
         onAppended(record);
+        for (EffectPairing pairing : pairings) {
+            if (commit.releasesHeld() && pairing.status() == EffectStatus.HELD) {
+                releaseEffect(pairing, session.stream::appendAttached);
+            }
+        }
         return true;
     }
 
@@ -114,10 +133,16 @@ public final class PairingRecorder {
 
     /** Turns the emit of {@code held} into a pending effect. */
     void releaseEffect(EffectPairing held) {
+        repair.host.onWorklistRecord(releaseEffect(held, session.stream::append));
+    }
+
+    /** Returns the position of the record. */
+    private long releaseEffect(EffectPairing held, ToLongFunction<StreamRecord> appender) {
         StreamRecord.EffectReleased record = createRelease(held);
-        long position = session.stream.append(record);
+        long position = appender.applyAsLong(record);
         repair.effects.add(PairingLayout.createReleasedEffect(record.pairing()), position);
-        repair.host.onWorklistRecord(position);
+        onRecorded(record.pairing());
+        return position;
     }
 
     private StreamRecord.EffectReleased createRelease(EffectPairing held) {
@@ -144,6 +169,13 @@ public final class PairingRecorder {
             if (pairing.isReconciliationDue()) {
                 repair.host.addReconciliation(pairing);
             }
+            onRecorded(pairing);
         }
+    }
+
+    private void onRecorded(EffectPairing pairing) {
+        recordCount++;
+        heldEmits.onRecorded(pairing);
+        repair.onPairingChanged(pairing.key());
     }
 }

@@ -22,6 +22,7 @@ import dev.untaint.core.store.StoredEffect;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +66,7 @@ public final class RepairFollower {
     private StagedFeed feed;
     private @Nullable RepairWork work;
     private @Nullable Stamp reachedFence;
+    private @Nullable Stamp reportedFence;
     private long fencePosition;
 
     private int epoch;
@@ -205,7 +207,19 @@ public final class RepairFollower {
 
     /** Returns the findings about what the activated repairs have left held or changed. */
     private List<Finding> listHeldWork() {
-        return heldChildren.listFindings();
+        return Stream.concat(pairings.heldEmits.listFindings().stream(), heldChildren.listFindings().stream())
+                .toList();
+    }
+
+    public void restoreHeldWork(Runnable onDone) {
+        heldChildren.restore(() -> pairings.heldEmits.restore(onDone));
+    }
+
+    void onPairingChanged(String key) {
+        feed.findings.onKeyChanged(key);
+        if (!feed.findings.isCurrent()) {
+            scheduleStatus();
+        }
     }
 
     public void restore(RecoveredState state) {
@@ -269,7 +283,7 @@ public final class RepairFollower {
     }
 
     public void onTick(long nowMillis) {
-        pairings.onTick(nowMillis);
+        pairings.onTick(nowMillis, directive == null ? 0 : directive.expiredEpoch());
         if (work != null && workStarted) {
             work.onTick(nowMillis);
         }
@@ -349,6 +363,7 @@ public final class RepairFollower {
             reachedFence = null;
         } else if (!fence.equals(reachedFence) && !host.hasCommandSteps()) {
             reachedFence = fence;
+            feed.findings.onFenceReached();
             fencePosition = session.stream.getLastPosition();
             session.stream.flush();
         }
@@ -361,16 +376,29 @@ public final class RepairFollower {
         }
     }
 
+    /** The group decides on the findings, so it learns of a chunk or a fence only once they cover it. */
+    private void updateFindings() {
+        boolean isCommitted = directive != null && directive.epoch() > loadedEpoch;
+        if (!isCommitted && work == null) {
+            feed.updateFindings();
+        }
+        if (isCommitted || feed.findings.isCurrent()) {
+            reportedFence = reachedFence;
+            feed.reportedChunkCount = feed.getChunkCount();
+        }
+    }
+
     private void sendStatus() {
         statusScheduled = false;
+        updateFindings();
         String problem = work == null ? "" : work.compensations.getProblem();
         context.group.send(new StreamMessage.ShardStatus(
                 session.stream.getWriterEpoch(),
                 ++statusSequence,
-                reachedFence,
+                Objects.equals(reportedFence, reachedFence) ? reachedFence : null,
                 fencePosition,
                 feedId,
-                feed.getChunkCount(),
+                feed.reportedChunkCount,
                 loadedEpoch,
                 progress + host.getRecoveredPageCount() + feed.getDiskWriteCount(),
                 problem.isEmpty() ? feed.getProblem() : problem,
@@ -379,6 +407,6 @@ public final class RepairFollower {
                 host.getLoad(getWorkShare()),
                 host.createReplayStatus(),
                 context.code.getPinnedFields(),
-                feed.listFindings()));
+                feed.findings.listFindings()));
     }
 }

@@ -44,7 +44,7 @@ final class RepairWork {
         compensations = new Compensations(repair, epoch, feed);
         sweep = new Sweep(repair, feed.getCompensations(), compensations, pacer);
         resolver = new EffectResolver(repair, epoch, feed.getEffects(), pacer);
-        pairer = new EffectPairer(repair, epoch, feed.getEffects().emits, resolver, pacer);
+        pairer = new EffectPairer(repair, commit, feed.getEffects().emits, resolver, pacer);
         expiredEffects = new ExpiredEffects(repair, commit, scope, resolver);
     }
 

@@ -43,7 +43,11 @@ final class StagedEffects {
     }
 
     /** {@code mayHavePairings} says whether the store may have pairings of the item's key. */
-    void addItem(FeedItem.EffectItem item, boolean mayHavePairings, LongFunction<Effects.State> getState) {
+    void addItem(
+            FeedItem.EffectItem item,
+            boolean mayHavePairings,
+            LongFunction<Effects.State> getState,
+            FeedFindings findings) {
         // An attempted effect of an unknown type may have a reconciler.
         boolean mayBeAttempted = true;
         if (item instanceof MemberEffect effect) {
@@ -53,6 +57,7 @@ final class StagedEffects {
                     && !code.hasReconciler(effect.type())
                     && (!mayBeAttempted || code.hasEffectType(effect.type()))) {
                 add(effect, state == Effects.State.EXECUTED);
+                findings.addUnpairedEffect(effect, state);
                 return;
             }
         }
@@ -75,6 +80,7 @@ final class StagedEffects {
             }
         }
         emits.add(item, mayNeedReconciler);
+        findings.addPairedItem(item, types, mayHavePairings);
     }
 
     /** A feed has each effect once. {@code isExecuted} may be false in doubt. */

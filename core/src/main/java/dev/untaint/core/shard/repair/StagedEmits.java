@@ -11,7 +11,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -116,22 +115,26 @@ final class StagedEmits {
                 && containsKey(key);
     }
 
+    /** Returns the staged items of {@code key}, for a background thread. */
+    Supplier<List<EffectItem>> peekItems(String key) {
+        SpilledFeed source = disk;
+        if (source != null) {
+            byte[] prefix = createKey(source, SpilledFeed.Table.EMITS, key, ITEM_SEPARATOR);
+            return () -> readItems(source, prefix, prefix, Integer.MAX_VALUE);
+        }
+        KeyItems items = itemsByKey.get(key);
+        List<byte[]> encodedItems = items == null ? List.of() : List.copyOf(items.encodedItems.values());
+        return () -> encodedItems.stream().map(StagedEmits::decodeItem).toList();
+    }
+
     /** The feed must {@link #containsKey contain} {@code key}. */
     TakenKey takeKey(String key) {
-        SpilledFeed source = disk;
-        if (source == null) {
-            KeyItems items = Objects.requireNonNull(itemsByKey.remove(key));
-            return new TakenKey(
-                    key,
-                    items.mayNeedReconciler,
-                    () -> items.encodedItems.values().stream()
-                            .map(StagedEmits::decodeItem)
-                            .toList());
+        var taken = new TakenKey(key, mayNeedReconciler(key), peekItems(key));
+        if (disk == null) {
+            itemsByKey.remove(key);
+        } else {
+            takenKeys.add(key);
         }
-        byte[] prefix = createKey(source, SpilledFeed.Table.EMITS, key, ITEM_SEPARATOR);
-        var taken =
-                new TakenKey(key, mayNeedReconciler(key), () -> readItems(source, prefix, prefix, Integer.MAX_VALUE));
-        takenKeys.add(key);
         return taken;
     }
 

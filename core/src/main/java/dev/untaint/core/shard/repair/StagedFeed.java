@@ -3,7 +3,6 @@ package dev.untaint.core.shard.repair;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.FeedItem.Compensation;
-import dev.untaint.core.repair.Finding;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.shard.stream.StoreWriter;
@@ -32,6 +31,10 @@ final class StagedFeed {
     private static final long FAILURE_MARGIN_BYTES = 4 << 20;
 
     final StagedDeliveries deliveries = new StagedDeliveries();
+    final FeedFindings findings;
+
+    /** The staged chunks that {@link #findings} has covered. */
+    long reportedChunkCount;
 
     private final RepairFollower repair;
     private final SessionScope session;
@@ -55,6 +58,7 @@ final class StagedFeed {
         session = repair.session;
         context = repair.context;
         effects = new StagedEffects(context.code);
+        findings = new FeedFindings(repair, effects.emits);
         prefetch = new StorePrefetch(repair);
     }
 
@@ -80,7 +84,12 @@ final class StagedFeed {
     String getProblem() {
         Exception failure = failures.findFirst();
         if (failure != null) {
-            return String.valueOf(failure.getMessage());
+            return failure.getMessage()
+                    + (isProblemPermanent()
+                            ? "; set or delete that field, or correct the operation, and then repair again"
+                            : "");
+        } else if (!findings.getProblem().isEmpty()) {
+            return findings.getProblem();
         }
         return diskProblem.isEmpty() ? effects.getProblem() : diskProblem;
     }
@@ -88,7 +97,7 @@ final class StagedFeed {
     /** Returns whether waiting does not help against {@link #getProblem}. */
     boolean isProblemPermanent() {
         CleanValues.EvaluationException failure = failures.findFirst();
-        return failure != null && !failure.isOperationMissing;
+        return failure == null ? !findings.getProblem().isEmpty() : !failure.isOperationMissing;
     }
 
     boolean hasFailure(String key) {
@@ -123,6 +132,7 @@ final class StagedFeed {
     /** Frees the disk space of a feed that has been replaced or applied. */
     void close() {
         closed = true;
+        findings.close();
         stopPrefetch();
         if (disk != null) {
             disk.close();
@@ -179,7 +189,7 @@ final class StagedFeed {
 
     private void stageChunk(DecodedChunk chunk, List<DecodedChunk.Change> changes) {
         for (FeedItem.EffectItem item : chunk.effects) {
-            effects.addItem(item, repair.pairings.keys.mayContain(item.key()), repair.effects::getState);
+            effects.addItem(item, repair.pairings.keys.mayContain(item.key()), repair.effects::getState, findings);
         }
         chunk.deliveries.forEach(deliveries::apply);
         SpilledCompensations spilled = compensations.getSpilled();
@@ -271,8 +281,10 @@ final class StagedFeed {
         chunkCount++;
     }
 
-    /** Returns how the staged items change the shard's findings. A count can be negative. */
-    List<Finding> listFindings() {
-        return List.of();
+    /** The earlier repairs must be finished. */
+    void updateFindings() {
+        if (!inBackground) {
+            findings.startUpdate();
+        }
     }
 }
