@@ -10,6 +10,8 @@ public enum ApplyOption {
     ALLOW_MOVED_REQUESTS,
     /** The repair may miss tainted requests, because an accepted loss follows its first request. */
     ALLOW_HISTORY_GAPS,
+    /** Operations on JSON that a release before canonical JSON has recorded may be repeated. */
+    ALLOW_LEGACY_OPERATIONS,
     /** Releases all effects and child requests that the repair holds. */
     RELEASE_HELD
 }

@@ -43,6 +43,11 @@ final class ApplyOptions {
     @Option(names = "--allow-history-gaps", description = "Confirms a repair across an accepted loss of history.")
     boolean allowHistoryGaps;
 
+    @Option(
+            names = "--allow-legacy-operations",
+            description = "Confirms repeating an earlier release's JSON operations.")
+    boolean allowLegacyOperations;
+
     @Option(names = "--release-held", description = "Releases all effects and child requests that the repair holds.")
     boolean releaseHeld;
 
@@ -58,6 +63,7 @@ final class ApplyOptions {
             case ALLOW_COMPENSATIONS -> allowCompensations;
             case ALLOW_MOVED_REQUESTS -> allowMovedRequests;
             case ALLOW_HISTORY_GAPS -> allowHistoryGaps;
+            case ALLOW_LEGACY_OPERATIONS -> allowLegacyOperations;
             case RELEASE_HELD -> releaseHeld;
         };
     }

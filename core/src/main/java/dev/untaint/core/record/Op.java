@@ -49,7 +49,8 @@ public sealed interface Op {
      * An operation that the service defines.
      *
      * @param usesStoredOrder it has read sets and maps in their stored order; earlier releases used the hash order
-     * @param schema the hashed member names of the field's type, or none if {@code after} is not canonical JSON
+     * @param schema the hashed member names of the field's type, or none if {@code after} is not canonical JSON. See
+     *     also {@link #createNew}.
      */
     @Tag(5)
     record Apply(
@@ -61,6 +62,9 @@ public sealed interface Op {
             boolean usesStoredOrder,
             List<Long> schema)
             implements Write {
+        /** The schema of a type without members, and of a failed step's operation, whose result is only compared. */
+        public static final List<Long> UNRECORDED_SCHEMA = List.of(-1L);
+
         public Apply(
                 String field, Value before, String operation, Value argument, Value after, boolean usesStoredOrder) {
             this(field, before, operation, argument, after, usesStoredOrder, List.of());
@@ -68,6 +72,21 @@ public sealed interface Op {
 
         public Apply(String field, Value before, String operation, Value argument, Value after) {
             this(field, before, operation, argument, after, false);
+        }
+
+        /** Creates an op of this release. It has a schema if its strings or bytes would pass for legacy JSON. */
+        public static Apply createNew(
+                String field, Value before, String operation, Value argument, Value after, List<Long> schema) {
+            var op = new Apply(field, before, operation, argument, after, true, schema);
+            return op.hasLegacyJson()
+                    ? new Apply(field, before, operation, argument, after, true, UNRECORDED_SCHEMA)
+                    : op;
+        }
+
+        /** Returns whether a release before canonical JSON has recorded it, with an object or an array. */
+        public boolean hasLegacyJson() {
+            return schema.isEmpty()
+                    && (JsonMarker.isUnmarkedContainer(after) || JsonMarker.isUnmarkedContainer(argument));
         }
     }
 

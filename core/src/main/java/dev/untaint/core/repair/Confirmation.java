@@ -16,7 +16,11 @@ public enum Confirmation {
             + " while an emit of their type is held or changed," + " or a child request is held"),
     ALLOW_MOVED_REQUESTS("%d requests would move to other keys"),
     ALLOW_HISTORY_GAPS("%d shards may have lost records of the repair's requests in an accepted loss, so the repair"
-            + " may miss tainted requests, such as the children of a lost step");
+            + " may miss tainted requests, such as the children of a lost step"),
+    ALLOW_LEGACY_OPERATIONS("%d fields would repeat operations on JSON that an earlier release has recorded. If their"
+            + " types have changed since, a set can get another order, and readers of equal values can be undone");
+
+    private static final int MAX_DESCRIBED_FIELDS = 10;
 
     private final String descriptionFormat;
 
@@ -41,7 +45,8 @@ public enum Confirmation {
     }
 
     public String describeCases(TraceCounts counts) {
-        return String.format(Locale.ROOT, descriptionFormat, countCases(counts));
+        String description = String.format(Locale.ROOT, descriptionFormat, countCases(counts));
+        return this == ALLOW_LEGACY_OPERATIONS ? description + " (" + describeFields(counts) + ")" : description;
     }
 
     public long countCases(TraceCounts counts) {
@@ -49,8 +54,21 @@ public enum Confirmation {
             case KEEP_PINNED_WRITES -> counts.countFindings(Kind.MARKED_PINNED_WRITES);
             case ALLOW_HISTORY_GAPS -> counts.countFindings(Kind.HISTORY_GAPS);
             case ALLOW_COMPENSATIONS -> countAmbiguousCompensations(counts);
+            case ALLOW_LEGACY_OPERATIONS -> counts.countFindings(Kind.LEGACY_OPERATIONS);
             case ALLOW_MOVED_REQUESTS -> counts.countFindings(Kind.MOVED_REQUESTS);
         };
+    }
+
+    private static String describeFields(TraceCounts counts) {
+        List<Finding> findings = counts.findings().stream()
+                .filter(finding -> finding.kind() == Kind.LEGACY_OPERATIONS)
+                .toList();
+        List<String> fields = findings.stream()
+                .filter(finding -> !finding.subject().isEmpty())
+                .limit(MAX_DESCRIBED_FIELDS)
+                .map(finding -> finding.subject() + ": " + finding.count())
+                .toList();
+        return String.join(", ", fields) + (fields.size() < findings.size() ? ", and others" : "");
     }
 
     private static long countAmbiguousCompensations(TraceCounts counts) {

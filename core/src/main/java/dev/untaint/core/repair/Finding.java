@@ -31,7 +31,9 @@ public record Finding(Kind kind, String subject, long count) {
         /** Shards whose log may have lost records, by an accepted loss, since the repair's first request. */
         HISTORY_GAPS,
         /** Log groups that have lost the result of a done replay, and have only removed its members. */
-        LOST_REPLAYS
+        LOST_REPLAYS,
+        /** Keys, by service and field, with a repeated JSON operation of an earlier release. Others have no subject. */
+        LEGACY_OPERATIONS
     }
 
     /** Returns one finding for each kind and subject whose sum is not 0, in a canonical order. */

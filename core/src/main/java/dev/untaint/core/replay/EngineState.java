@@ -4,6 +4,7 @@ import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.record.Timestamps;
 import dev.untaint.core.repair.FieldBase;
 import dev.untaint.core.repair.Finding;
+import dev.untaint.core.repair.LegacyOperationFields;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.ReplayCounts;
 import dev.untaint.core.repair.TraceCounts;
@@ -312,6 +313,8 @@ final class EngineState {
                                 partitions.sum(partition -> partition.queue.deliveryCount)))
                 .plusFindings(
                         Finding.Kind.MARKED_PINNED_WRITES,
-                        partitions.sum(partition -> partition.queue.markedPinnedWrites));
+                        partitions.sum(partition -> partition.queue.markedPinnedWrites))
+                .plusFindings(LegacyOperationFields.listFindings(
+                        partitions.all.stream().map(partition -> partition.scope.fields.legacyOperationFields)));
     }
 }

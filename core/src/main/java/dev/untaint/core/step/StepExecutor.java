@@ -215,13 +215,12 @@ public final class StepExecutor implements StepContext {
         runCommandOp(() -> {
             limits.checkValue(argument);
             Value before = readValue(field);
-            Op.Apply op = new Op.Apply(
+            Op.Apply op = Op.Apply.createNew(
                     field,
                     before,
                     operation,
                     argument,
                     applyOperation(field, operation, before, argument),
-                    true,
                     parameters.operations().getSchema(operation));
             return addWrite(
                     op,

@@ -6,6 +6,7 @@ import dev.untaint.core.cluster.SpillException;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.history.History;
 import dev.untaint.core.repair.Finding;
+import dev.untaint.core.repair.LegacyOperationFields;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.TraceCounts;
 import dev.untaint.core.trace.closure.Members;
@@ -316,7 +317,9 @@ public final class Tracer {
                 memberLoader.getFirstWriteOffset(),
                 idle ? partitions.listBases() : null,
                 new TraceCounts(members.getMarkedCount(), members.getCount(), dirtyCount, feeds.getEffectCount())
-                        .plusFindings(Finding.Kind.MARKED_PINNED_WRITES, markedSearch.getPinnedWriteCount()),
+                        .plusFindings(Finding.Kind.MARKED_PINNED_WRITES, markedSearch.getPinnedWriteCount())
+                        .plusFindings(LegacyOperationFields.listFindings(
+                                partitions.getAll().stream().map(partition -> partition.legacyOperationFields))),
                 refusal,
                 Refusals.checkRetention(context.job, retention));
     }

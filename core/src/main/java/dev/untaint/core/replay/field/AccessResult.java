@@ -69,6 +69,9 @@ final class AccessResult {
     }
 
     private void apply(Op.Apply op) {
+        if (op.hasLegacyJson() && !uncertain && !value.equals(op.before())) {
+            field.countLegacyOperation();
+        }
         Value after = uncertain || value.equals(op.before())
                 ? op.after()
                 : field.getOperations().findResult(op, value);

@@ -2,6 +2,7 @@ package dev.untaint.core.replay.field;
 
 import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.codec.Codec;
+import dev.untaint.core.repair.LegacyOperationFields;
 import dev.untaint.core.replay.read.RecordReader;
 import dev.untaint.core.replay.read.RecordedValues;
 import dev.untaint.core.replay.read.ReplayContext;
@@ -26,6 +27,7 @@ public final class FieldScope {
     public final ReplayContext context;
     public final RecordReader records;
     public final RecordedValues values;
+    public final LegacyOperationFields legacyOperationFields = new LegacyOperationFields();
     public final ArrayDeque<Suspect> suspects = new ArrayDeque<>();
 
     /** The fields whose revision may be outdated. */

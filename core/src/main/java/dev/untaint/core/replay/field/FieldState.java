@@ -58,6 +58,7 @@ public final class FieldState extends FoldTask {
     private @Nullable EventCursor events;
     private @Nullable EarlierChanges earlierChanges;
     private @Nullable OperationResults operations;
+    private boolean repeatsLegacyOperation;
     private int speculatedLinkCount;
     private StepOrder speculatedUntil = StepOrder.MIN;
 
@@ -82,6 +83,14 @@ public final class FieldState extends FoldTask {
         FieldNode node = getOperations().addResults(result);
         markPending(node);
         key.onValuesChanged(node);
+    }
+
+    /** Notes that the corrected history repeats an operation on legacy JSON. */
+    void countLegacyOperation() {
+        if (!repeatsLegacyOperation) {
+            repeatsLegacyOperation = true;
+            scope.legacyOperationFields.addField(key.name.service(), name);
+        }
     }
 
     OperationResults getOperations() {

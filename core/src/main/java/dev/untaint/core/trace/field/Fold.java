@@ -53,6 +53,7 @@ public final class Fold {
     private long eventCount;
     private long maxWork;
     private boolean needsParallelLoad;
+    private boolean repeatsLegacyOperation;
     private int keyRow;
 
     /** The first state of the current fold whose value an observation needs, and no shard has evaluated. */
@@ -96,6 +97,11 @@ public final class Fold {
         return needsParallelLoad;
     }
 
+    /** Returns whether the last fold has made an operation on legacy JSON a part of a symbolic value. */
+    boolean repeatsLegacyOperation() {
+        return repeatsLegacyOperation;
+    }
+
     /**
      * Continues the fold of {@code timeline} to the end offset, or until it is untainted after {@code lastTaintOffset}.
      *
@@ -112,6 +118,7 @@ public final class Fold {
         keyRow = timelineKeyRow;
         scanHorizonOffset = acceptsAllScans && horizonOffset != NO_HORIZON ? Long.MAX_VALUE : horizonOffset;
         needsParallelLoad = false;
+        repeatsLegacyOperation = false;
         derivedReadIndex = NO_INDEX;
         unevaluated = null;
         int pageCount = 0;
@@ -213,6 +220,7 @@ public final class Fold {
                 || (!context.job.frozen() && keyScans.findNext(keyRow, name, block.fromOffset) < block.toOffset)) {
             return false;
         }
+        repeatsLegacyOperation |= block.getSummary().hasLegacyOperation();
         block.entry = entry;
         block.exit = exit;
         return true;
@@ -235,6 +243,7 @@ public final class Fold {
                 return offset;
             }
             block.applyStep(start, end, state);
+            repeatsLegacyOperation |= state.isSymbolic() && block.hasLegacyOperation(start, end);
             if (evaluatedValues != null && state.needsEvaluation()) {
                 evaluatedValues.tryEvaluate(state); // The next request then starts here.
             }

@@ -1,5 +1,6 @@
 package dev.untaint.core.trace.field;
 
+import dev.untaint.core.repair.LegacyOperationFields;
 import dev.untaint.core.trace.closure.TraceContext;
 import dev.untaint.core.trace.collection.FieldQueue;
 import dev.untaint.core.trace.collection.NameTable;
@@ -38,6 +39,7 @@ public final class Partition implements MemberWrites.Visitor {
     public final FieldTable table;
     public final Fold fold;
     public final Compensations compensations;
+    public final LegacyOperationFields legacyOperationFields = new LegacyOperationFields();
     final Counters counters;
     final FieldBases bases;
     /** Retained timelines that the last phase suspended before a large gap. */
@@ -58,6 +60,9 @@ public final class Partition implements MemberWrites.Visitor {
 
     /** The rows whose start offset the current call of {@link #addWrites} has set or lowered. */
     private final IntArrayList extendedRows = new IntArrayList();
+
+    /** The rows that {@link #legacyOperationFields} has counted. */
+    private final BitSet legacyRows = new BitSet(0);
 
     private final TimelinePrefetch prefetch = new TimelinePrefetch();
     private long timelineBytes;
@@ -274,6 +279,11 @@ public final class Partition implements MemberWrites.Visitor {
                 table.get(row, Column.LAST_TAINT_OFFSET),
                 table.getKeyFieldCount(keyRow) > MAX_ORDERED_KEY_FIELDS,
                 isRetained);
+        if (fold.repeatsLegacyOperation() && !legacyRows.get(row)) {
+            legacyRows.set(row);
+            legacyOperationFields.addField(
+                    context.topology.getShard(timeline.getShardId()).service(), timeline.name.getField());
+        }
         boolean awaitsNextWindow = suspendedOffset != Fold.COMPLETE && largeRecords.isWindowFull();
         List<PendingEvaluation> requests = suspendedOffset == Fold.COMPLETE && context.job.evaluatesOperations()
                 ? extendPrefix(timeline)

@@ -28,6 +28,7 @@ public final class BlockSummary {
     private SubsetRange memberAdds = SubsetRange.EMPTY;
     private boolean hasMemberPut;
     private boolean hasMemberOperation;
+    private boolean hasLegacyOperation;
     private int operationCount;
     private @Nullable WritePosition lastOperation;
     private long cause;
@@ -39,11 +40,17 @@ public final class BlockSummary {
                 addSurvivingEvent(block.getKind(index), block.getOperand(index));
                 if (block.getKind(index) == EventBlock.Kind.APPLY) {
                     addOperation(block.getOffset(index));
+                    hasLegacyOperation |= block.hasLegacyOperation(index, index + 1);
                 }
             } else {
                 addRemovedEvent(block, index);
             }
         }
+    }
+
+    /** If {@link #apply} has a result, that repeats the block's surviving operations. */
+    public boolean hasLegacyOperation() {
+        return hasLegacyOperation;
     }
 
     /** Returns the state after the block, or null if only a fold of its events can tell. */

@@ -51,11 +51,12 @@ public final class EventBlock {
     private static final int REQUEST_ID = 1;
     /** A threshold, a delta, the integer of a put, or the position of a payload. */
     private static final int OPERAND = 2;
-    /** The removal epoch, shifted left, {@link #HAS_PAYLOAD} and the kind. */
+    /** The removal epoch, shifted left, {@link #HAS_PAYLOAD}, {@link #HAS_LEGACY_JSON} and the kind. */
     private static final int HEADER = 3;
 
     private static final int STRIDE = 4;
     private static final int HAS_PAYLOAD = 0x80;
+    private static final int HAS_LEGACY_JSON = 0x40;
     private static final int MIN_EAGER_SUMMARY_EVENTS = 128;
     private static final int MAX_PAYLOAD_BYTES = 1 << 20;
     private static final int OVERHEAD_BYTES = 128;
@@ -109,7 +110,7 @@ public final class EventBlock {
     }
 
     public Kind getKind(int index) {
-        return KINDS[(int) events[index * STRIDE + HEADER] & (HAS_PAYLOAD - 1)];
+        return KINDS[(int) events[index * STRIDE + HEADER] & (HAS_LEGACY_JSON - 1)];
     }
 
     public int getRemovalEpoch(int index) {
@@ -136,6 +137,21 @@ public final class EventBlock {
 
     private boolean endsWithDerivedRead(long stepOffset) {
         return size > 0 && getOffset(size - 1) == stepOffset && isDerivedRead(size - 1);
+    }
+
+    /** Returns whether a surviving event from {@code start} to before {@code end} is an operation on legacy JSON. */
+    public boolean hasLegacyOperation(int start, int end) {
+        for (int index = start; index < end; index++) {
+            if ((events[index * STRIDE + HEADER] & HAS_LEGACY_JSON) != 0
+                    && getRemovalEpoch(index) == FoldState.SURVIVES) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void setLegacyJson(boolean hasLegacyJson) {
+        events[(size - 1) * STRIDE + HEADER] |= hasLegacyJson ? HAS_LEGACY_JSON : 0;
     }
 
     private boolean isUpdate(int index) {
@@ -243,6 +259,7 @@ public final class EventBlock {
                 ByteWriter payload =
                         copy.addPayloadEvent(getOffset(index), getRequestId(index), Kind.APPLY, Value.ABSENT);
                 CALL_CODEC.write(payload, getOperationCall(index));
+                copy.setLegacyJson(hasLegacyOperation(index, index + 1));
             }
         }
         return copy;
@@ -322,7 +339,7 @@ public final class EventBlock {
             }
             case Op.Add add -> addEvent(offset, requestId, Kind.ADD, add.delta());
             case Op.Put put -> addPut(offset, record, put.after());
-            case Op.Apply apply ->
+            case Op.Apply apply -> {
                 CALL_CODEC.write(
                         addPayloadEvent(offset, requestId, Kind.APPLY, apply.after()),
                         new FeedItem.OperationCall(
@@ -331,6 +348,8 @@ public final class EventBlock {
                                 apply.usesStoredOrder(),
                                 listLegacyShapes(apply),
                                 apply.schema()));
+                setLegacyJson(apply.hasLegacyJson());
+            }
             case Op.Send _, Op.Emit _ -> throw new IllegalArgumentException("op " + op + " has no field");
         }
     }

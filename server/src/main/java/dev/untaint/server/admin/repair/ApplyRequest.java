@@ -16,8 +16,10 @@ record ApplyRequest(
         boolean allowCompensations,
         boolean allowMovedRequests,
         boolean allowHistoryGaps,
+        boolean allowLegacyOperations,
         boolean releaseHeld) {
-    static final ApplyRequest EMPTY = new ApplyRequest(null, null, null, false, false, false, false, false, false);
+    static final ApplyRequest EMPTY =
+            new ApplyRequest(null, null, null, false, false, false, false, false, false, false);
 
     ApplyBound toBound() {
         return new ApplyBound(reviewedRequests, marginPercent, maxTaintedRequests, unbounded);
@@ -33,6 +35,7 @@ record ApplyRequest(
             case ALLOW_COMPENSATIONS -> allowCompensations;
             case ALLOW_MOVED_REQUESTS -> allowMovedRequests;
             case ALLOW_HISTORY_GAPS -> allowHistoryGaps;
+            case ALLOW_LEGACY_OPERATIONS -> allowLegacyOperations;
         };
     }
 
