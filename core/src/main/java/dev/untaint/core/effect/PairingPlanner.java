@@ -33,7 +33,29 @@ public record PairingPlanner(
      * have the id of one. Listed effects are in the order of their ids.
      */
     public List<PairingDecision> planKey(String key, List<FeedItem.EffectItem> items) {
+        return decideKey(key, new KeyCandidates(store, irreversible, mayHaveLostAttempt, key, items));
+    }
+
+    /** Adds what a report would list of {@link #planKey} to {@code pairings}, and the key's {@code findings}. */
+    public void previewKey(
+            String service,
+            String key,
+            List<FeedItem.EffectItem> items,
+            List<EffectPairing> pairings,
+            List<Finding> findings) {
         var candidates = new KeyCandidates(store, irreversible, mayHaveLostAttempt, key, items);
+        decideKey(key, candidates).stream()
+                .map(PairingDecision::pairing)
+                .filter(EffectPairing::isListed)
+                .forEach(pairings::add);
+        findings.addAll(createForecast(service, candidates).findings());
+        candidates.effects.stream()
+                .filter(candidate -> candidate.partner == null && !hasNewPartner(candidate))
+                .forEach(candidate -> findings.add(
+                        new Finding(Finding.Kind.UNPAIRED_EFFECTS, service + "/" + candidate.kind.type(), 1)));
+    }
+
+    private List<PairingDecision> decideKey(String key, KeyCandidates candidates) {
         List<PairingDecision> decisions = new ArrayList<>();
         for (EffectPairing lost : candidates.lostEmits) {
             EffectPairing.Emit emit = Objects.requireNonNull(lost.emit());
@@ -58,7 +80,10 @@ public record PairingPlanner(
 
     /** Returns what {@link #planKey} would change of the findings of {@code service}. */
     public KeyForecast forecastKey(String service, String key, List<FeedItem.EffectItem> items) {
-        var candidates = new KeyCandidates(store, irreversible, mayHaveLostAttempt, key, items);
+        return createForecast(service, new KeyCandidates(store, irreversible, mayHaveLostAttempt, key, items));
+    }
+
+    private KeyForecast createForecast(String service, KeyCandidates candidates) {
         List<@Nullable Finding> findings = new ArrayList<>();
         candidates.storedEmits.stream()
                 .filter(stored -> code.hasCompensator(stored.type()))

@@ -7,6 +7,7 @@ import dev.untaint.core.record.HeldChild;
 import dev.untaint.core.record.InterruptedRequest;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.repair.Finding;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -62,9 +63,10 @@ public sealed interface InspectionMessage extends ShardMessage {
     @Tag(150)
     record PreviewPairings(long inspectionId, List<FeedItem.CallEmits> calls) implements InspectionMessage {}
 
-    /** The pairings that a report would list. A held emit has no id yet. */
+    /** The pairings that a report would list, and how they change the findings. A held emit has no id yet. */
     @Tag(151)
-    record PairingsPreviewed(long inspectionId, List<EffectPairing> pairings) implements Answer {}
+    record PairingsPreviewed(long inspectionId, List<EffectPairing> pairings, List<Finding> findings)
+            implements Answer {}
 
     /** Moves held effects into the outbox. A repetition changes nothing. */
     @Tag(152)

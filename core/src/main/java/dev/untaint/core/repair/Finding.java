@@ -33,7 +33,9 @@ public record Finding(Kind kind, String subject, long count) {
         /** Log groups that have lost the result of a done replay, and have only removed its members. */
         LOST_REPLAYS,
         /** Keys, by service and field, with a repeated JSON operation of an earlier release. Others have no subject. */
-        LEGACY_OPERATIONS
+        LEGACY_OPERATIONS,
+        /** By service and effect type: attempted effects that earlier repairs left without an emit. Only in a preview. */
+        UNPAIRED_EFFECTS
     }
 
     /** Returns one finding for each kind and subject whose sum is not 0, in a canonical order. */

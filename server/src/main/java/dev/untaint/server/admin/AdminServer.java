@@ -138,7 +138,7 @@ public final class AdminServer implements AutoCloseable {
                         .result(replicas.createMetricsPage().toBytes()));
         routes.get("/health/ready", this::checkReady);
         new PlanEndpoints(services).register(routes);
-        new RepairEndpoints(services).register(routes);
+        new RepairEndpoints(services, reports).register(routes);
         new GroupReportEndpoints(services, scans).register(routes);
         new ReportEndpoints(services, reports).register(routes);
         new WorklistEndpoints(services, reports).register(routes);

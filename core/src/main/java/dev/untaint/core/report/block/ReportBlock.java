@@ -3,6 +3,7 @@ package dev.untaint.core.report.block;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.codec.Tag;
+import dev.untaint.core.repair.Finding;
 import dev.untaint.core.report.scan.MemoryBudgetException;
 import dev.untaint.core.report.scan.ReportException;
 import java.io.IOException;
@@ -22,6 +23,7 @@ public sealed interface ReportBlock
                 ReportBlock.WriteCounts,
                 ReportBlock.ExposedIds,
                 ReportBlock.ResubmittableHandlers,
+                ReportBlock.EffectFindings,
                 ReportBlock.Gap,
                 ReportBlock.Expiry,
                 ReportBlock.Refusal {
@@ -71,6 +73,10 @@ public sealed interface ReportBlock
     /** The handlers that one shard declares resubmittable. */
     @Tag(10)
     record ResubmittableHandlers(String service, List<String> names) implements ReportBlock {}
+
+    /** How a plan changes the findings about the effects of some keys. */
+    @Tag(20)
+    record EffectFindings(List<Finding> findings) implements ReportBlock {}
 
     /** Reads a part to its end, or throws the error that ends it. */
     static void readAll(InputStream input, Consumer<ReportBlock> sink) throws IOException {

@@ -147,7 +147,7 @@ public final class ChangeScan {
         if (!kinds.contains(Kind.EFFECT)) {
             visitKeys(keys -> writeRows(keys, this::addPlannedKey));
         } else if (scan.closure().engineRun() != null) {
-            ClosurePreview.visitEffects(scan, effectWriter);
+            unresponsiveShards.addAll(PairingRows.writePlannedRows(scan, shards, output));
             if (kinds.size() > 1) {
                 visitKeys(keys -> writeRows(keys, this::addPlannedKey));
             }

@@ -1,20 +1,47 @@
 package dev.untaint.core.report.change;
 
+import dev.untaint.core.message.InspectionMessage;
+import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.repair.Finding;
 import dev.untaint.core.report.block.CategoryCounts;
 import dev.untaint.core.report.block.ReportBlock;
+import dev.untaint.core.report.block.ReportRow;
 import dev.untaint.core.report.block.RowBlock;
 import dev.untaint.core.report.block.TopField;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** The counts of a repair's changed fields, effects and broken rules. */
+/**
+ * The counts of a repair's changed fields, effects and broken rules.
+ *
+ * @param findings how a plan of the replay engine changes the findings about effects; else empty
+ */
 public record ChangeSummary(
         long total,
         List<ServiceFields> services,
         List<EffectCount> effects,
         List<TopField> topFields,
-        long violations) {
+        long violations,
+        List<HeldEffects> heldEffects,
+        List<Finding> findings) {
+    /** The statuses of attempted effects for which the corrected history has no equal emit. */
+    private static final Set<String> UNPAIRED_STATUSES = Stream.of(
+                    EffectStatus.CHANGED,
+                    EffectStatus.IRREVERSIBLE,
+                    EffectStatus.UNKNOWN,
+                    EffectStatus.COMPENSATED,
+                    EffectStatus.COMPENSATION_FAILED,
+                    InspectionMessage.EffectState.COMPENSABLE)
+            .map(ReportRow.Effect::formatStatus)
+            .collect(Collectors.toSet());
+
+    /** The held emits of one type, and the number of {@code attempted} effects that a release might repeat. */
+    public record HeldEffects(String service, String type, long held, long attempted) {}
+
     public record ServiceFields(String service, long fields) {}
 
     public record EffectCount(String service, String type, String status, long count) {}
@@ -23,21 +50,62 @@ public record ChangeSummary(
     public static ChangeSummary build(ReportBlock.Source blocks, Consumer<RowBlock> sink) throws Exception {
         CategoryCounts counts = new CategoryCounts();
         List<TopField> topFields = new ArrayList<>();
+        List<Finding> findings = new ArrayList<>();
         blocks.forEachBlock(block -> {
             if (block instanceof ReportBlock.TopFields(List<TopField> fields)) {
                 topFields.addAll(fields);
+            } else if (block instanceof ReportBlock.EffectFindings(List<Finding> added)) {
+                findings.addAll(added);
             } else if (block instanceof RowBlock rows) {
                 counts.add(rows.category(), rows.rowCount());
                 sink.accept(rows);
             }
         });
+        List<EffectCount> effects = counts.listCounts(
+                RowBlock.Kind.EFFECT,
+                (labels, count) -> new EffectCount(labels.get(0), labels.get(1), labels.get(2), count));
+        List<Finding> sums = Finding.sumCounts(findings.stream());
         return new ChangeSummary(
                 counts.sumCounts(RowBlock.Kind.CHANGE),
                 counts.listCounts(RowBlock.Kind.CHANGE, (labels, count) -> new ServiceFields(labels.get(0), count)),
-                counts.listCounts(
-                        RowBlock.Kind.EFFECT,
-                        (labels, count) -> new EffectCount(labels.get(0), labels.get(1), labels.get(2), count)),
+                effects,
                 topFields.stream().sorted(TopField.ORDER).limit(TopField.COUNT).toList(),
-                counts.sumCounts(RowBlock.Kind.VIOLATION));
+                counts.sumCounts(RowBlock.Kind.VIOLATION),
+                effects.stream()
+                        .filter(effect -> effect.status.equals(ReportRow.Effect.formatStatus(EffectStatus.HELD)))
+                        .map(held -> new HeldEffects(
+                                held.service, held.type, held.count, countAttempted(held, effects, sums)))
+                        .toList(),
+                sums.stream()
+                        .filter(finding -> finding.kind() != Finding.Kind.UNPAIRED_EFFECTS)
+                        .toList());
+    }
+
+    /** Returns what the cutover of a plan would add to the findings of its status, if it were now. */
+    public List<Finding> listPlannedFindings() {
+        String compensable = ReportRow.Effect.formatStatus(InspectionMessage.EffectState.COMPENSABLE);
+        return Stream.concat(
+                        findings.stream().filter(finding -> finding.kind() != Finding.Kind.COMPENSATED_EFFECTS),
+                        effects.stream()
+                                .filter(effect -> effect.status.equals(compensable))
+                                .map(effect -> new Finding(
+                                        Finding.Kind.COMPENSATED_EFFECTS,
+                                        effect.service + "/" + effect.type,
+                                        effect.count)))
+                .toList();
+    }
+
+    private static long countAttempted(EffectCount held, List<EffectCount> effects, List<Finding> findings) {
+        return effects.stream()
+                        .filter(effect -> effect.service.equals(held.service)
+                                && effect.type.equals(held.type)
+                                && UNPAIRED_STATUSES.contains(effect.status))
+                        .mapToLong(EffectCount::count)
+                        .sum()
+                + findings.stream()
+                        .filter(finding -> finding.kind() == Finding.Kind.UNPAIRED_EFFECTS
+                                && finding.subject().equals(held.service + "/" + held.type))
+                        .mapToLong(Finding::count)
+                        .sum();
     }
 }

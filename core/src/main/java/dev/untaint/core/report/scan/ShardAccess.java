@@ -2,9 +2,12 @@ package dev.untaint.core.report.scan;
 
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.group.StreamState;
+import dev.untaint.core.message.InspectionMessage.PairingsPreviewed;
+import dev.untaint.core.repair.FeedItem;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What a report needs from the shards of one log group. Its methods block, and are thread-safe. */
 public interface ShardAccess {
@@ -17,6 +20,11 @@ public interface ShardAccess {
     /** Returns the names of the resubmittable handlers of each shard that responds. */
     default Map<ShardInfo, List<String>> listResubmittableHandlers() {
         return Map.of();
+    }
+
+    /** Returns null if {@code shard} does not respond. */
+    default @Nullable PairingsPreviewed previewPairings(ShardInfo shard, List<FeedItem.CallEmits> calls) {
+        return null;
     }
 
     /** Returns the present state of the group's streams. */

@@ -1,13 +1,13 @@
 package dev.untaint.core.shard.repair;
 
 import dev.untaint.core.cluster.NodeIds;
-import dev.untaint.core.effect.PairingDecision;
 import dev.untaint.core.effect.PairingPlanner;
 import dev.untaint.core.message.InspectionMessage;
 import dev.untaint.core.message.InspectionMessage.HeldEffect;
 import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.repair.Finding;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.store.PairingLayout;
@@ -56,10 +56,10 @@ public final class PairingRequests {
         repair.pairings.awaitStore(() -> {
             PairingPlanner planner = repair.pairings.createPlanner(epoch);
             session.submit(
-                    () -> previewCalls(planner, request.calls()),
-                    pairings -> {
+                    () -> previewCalls(planner, request),
+                    preview -> {
                         previewCount--;
-                        send(senderNodeId, new InspectionMessage.PairingsPreviewed(request.inspectionId(), pairings));
+                        send(senderNodeId, preview);
                     },
                     error -> {
                         previewCount--;
@@ -79,15 +79,18 @@ public final class PairingRequests {
         return session.isServing(context.getMonotonicMillis()) && session.isRepairFinished();
     }
 
-    private static List<EffectPairing> previewCalls(PairingPlanner planner, List<FeedItem.CallEmits> calls) {
+    private InspectionMessage.PairingsPreviewed previewCalls(
+            PairingPlanner planner, InspectionMessage.PreviewPairings request) {
         Map<String, List<FeedItem.EffectItem>> callsByKey = new LinkedHashMap<>();
-        calls.forEach(call ->
-                callsByKey.computeIfAbsent(call.key(), _ -> new ArrayList<>()).add(call));
-        return callsByKey.entrySet().stream()
-                .flatMap(entry -> planner.planKey(entry.getKey(), entry.getValue()).stream())
-                .map(PairingDecision::pairing)
-                .filter(EffectPairing::isListed)
-                .toList();
+        request.calls()
+                .forEach(call -> callsByKey
+                        .computeIfAbsent(call.key(), _ -> new ArrayList<>())
+                        .add(call));
+        List<EffectPairing> pairings = new ArrayList<>();
+        List<Finding> findings = new ArrayList<>();
+        callsByKey.forEach((key, items) -> planner.previewKey(context.info.service(), key, items, pairings, findings));
+        return new InspectionMessage.PairingsPreviewed(
+                request.inspectionId(), pairings, Finding.sumCounts(findings.stream()));
     }
 
     /** The last step finds nothing held, so the response names only what is durable. */

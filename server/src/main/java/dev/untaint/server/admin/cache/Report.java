@@ -1,5 +1,7 @@
 package dev.untaint.server.admin.cache;
 
+import dev.untaint.core.repair.Finding;
+import dev.untaint.core.repair.TraceCounts;
 import dev.untaint.core.report.ReportPart;
 import dev.untaint.core.report.block.ReportBlock;
 import dev.untaint.core.report.block.ReportGaps;
@@ -9,6 +11,7 @@ import dev.untaint.core.report.member.RequestSummary;
 import dev.untaint.core.report.scan.ReportMemory;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.format.RepairStatusJson;
 import dev.untaint.server.admin.format.RowFile;
 import dev.untaint.server.admin.format.RowJson;
 import java.time.Duration;
@@ -141,6 +144,16 @@ public final class Report implements AutoCloseable {
         return versionedWorklist.getResult(version, callId, POLL_TIMEOUT);
     }
 
+    /**
+     * Returns the {@code counts} of a plan with the findings about its effects, which only its preview or a cutover
+     * computes. Throws 202 after {@code timeout}.
+     */
+    public TraceCounts addPlannedFindings(TraceCounts counts, Duration timeout) throws InterruptedException {
+        return counts.countFindings(Finding.Kind.COMPENSATED_EFFECTS) > 0
+                ? counts
+                : counts.plusFindings(changes.getResult(timeout).value.summary().listPlannedFindings());
+    }
+
     /** Has each section computed again that lacks the answer of a shard which answers now. */
     public void retryUnresponsiveShards() throws InterruptedException {
         retryUnresponsiveShards(changes, Result::gaps);
@@ -172,7 +185,15 @@ public final class Report implements AutoCloseable {
             changes.start();
             requests.start();
             honest.start();
-            json.set("changes", summarizeSection(changes, ChangesSection::summary));
+            json.set(
+                    "changes",
+                    summarizeSection(changes, ChangesSection::summary).without("findings"));
+            if (!subject.committed) {
+                RepairStatusJson.putConfirmations(
+                        json,
+                        addPlannedFindings(
+                                sources.local().getStatus(subject.repairId).counts(), POLL_TIMEOUT));
+            }
             json.set("requests", summarizeSection(requests, RequestsSection::describeSummary));
             RequestSummary members = requests.getResult(POLL_TIMEOUT).value.summary();
             boolean replays =

@@ -112,6 +112,10 @@ public final class RepairStatusJson {
                     .put("subject", finding.subject().isEmpty() ? null : finding.subject())
                     .put("count", finding.count());
         }
+        putConfirmations(json, counts);
+    }
+
+    public static void putConfirmations(ObjectNode json, TraceCounts counts) {
         ArrayNode confirmations = json.putArray("required_confirmations");
         for (Confirmation confirmation : Confirmation.listRequired(counts)) {
             confirmations

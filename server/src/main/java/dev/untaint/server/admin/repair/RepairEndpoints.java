@@ -5,6 +5,11 @@ import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.coordinator.RepairStatus;
 import dev.untaint.core.repair.Confirmation;
+import dev.untaint.core.repair.Finding;
+import dev.untaint.core.repair.TraceCounts;
+import dev.untaint.core.report.scan.MemoryBudgetException;
+import dev.untaint.core.report.scan.ReportException;
+import dev.untaint.server.admin.cache.Reports;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Parameters;
@@ -23,12 +28,14 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The calls that apply, cancel and show repairs. The coordinator answers them. */
 public final class RepairEndpoints {
     private static final Duration ELECTION_TIMEOUT = Duration.ofMillis(1_500);
+    private static final Duration PREVIEW_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
     /** With {@code onlyIfPlanned}, a repair that someone has applied meanwhile is not cancelled. */
@@ -37,9 +44,11 @@ public final class RepairEndpoints {
     private final LeaderClient leaders;
     private final LocalReplicas local;
     private final Routing routing;
+    private final Reports reports;
     private final ProgressEstimator estimator = new ProgressEstimator();
 
-    public RepairEndpoints(AdminServices services) {
+    public RepairEndpoints(AdminServices services, Reports reports) {
+        this.reports = reports;
         leaders = services.leaders();
         local = services.local();
         routing = services.routing();
@@ -56,7 +65,7 @@ public final class RepairEndpoints {
         routes.get("/v1/repairs/{id}", context -> getStatusOrBlocked(context, getStatus));
     }
 
-    private void applyRepair(Context context) {
+    private void applyRepair(Context context) throws InterruptedException {
         ApplyRequest request =
                 context.bodyAsBytes().length == 0 ? ApplyRequest.EMPTY : Json.readBody(context, ApplyRequest.class);
         RepairStatus plan = findStatus(context);
@@ -64,13 +73,14 @@ public final class RepairEndpoints {
         long maxTainted = request.toBound().computeMaxTaintedRequests(repair);
         requireWithinBound(repair, maxTainted);
         requireSameRelease(repair, request);
-        List<Confirmation> missing = Confirmation.listMissing(plan.counts(), request.listConfirmations());
+        TraceCounts counts = addPlannedFindings(plan, request);
+        List<Confirmation> missing = Confirmation.listMissing(counts, request.listConfirmations());
         if (repair.state() instanceof Repair.Unapplied && !missing.isEmpty()) {
             throw new ApiException(
                     HttpStatus.CONFLICT,
                     "confirmation_required",
                     missing.stream()
-                            .map(confirmation -> RepairStatusJson.describeConfirmation(confirmation, plan.counts()))
+                            .map(confirmation -> RepairStatusJson.describeConfirmation(confirmation, counts))
                             .collect(Collectors.joining("; ")));
         }
         local.submit(
@@ -83,6 +93,24 @@ public final class RepairEndpoints {
         requireWithinBound(status.repair(), maxTainted);
         requireSameRelease(status.repair(), request);
         respondWithStatus(context, status);
+    }
+
+    /** If the preview is slow or fails, only the cutover requires the confirmation of compensations. */
+    private TraceCounts addPlannedFindings(RepairStatus plan, ApplyRequest request) throws InterruptedException {
+        TraceCounts counts = plan.counts();
+        boolean mayHoldWork = plan.repair().kind().replays()
+                || Stream.of(Finding.Kind.HELD_EFFECTS, Finding.Kind.CHANGED_EFFECTS, Finding.Kind.HELD_CHILDREN)
+                        .anyMatch(kind -> counts.countFindings(kind) > 0);
+        if (plan.phase() != RepairStatus.Phase.PLANNED
+                || !mayHoldWork
+                || request.listConfirmations().contains(Confirmation.ALLOW_COMPENSATIONS)) {
+            return counts;
+        }
+        try {
+            return reports.getReport(plan.repair().id(), false).addPlannedFindings(counts, PREVIEW_TIMEOUT);
+        } catch (ApiException | ReportException | MemoryBudgetException _) {
+            return counts;
+        }
     }
 
     private static void requireSameRelease(Repair repair, ApplyRequest request) {

@@ -3,6 +3,9 @@ package dev.untaint.server.admin.scan;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.group.LogGroup;
 import dev.untaint.core.group.StreamState;
+import dev.untaint.core.message.InspectionMessage.PairingsPreviewed;
+import dev.untaint.core.message.InspectionMessage.PreviewPairings;
+import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.report.scan.ShardAccess;
 import dev.untaint.core.report.scan.ShardEvaluation;
 import dev.untaint.server.admin.routing.AdminServices;
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The shards of this node's log group, for one part of a report. Thread-safe. */
 final class GroupShards implements ShardAccess {
+    private static final Duration PAIRING_TIMEOUT = Duration.ofSeconds(10);
     /** A shard that keeps its lease is asked this often. Under load, some of many shards miss any one timeout. */
     static final int MAX_FLUSH_ATTEMPTS = 15;
 
@@ -52,6 +56,17 @@ final class GroupShards implements ShardAccess {
                 .forEach((shard, response) ->
                         response.ifPresent(inspected -> namesByShard.put(shard, inspected.resubmittableHandlers())));
         return namesByShard;
+    }
+
+    @Override
+    public @Nullable PairingsPreviewed previewPairings(ShardInfo shard, List<FeedItem.CallEmits> calls) {
+        if (local.selectLiveShards(List.of(shard.id())).isEmpty()) {
+            return null;
+        }
+        return inspections
+                .askShard(shard.id(), id -> new PreviewPairings(id, calls), PairingsPreviewed.class, PAIRING_TIMEOUT)
+                .join()
+                .orElse(null);
     }
 
     @Override
