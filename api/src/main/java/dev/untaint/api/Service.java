@@ -43,6 +43,7 @@ public final class Service {
     private final Map<String, EffectDefinition<?>> effects;
     private final Map<String, KeyRule> rules;
     private final Map<String, Field<?>> pinnedFields;
+    private final List<Service> earlierVersions;
     private final @Nullable Authenticator authenticator;
 
     private Service(Builder builder) {
@@ -53,7 +54,13 @@ public final class Service {
         effects = copyInOrder(builder.effects);
         rules = copyInOrder(builder.rules);
         pinnedFields = copyInOrder(builder.pinnedFields);
+        earlierVersions = List.copyOf(builder.earlierVersions.values());
         authenticator = builder.authenticator;
+        if (builder.earlierVersions.containsKey(version)) {
+            throw new IllegalArgumentException(
+                    "version '%s' of service '%s' is also an earlier one; give each its own with version()"
+                            .formatted(version, name));
+        }
     }
 
     /** Starts the definition of the service {@code name}. */
@@ -99,6 +106,11 @@ public final class Service {
         return pinnedFields.keySet();
     }
 
+    /** Returns the {@link Builder#earlierVersion earlier versions}, in the order of their registration. */
+    public List<Service> earlierVersions() {
+        return earlierVersions;
+    }
+
     /** Returns the authenticator, or null if only gateways may call the service. */
     public @Nullable Authenticator authenticator() {
         return authenticator;
@@ -131,6 +143,7 @@ public final class Service {
         private final Map<String, EffectDefinition<?>> effects = new LinkedHashMap<>();
         private final Map<String, KeyRule> rules = new LinkedHashMap<>();
         private final Map<String, Field<?>> pinnedFields = new LinkedHashMap<>();
+        private final Map<String, Service> earlierVersions = new LinkedHashMap<>();
         private final Class<?> definingClass;
         private @Nullable Authenticator authenticator;
         private @Nullable String version;
@@ -233,6 +246,22 @@ public final class Service {
          */
         public Builder pin(Field<?> field) {
             return register("pinned field", pinnedFields, field.name(), field);
+        }
+
+        /**
+         * Keeps the handlers of an earlier deployment for replays. A call that ran under {@code earlier}'s {@link
+         * #version} is replayed with its handler. Live calls never use it. Register the oldest version first.
+         *
+         * <p>{@code earlier} needs only the handlers that have changed since. Its other definitions are not used: its
+         * handlers have the operations and effect types of this service.
+         */
+        public Builder earlierVersion(Service earlier) {
+            if (!earlier.name.equals(name) || !earlier.earlierVersions.isEmpty()) {
+                throw new IllegalArgumentException(
+                        "earlier version '%s' of service '%s' must have that name, and no earlier versions of its own"
+                                .formatted(earlier.version, name));
+            }
+            return register("earlier version", earlierVersions, earlier.version, earlier);
         }
 
         /** Returns the service. */

@@ -7,11 +7,13 @@ import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.HeldChild;
 import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.JsonMarker;
 import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
+import dev.untaint.core.step.ServiceCode;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -153,6 +155,45 @@ public sealed interface FeedItem {
                     ? Stream.concat(ObjectShapes.listShapes(result).stream(), ArrayDigests.listDigests(json).stream())
                             .toList()
                     : List.of();
+        }
+
+        /** Returns the call that repeats {@code apply} in the format of its record. */
+        public static OperationCall createRepetition(Op.Apply apply) {
+            List<Long> shapes = List.of();
+            if (apply.schema().isEmpty()) {
+                // An earlier release may have stored a hash order, which no search finds.
+                shapes = apply.usesStoredOrder()
+                        ? listResultShapes(apply.after())
+                        : ObjectShapes.listShapes(apply.after());
+            }
+            return new OperationCall(
+                    apply.operation(), apply.argument(), apply.usesStoredOrder(), shapes, apply.schema());
+        }
+
+        /** Returns the calls that repeat the updates of a failed step in the format of the values that it has read. */
+        public static List<OperationCall> listRepetitions(List<Op.DiscardedUpdate> updates) {
+            boolean isCanonical = updates.stream()
+                    .anyMatch(update ->
+                            update.readValue() instanceof Value.Bytes(byte[] json) && JsonMarker.isMarked(json));
+            return updates.stream()
+                    .map(update -> update.operation() == null
+                            ? new OperationCall(ADD, update.argument())
+                            : new OperationCall(
+                                    update.operation(),
+                                    update.argument(),
+                                    true,
+                                    update.readValue() == null ? List.of() : listResultShapes(update.readValue()),
+                                    isCanonical ? Op.Apply.UNRECORDED_SCHEMA : List.of()))
+                    .toList();
+        }
+
+        /** Repeats a known operation on {@code current}. It throws what the methods of {@code code} throw. */
+        public Value applyTo(ServiceCode code, Value current) {
+            if (!schema.isEmpty()) {
+                return code.reapplyWithSchema(operation, current, argument, schema);
+            }
+            Value result = code.reapplyOperation(operation, current, argument, usesStoredOrder);
+            return code.omitAddedMembers(operation, current, result, resultShapes);
         }
 
         public static OperationCall createAdd(long delta) {

@@ -72,7 +72,8 @@ final class Session extends SessionScope {
                 context.code,
                 context.options.limits(),
                 target -> OutgoingCalls.findOwner(
-                        context, target.service(), target.key(), target.handler(), target.input()));
+                        context, target.service(), target.key(), target.handler(), target.input()),
+                calls::getCodeVersionAt);
         tasks = new TaskRunner(this, context, executor::execute);
     }
 

@@ -35,6 +35,18 @@ public final class Digests {
         };
     }
 
+    /**
+     * Returns whether a step that runs again ends with the suspension that has {@code recordedDigest}. The record of a
+     * resumable call has the digest without {@link DefaultMembers}, except in earlier releases.
+     */
+    public static boolean matchesResult(StepResult result, int recordedDigest) {
+        return !(result instanceof StepResult.Return)
+                && (digestResult(result) == recordedDigest
+                        || digestResult(DefaultMembers.removeFrom(result)) == recordedDigest
+                        || digestResult(DefaultMembers.mapInputs(result, DefaultMembers::removeAndSortSets))
+                                == recordedDigest);
+    }
+
     /** Returns the {@link CallOwner.Caller#targetDigest} of a call. */
     public static int digestTarget(String key, String handler, byte[] input) {
         return (int) hashTarget(0, key, handler, input);

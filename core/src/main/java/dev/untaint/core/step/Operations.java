@@ -1,7 +1,9 @@
 package dev.untaint.core.step;
 
+import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Value;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The operations that a service defines. Any thread may call it. */
 public interface Operations {
@@ -9,6 +11,13 @@ public interface Operations {
 
     /** Returns the result of a known operation. It is pure. */
     Value applyOperation(String name, Value current, Value argument);
+
+    /** Applies a known operation in a step. {@code recordedWrite} is that of {@link KeyView#findRecordedWrite}. */
+    default Op.Apply createApply(
+            String field, Value current, String name, Value argument, Op.@Nullable Write recordedWrite) {
+        return Op.Apply.createNew(
+                field, current, name, argument, applyOperation(name, current, argument), getSchema(name));
+    }
 
     /** Returns the hashed member names of a known operation's result, or none if that is not canonical JSON. */
     default List<Long> getSchema(String name) {

@@ -31,6 +31,7 @@ public final class RecordedStep implements KeyView {
     private final LongArrayList ids = new LongArrayList();
     private final LongOpenHashSet withheldIds = new LongOpenHashSet(0);
 
+    private @Nullable RecordedWrites writes;
     private int idCount;
 
     /** {@code observedFields} has the values that the step has read, and not written. */
@@ -96,11 +97,7 @@ public final class RecordedStep implements KeyView {
     public int findMismatch(List<Op> actualOps) {
         int commonCount = Math.min(ops.size(), actualOps.size());
         for (int index = 0; index < commonCount; index++) {
-            byte[] expected = encodeOp(ops.get(index), DefaultMembers::removeFrom);
-            if (!Arrays.equals(expected, encodeOp(actualOps.get(index), DefaultMembers::removeFrom))
-                    && !Arrays.equals(
-                            encodeOp(ops.get(index), DefaultMembers::removeAndSortSets),
-                            encodeOp(actualOps.get(index), DefaultMembers::removeAndSortSets))) {
+            if (!isEquivalent(ops.get(index), actualOps.get(index))) {
                 return index;
             }
         }
@@ -136,6 +133,15 @@ public final class RecordedStep implements KeyView {
                         : recorded.after();
             }
         };
+    }
+
+    /** Returns whether the ops differ at most in JSON members that have their default value. */
+    public static boolean isEquivalent(Op recorded, Op actual) {
+        return Arrays.equals(
+                        encodeOp(recorded, DefaultMembers::removeFrom), encodeOp(actual, DefaultMembers::removeFrom))
+                || Arrays.equals(
+                        encodeOp(recorded, DefaultMembers::removeAndSortSets),
+                        encodeOp(actual, DefaultMembers::removeAndSortSets));
     }
 
     private static byte[] encodeOp(Op op, UnaryOperator<byte[]> mapper) {
@@ -176,6 +182,7 @@ public final class RecordedStep implements KeyView {
 
     @Override
     public Op.@Nullable Write findRecordedWrite(String field, List<Op> previousOps) {
-        return previousOps.size() < ops.size() && ops.get(previousOps.size()) instanceof Op.Write write ? write : null;
+        writes = writes == null ? new RecordedWrites(ops) : writes;
+        return writes.findNext(field, previousOps);
     }
 }

@@ -8,18 +8,15 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A service's own code, as the shard sees it. The shard calls on its owner thread, and no method may block. */
-public interface ServiceCode extends Operations {
-    /** Returns null if the service has no handler {@code name}. */
-    @Nullable HandlerInfo findHandler(String name);
+public interface ServiceCode extends Operations, HandlerCode {
+    /** Returns the handlers of earlier deployments that a replay may run, from the oldest. Any thread may call it. */
+    default List<HandlerCode> listEarlierVersions() {
+        return List.of();
+    }
 
     /** Returns the names of the handlers that are {@link HandlerInfo#resubmittable}, for reports. */
     default List<String> listResubmittableHandlers() {
         return List.of();
-    }
-
-    /** Identifies the code, for the history. */
-    default String getVersion() {
-        return "";
     }
 
     /** Returns the seed of a new call. A call that uses it records it. The default is reproducible, for simulations. */
@@ -30,7 +27,7 @@ public interface ServiceCode extends Operations {
     /** Prepares one call of a known handler. No handler code runs before the first {@link Execution#resume}. */
     Execution createExecution(Invocation invocation);
 
-    /** Runs a known handler for a replay, on the thread of a {@link #runBatch batch}, until it gets no further step. */
+    @Override
     default void runHandler(Invocation invocation, StepDriver driver) {
         driver.runExecution(createExecution(invocation));
     }

@@ -214,14 +214,7 @@ public final class StepExecutor implements StepContext {
     public void apply(String field, String operation, Value argument) {
         runCommandOp(() -> {
             limits.checkValue(argument);
-            Value before = readValue(field);
-            Op.Apply op = Op.Apply.createNew(
-                    field,
-                    before,
-                    operation,
-                    argument,
-                    applyOperation(field, operation, before, argument),
-                    parameters.operations().getSchema(operation));
+            Op.Apply op = applyOperation(field, operation, readValue(field), argument);
             return addWrite(
                     op,
                     Long.BYTES * op.schema().size()
@@ -301,12 +294,14 @@ public final class StepExecutor implements StepContext {
         throw failure;
     }
 
-    private Value applyOperation(String field, String operation, Value before, Value argument) {
+    private Op.Apply applyOperation(String field, String operation, Value before, Value argument) {
         if (!parameters.operations().hasOperation(operation)) {
             throw new StepException(Outcome.HANDLER_FAILED, "operation " + operation + " is not registered");
         }
         try {
-            return parameters.operations().applyOperation(operation, before, argument);
+            return parameters
+                    .operations()
+                    .createApply(field, before, operation, argument, key.findRecordedWrite(field, ops));
         } catch (RuntimeException | Error error) {
             observeField(field);
             // The exception's own message may hold the stored value, which the client must not see.

@@ -163,7 +163,7 @@ final class TestRepair {
         group.output.revisions().forEach(this::addRevision);
         for (ExecutorPayload task : group.output.tasks()) {
             taskCount++;
-            new ReplayExecutor(cluster.code, Limits.DEFAULTS, _ -> {})
+            new ReplayExecutor(cluster.code, Limits.DEFAULTS, _ -> {}, _ -> "")
                     .execute(
                             task.content(),
                             result -> group.results.add(new ExecutorPayload(task.shardId(), task.taskId(), result)));

@@ -10,6 +10,7 @@ final class ReplayedSteps implements CallSteps {
     private final Thread thread = Thread.currentThread();
     private final StepDriver driver;
     private @Nullable StepContext step;
+    private StepResult.@Nullable Defer deferral;
 
     ReplayedSteps(StepDriver driver) {
         this.driver = driver;
@@ -27,15 +28,21 @@ final class ReplayedSteps implements CallSteps {
 
     @Override
     public StepContext suspend(StepResult result) {
-        getStep().end(result);
+        getStep();
+        endStep(result);
         step = driver.startStep();
         return getStep();
     }
 
-    /** Ends the last step, unless the call is over. */
+    /** Makes the running step end as one that this version cannot run, whatever exceptions the handler catches. */
+    void deferAtEndOfStep(String reason) {
+        deferral = new StepResult.Defer(reason);
+    }
+
+    /** Ends the running step, unless the call is over. */
     void endStep(StepResult result) {
         if (step != null) {
-            step.end(result);
+            step.end(deferral == null ? result : deferral);
             step = null;
         }
     }

@@ -8,6 +8,7 @@ import dev.untaint.api.ValueType;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.step.Execution;
 import dev.untaint.core.step.HandlerBatch;
+import dev.untaint.core.step.HandlerCode;
 import dev.untaint.core.step.HandlerInfo;
 import dev.untaint.core.step.Invocation;
 import dev.untaint.core.step.LaterVersionException;
@@ -47,9 +48,8 @@ public final class ServiceHost implements ServiceCode {
     private final SecureRandom seeds = new SecureRandom();
     private final HandlerInvoker invoker = new HandlerInvoker(new FailureLog()::record);
 
-    /** It logs no exception, since most come from predictions that are then discarded. */
-    private final HandlerInvoker replayInvoker = new HandlerInvoker((_, _) -> {});
-
+    private final HandlerCode replayedHandlers;
+    private final List<HandlerCode> earlierVersions;
     private final CallMemory callMemory;
     private final Map<String, HandlerInfo> handlerInfos = new HashMap<>();
     private final Map<String, HandlerMetrics> handlerMetrics = new HashMap<>();
@@ -82,6 +82,10 @@ public final class ServiceHost implements ServiceCode {
         this.service = service;
         this.loop = loop;
         this.scheduler = scheduler;
+        replayedHandlers = new ReplayedHandlers(service, service, tickets, callMemory);
+        earlierVersions = service.earlierVersions().stream()
+                .<HandlerCode>map(earlier -> new ReplayedHandlers(service, earlier, tickets, callMemory))
+                .toList();
         service.operations().keySet().forEach(this::getSchema); // Refuses an unstorable type at the start.
         this.effects = new EffectRunner(service, loop, scheduler, EffectRunner.ATTEMPT_TIMEOUT_MILLIS);
         reconciledTypes = service.effects().values().stream()
@@ -167,13 +171,12 @@ public final class ServiceHost implements ServiceCode {
 
     @Override
     public void runHandler(Invocation invocation, StepDriver driver) {
-        HandlerDefinition<?, ?> definition =
-                Objects.requireNonNull(service.handlers().get(invocation.handler()));
-        try (CallMemory.Account memory = callMemory.openChildAccount(invocation.handler(), invocation.callPath())) {
-            ReplayedSteps steps = new ReplayedSteps(driver);
-            steps.endStep(replayInvoker.invoke(
-                    definition, invocation, memory, new HandlerContext(service, invocation, steps, tickets, memory)));
-        }
+        replayedHandlers.runHandler(invocation, driver);
+    }
+
+    @Override
+    public List<HandlerCode> listEarlierVersions() {
+        return earlierVersions;
     }
 
     @Override

@@ -96,7 +96,8 @@ class ReplayThreadsTest {
                                 List.of()))))
                 .toList();
         CompletableFuture<byte[]> result = new CompletableFuture<>();
-        new ReplayExecutor(code, Limits.DEFAULTS, _ -> {}).execute(TaskItem.LIST_CODEC.encode(items), result::complete);
+        new ReplayExecutor(code, Limits.DEFAULTS, _ -> {}, _ -> "")
+                .execute(TaskItem.LIST_CODEC.encode(items), result::complete);
         return TaskItem.LIST_CODEC.decode(result.get()).stream()
                 .map(item -> Objects.requireNonNull(((ItemResult.CallRun) ItemResult.CODEC.decode(item)).execution()))
                 .toList();

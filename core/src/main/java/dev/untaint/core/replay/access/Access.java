@@ -20,6 +20,9 @@ public sealed interface Access {
     /** {@code op} has the result for one value. */
     record Apply(Op.Apply op) implements Access {}
 
+    /** An {@link Op.DerivedRead}. {@code before} is null if the step has run on what the store had before it. */
+    record DerivedRead(@Nullable Value before, List<Op.DiscardedUpdate> updates) implements Access {}
+
     /** Several accesses, none of which is a sequence. */
     record Sequence(List<Access> parts) implements Access {}
 
@@ -44,7 +47,7 @@ public sealed interface Access {
     static boolean hasWrite(@Nullable Access access) {
         for (int index = 0; access != null && index < access.getPartCount(); index++) {
             Access part = access.getPart(index);
-            if (!(part instanceof Get || part instanceof AtLeast)) {
+            if (part instanceof Add || part instanceof Put || part instanceof Apply) {
                 return true;
             }
         }
@@ -59,7 +62,7 @@ public sealed interface Access {
                 case Add(long delta) -> writes.add(new Op.Add(field, Value.ABSENT, delta));
                 case Put(Value value) -> writes.add(new Op.Put(field, Value.ABSENT, value));
                 case Apply(Op.Apply op) -> writes.add(op);
-                case Get _, AtLeast _, Sequence _ -> {}
+                case Get _, AtLeast _, DerivedRead _, Sequence _ -> {}
             }
         }
         return writes;

@@ -37,12 +37,14 @@ public record StepAccesses(
 
         @Nullable Value current;
 
+        /** A later get_all does not observe the value before the step. */
         boolean blind;
 
         void addOp(Op.FieldOp op) {
             parts.add(
                     switch (op) {
-                        case Op.Get _, Op.DerivedRead _ -> current == null ? READ_RECORDED : new Access.Get(current);
+                        case Op.Get _ -> current == null ? READ_RECORDED : new Access.Get(current);
+                        case Op.DerivedRead read -> new Access.DerivedRead(current, read.updates());
                         case Op.AtLeast check -> new Access.AtLeast(check.threshold(), check.result());
                         case Op.Add add -> new Access.Add(add.delta());
                         case Op.Put put -> new Access.Put(put.after());
@@ -52,8 +54,8 @@ public record StepAccesses(
                 current = current == null ? null : current.add(add.delta());
             } else if (op instanceof Op.Write write) {
                 current = write.after();
-                blind |= op instanceof Op.Put;
             }
+            blind |= op instanceof Op.Put || op instanceof Op.DerivedRead;
         }
 
         FieldAccess build() {

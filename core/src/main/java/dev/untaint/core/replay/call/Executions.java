@@ -1,8 +1,8 @@
 package dev.untaint.core.replay.call;
 
 import dev.untaint.core.record.Op;
-import dev.untaint.core.record.ResumePoint;
 import dev.untaint.core.record.StepDetails;
+import dev.untaint.core.record.Timestamps;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.replay.access.Access;
 import dev.untaint.core.replay.access.StepAccesses;
@@ -31,12 +31,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Requests the runs of handlers from the executors, and takes their results. */
 final class Executions {
     /** After this many results that were not valid, a call gets exactly the values that the engine has. */
     private static final int MAX_CARRIED_MISSES = 2;
+
+    /** A handler that needs further values this often may choose its fields at random. */
+    private static final int MAX_FURTHER_READ_ROUNDS = 64;
 
     /** Every at_least on it is false. */
     private static final Value NO_NUMBER = new Value.Bytes(new byte[0]);
@@ -82,6 +87,11 @@ final class Executions {
 
     /** Has the call's original checked, and the call run again if {@code reruns}. */
     void requestRun(CallData data, boolean reruns) {
+        requestRun(data, reruns, 0);
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void requestRun(CallData data, boolean reruns, int round) {
         CallBinding binding = data.links.binding;
         KeyName key = data.fields.name;
         byte[] item = scope.fields.encode(
@@ -103,10 +113,18 @@ final class Executions {
         data.generation = scope.generation;
         scope.oldestItemTimestamp =
                 Math.min(scope.oldestItemTimestamp, data.call.timestamp == 0 ? Long.MAX_VALUE : data.call.timestamp);
-        if (item.length > TaskItem.MAX_BYTES) {
+        if (item.length > TaskItem.MAX_BYTES || round > MAX_FURTHER_READ_ROUNDS) {
             onResult(data, original, new ItemResult.NotReplayable(StopReason.LIMIT_EXCEEDED));
         } else {
-            scope.items.add(new CallScope.PendingItem(key.shardId(), item, result -> onResult(data, original, result)));
+            scope.items.add(new CallScope.PendingItem(key.shardId(), item, result -> {
+                if (result instanceof ItemResult.ValuesNeeded(var reads) && original == data.original) {
+                    data.furtherReads = Stream.concat(data.furtherReads.stream(), reads.stream())
+                            .toList();
+                    requestRun(data, reruns, round + 1);
+                } else {
+                    onResult(data, original, result);
+                }
+            }));
         }
     }
 
@@ -114,7 +132,7 @@ final class Executions {
     private void onResult(CallData data, Original original, ItemResult result) {
         data.executing = false;
         scope.schedule(data.call);
-        if (original == data.original && result instanceof ItemResult.NotReplayable(StopReason reason)) {
+        if (original == data.original && result instanceof ItemResult.NotReplayable(StopReason reason, String _)) {
             data.executorObstacle = reason;
         } else if (original == data.original && result instanceof ItemResult.CallRun run) {
             data.verified = true;
@@ -128,20 +146,32 @@ final class Executions {
     private TaskItem.RecordedCall describeOriginal(CallData data) {
         Original original = data.original;
         List<TaskItem.OriginalStep> steps = new ArrayList<>(original.steps.size());
+        Map<Integer, List<TaskItem.FurtherRead>> furtherReads =
+                data.furtherReads.stream().collect(Collectors.groupingBy(TaskItem.FurtherRead::stepIndex));
+        StepOrder order = data.getStart();
         for (ExecutedStep step : original.steps) {
             int index = steps.size();
             LoadedRecord record = original.findRecord(index);
-            steps.add(
+            order = record == null ? order : record.order;
+            var view = new SiteView(data.fields, new StepSite(data.call, order, record), false);
+            Map<String, Value> values = record == null ? new LinkedHashMap<>() : getObservedValues(data, view, record);
+            for (TaskItem.FurtherRead read : furtherReads.getOrDefault(index, List.of())) {
+                if (read.field() == null) {
+                    values.replaceAll((_, _) -> Value.ABSENT);
+                    values.putAll(view.getAll(Limits.DEFAULTS));
+                } else {
+                    values.put(read.field(), view.getValue(read.field()));
+                }
+            }
+            steps.add(new TaskItem.OriginalStep(
+                    step.replies(),
+                    step.ops(),
+                    Observations.listFields(values),
+                    original.getEndDigest(index),
                     record == null
-                            ? new TaskItem.OriginalStep(
-                                    step.replies(), step.ops(), List.of(), original.getEndDigest(index), 0, 0)
-                            : new TaskItem.OriginalStep(
-                                    step.replies(),
-                                    step.ops(),
-                                    listObservedFields(data, index, record),
-                                    original.getEndDigest(index),
-                                    record.getStep().timeMillis(),
-                                    record.getStep().timestamp()));
+                            ? Timestamps.getTimeMillis(order.timestamp())
+                            : record.getStep().timeMillis(),
+                    record == null ? Timestamps.NONE : record.getStep().timestamp()));
         }
         byte[] input = original.records.isEmpty()
                 ? Objects.requireNonNull(data.links.binding).originalInput()
@@ -155,15 +185,14 @@ final class Executions {
                     randomSeed != 0 ? randomSeed : record.getStep().details().randomSeed();
         }
         return new TaskItem.RecordedCall(
-                Objects.requireNonNull(input), steps, last.callOutcome(), last.output(), randomSeed);
+                Objects.requireNonNull(input), steps, last.callOutcome(), last.output(), randomSeed, data.furtherReads);
     }
 
     /** A field that only at_leasts have read gets any value with their results, which saves its lookup. */
-    private List<ResumePoint.ObservedField> listObservedFields(CallData data, int stepIndex, LoadedRecord record) {
+    private Map<String, Value> getObservedValues(CallData data, SiteView view, LoadedRecord record) {
         StepAccesses accesses = record.getAccesses();
         if (accesses.writtenBeforeScan() != null) {
-            return Observations.listFields(
-                    new SiteView(data.fields, data.getRecordedSite(stepIndex), false).getAll(Limits.DEFAULTS));
+            return view.getAll(Limits.DEFAULTS);
         }
         Map<String, Value> values = new LinkedHashMap<>(4);
         for (Op op : record.ops) {
@@ -185,7 +214,7 @@ final class Executions {
                 values.remove(write.field());
             }
         }
-        return Observations.listFields(values);
+        return values;
     }
 
     /** Predicts the fields that the call's last execution and its original have used, at the orders of their steps. */

@@ -4,15 +4,18 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RecordedOutput;
+import dev.untaint.core.record.Timestamps;
 import dev.untaint.core.replay.model.CallExecution;
 import dev.untaint.core.replay.model.ExecutedStep;
 import dev.untaint.core.replay.model.OriginalOutline;
 import dev.untaint.core.replay.model.StopReason;
 import dev.untaint.core.replay.task.ItemResult;
 import dev.untaint.core.replay.task.TaskItem;
+import dev.untaint.core.step.HandlerCode;
 import dev.untaint.core.step.HandlerInfo;
 import dev.untaint.core.step.OpComparison;
 import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs one call up to three times: on its record, on the predictions, and on those again if it has taken a path that
  * the record does not cover. A difference between runs that saw the same shows that the code is not deterministic.
+ * It uses the first version of the handler that reproduces the record, and tries the one that ran first.
  */
 final class CallReplay implements ItemRun {
     private static final OriginalOutline NO_CALLS = new OriginalOutline(List.of(), new long[0]);
@@ -27,8 +31,16 @@ final class CallReplay implements ItemRun {
     private final ExecutorContext context;
     private final TaskItem.RunCall call;
     private final CarriedWrites carried;
-    private final @Nullable HandlerInfo info;
+    private final String originalVersion;
+
+    /** The versions that have yet to run on the record, the next one first. */
+    private final List<HandlerCode> versions;
+
     private final @Nullable String handlerError;
+
+    /** Why the first version has not reproduced the original. */
+    private @Nullable StopReason firstStopReason;
+
     private @Nullable OriginalRun original;
     private @Nullable CorrectedRun rerun;
     private @Nullable CorrectedRun repetition;
@@ -37,29 +49,50 @@ final class CallReplay implements ItemRun {
         this.context = context;
         this.call = call;
         this.carried = carried;
-        info = context.code().findHandler(call.handler());
+        originalVersion = context.getVersionAt().apply(getFirstTimestamp(call));
+        versions = context.listVersions(call.handler());
+        versions.sort(Comparator.comparing(version -> !version.getVersion().equals(originalVersion)));
+        HandlerInfo info = versions.isEmpty() ? null : versions.getFirst().findHandler(call.handler());
         handlerError = HandlerInfo.findError(
                 info, call.service(), call.handler(), call.queryExpected() || (info != null && info.query()));
     }
 
+    private static long getFirstTimestamp(TaskItem.RunCall call) {
+        if (call.original() == null) {
+            return Objects.requireNonNull(call.rerun()).startTimestamp();
+        }
+        List<TaskItem.OriginalStep> steps = call.original().steps();
+        for (TaskItem.OriginalStep step : steps) {
+            if (step.timestamp() != Timestamps.NONE) {
+                return step.timestamp();
+            }
+        }
+        return Timestamps.createFirst(steps.getFirst().timeMillis() + 1);
+    }
+
     @Override
     public @Nullable CodeRun createNextRun() {
-        if (info == null || handlerError != null) {
+        if (handlerError != null || (original != null && !original.unknownReads.isEmpty())) {
             return null;
+        } else if (call.original() != null && (original == null || original.stopReason != null)) {
+            firstStopReason = firstStopReason == null && original != null ? original.stopReason : firstStopReason;
+            if (versions.isEmpty()) {
+                return null;
+            }
+            original = new OriginalRun(context, call, versions.removeFirst(), call.original(), originalVersion);
+            return original;
         }
         TaskItem.Predictions predictions = call.rerun();
-        if (original == null && call.original() != null) {
-            original = new OriginalRun(context, call, info, call.original());
-            return original;
-        } else if (predictions == null || (original != null && original.stopReason != null)) {
+        HandlerCode version = original == null ? versions.getFirst() : original.version;
+        if (predictions == null) {
             return null;
         } else if (rerun == null) {
-            rerun = new CorrectedRun(context, call, info, original, predictions, carried);
+            rerun = new CorrectedRun(context, call, version, original, predictions, carried);
             return rerun;
         } else if (repetition == null
                 && rerun.stopReason == null
                 && (original == null || !hasSamePath(original, rerun))) {
-            repetition = new CorrectedRun(context, call, info, original, predictions, carried);
+            repetition = new CorrectedRun(context, call, version, original, predictions, carried);
             return repetition;
         }
         return null;
@@ -69,10 +102,12 @@ final class CallReplay implements ItemRun {
     public ItemResult getResult() {
         if (handlerError != null) {
             return createRejection(handlerError);
+        } else if (original != null && !original.unknownReads.isEmpty()) {
+            return new ItemResult.ValuesNeeded(List.copyOf(original.unknownReads));
         } else if (original != null && original.stopReason != null) {
-            return new ItemResult.NotReplayable(original.stopReason);
+            return new ItemResult.NotReplayable(Objects.requireNonNull(firstStopReason), originalVersion);
         } else if (rerun != null && repetition != null && !isSameRun(rerun, repetition)) {
-            return new ItemResult.NotReplayable(StopReason.NOT_REPRODUCIBLE);
+            return new ItemResult.NotReplayable(StopReason.NOT_REPRODUCIBLE, originalVersion);
         }
         return new ItemResult.CallRun(
                 original == null ? NO_CALLS : original.createOutline(),
@@ -84,7 +119,7 @@ final class CallReplay implements ItemRun {
     private ItemResult createRejection(String error) {
         if (call.request().parentId() != Ids.NONE
                 || (call.original() != null && call.original().outcome() != null)) {
-            return new ItemResult.NotReplayable(StopReason.NOT_REPRODUCIBLE);
+            return new ItemResult.NotReplayable(StopReason.NOT_REPRODUCIBLE, originalVersion);
         }
         var output = new RecordedOutput(Outcome.INVALID_REQUEST, error.getBytes(StandardCharsets.UTF_8));
         return new ItemResult.CallRun(

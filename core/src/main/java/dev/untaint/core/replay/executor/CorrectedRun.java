@@ -3,6 +3,8 @@ package dev.untaint.core.replay.executor;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.RecordedOutput;
 import dev.untaint.core.record.Timestamps;
+import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.FeedItem.OperationCall;
 import dev.untaint.core.replay.model.CallExecution;
 import dev.untaint.core.replay.model.ExecutedStep;
 import dev.untaint.core.replay.model.Observations;
@@ -11,7 +13,7 @@ import dev.untaint.core.replay.model.StopReason;
 import dev.untaint.core.replay.task.TaskItem;
 import dev.untaint.core.step.CallTarget;
 import dev.untaint.core.step.Digests;
-import dev.untaint.core.step.HandlerInfo;
+import dev.untaint.core.step.HandlerCode;
 import dev.untaint.core.step.KeyView;
 import dev.untaint.core.step.OpComparison;
 import dev.untaint.core.step.StepExecutor;
@@ -29,6 +31,7 @@ final class CorrectedRun extends HandlerRun {
     private final @Nullable OriginalRun original;
     private final TaskItem.Predictions predictions;
     private final Correspondence correspondence;
+    private final RecordedEncodings encodings;
     private final PredictedKey key;
     private final Map<Long, TaskItem.PredictedReply> repliesByCallee = new HashMap<>();
     private final ReplyGuesser replyGuesser = new ReplyGuesser();
@@ -38,20 +41,21 @@ final class CorrectedRun extends HandlerRun {
     CorrectedRun(
             ExecutorContext context,
             TaskItem.RunCall call,
-            HandlerInfo info,
+            HandlerCode version,
             @Nullable OriginalRun original,
             TaskItem.Predictions predictions,
             CarriedWrites carried) {
         super(
                 context,
                 call,
-                info,
+                version,
                 predictions.input() != null
                         ? predictions.input()
                         : Objects.requireNonNull(original).recorded.input());
         this.original = original;
         this.predictions = predictions;
         correspondence = new Correspondence(call, original);
+        encodings = original == null ? new RecordedEncodings() : original.encodings;
         key = new PredictedKey(call.key(), predictions.values(), carried);
         predictions.replies().forEach(reply -> repliesByCallee.put(reply.calleeId(), reply));
         timestamp = predictions.startTimestamp();
@@ -60,7 +64,8 @@ final class CorrectedRun extends HandlerRun {
     /** Returns the result, and passes its writes on to the task's later calls. */
     CallExecution finish() {
         key.publishWrites();
-        return new CallExecution(predictions.input(), steps, output, stopReason);
+        return new CallExecution(
+                predictions.input(), steps, output == null ? null : encodings.restoreOutput(output), stopReason);
     }
 
     private TaskItem.@Nullable OriginalStep findTimedOriginal() {
@@ -90,6 +95,24 @@ final class CorrectedRun extends HandlerRun {
         return Timestamps.getTimeMillis(steps.size() < known.length ? known[steps.size()] : timestamp);
     }
 
+    /** Like a repair that does not run the handler, it keeps the format of a result that has no schema. */
+    @Override
+    @Nullable Value repeatOperation(Op.Apply recorded, Value current, Value argument) {
+        if (current.equals(recorded.before()) && argument.equals(recorded.argument())) {
+            return recorded.after();
+        } else if (!recorded.schema().isEmpty()) {
+            return null;
+        }
+        var changed = new Op.Apply(
+                recorded.field(),
+                current,
+                recorded.operation(),
+                argument,
+                recorded.after(),
+                recorded.usesStoredOrder());
+        return OperationCall.createRepetition(changed).applyTo(context.code(), current);
+    }
+
     @Override
     public long createId() {
         throw new UnsupportedOperationException("a rerun's ids depend on the send or emit");
@@ -109,8 +132,9 @@ final class CorrectedRun extends HandlerRun {
     void closeStep(StepExecutor ended, List<Op> ops, @Nullable StepResult result) {
         long derivedTimeMillis = ended.hasReadTime() && findTimedOriginal() == null ? getTimeMillis() : 0;
         List<OutgoingCall> calls = new ArrayList<>();
-        steps.add(Observations.createStep(replies, ops, key, derivedTimeMillis, calls));
-        key.closeStep(ops);
+        List<Op> restoredOps = encodings.restoreOps(ops);
+        steps.add(Observations.createStep(replies, restoredOps, key, derivedTimeMillis, calls));
+        key.closeStep(restoredOps);
         replies = new ArrayList<>();
         if (output != null || stopReason != null) {
             return;

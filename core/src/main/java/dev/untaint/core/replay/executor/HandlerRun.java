@@ -10,9 +10,11 @@ import dev.untaint.core.replay.task.TaskItem;
 import dev.untaint.core.step.CallOutput;
 import dev.untaint.core.step.CallTarget;
 import dev.untaint.core.step.Digests;
+import dev.untaint.core.step.HandlerCode;
 import dev.untaint.core.step.HandlerInfo;
 import dev.untaint.core.step.Invocation;
 import dev.untaint.core.step.KeyView;
+import dev.untaint.core.step.LaterVersionException;
 import dev.untaint.core.step.Operations;
 import dev.untaint.core.step.StepContext;
 import dev.untaint.core.step.StepDriver;
@@ -34,6 +36,7 @@ abstract class HandlerRun implements CodeRun, StepDriver, StepSink, Operations {
 
     final ExecutorContext context;
     final TaskItem.RunCall call;
+    final HandlerCode version;
     final List<ExecutedStep> steps = new ArrayList<>(2);
 
     @Nullable RecordedOutput output;
@@ -55,10 +58,13 @@ abstract class HandlerRun implements CodeRun, StepDriver, StepSink, Operations {
     /** The handler then holds the monitor of {@link #executor}. */
     private volatile boolean inOperation;
 
-    HandlerRun(ExecutorContext context, TaskItem.RunCall call, HandlerInfo info, byte[] input) {
+    private volatile boolean needsOtherVersion;
+
+    HandlerRun(ExecutorContext context, TaskItem.RunCall call, HandlerCode version, byte[] input) {
         this.context = context;
         this.call = call;
-        this.info = info;
+        this.version = version;
+        info = Objects.requireNonNull(version.findHandler(call.handler()));
         this.input = input;
     }
 
@@ -66,6 +72,9 @@ abstract class HandlerRun implements CodeRun, StepDriver, StepSink, Operations {
     abstract KeyView openStep();
 
     abstract long getTimeMillis();
+
+    /** Returns the result of the operation that corresponds to {@code recorded}, or null to apply it like a new one. */
+    abstract @Nullable Value repeatOperation(Op.Apply recorded, Value current, Value argument);
 
     /**
      * Adds the step to {@link #steps}. Unless the call has an output or a stop, it sets {@link #replies} or stops.
@@ -80,8 +89,7 @@ abstract class HandlerRun implements CodeRun, StepDriver, StepSink, Operations {
         long seed = recorded != null && recorded.randomSeed() != 0
                 ? recorded.randomSeed()
                 : Digests.deriveSeed(call.request().id(), call.path());
-        context.code()
-                .runHandler(new Invocation(call.request(), call.path(), call.key(), call.handler(), input, seed), this);
+        version.runHandler(new Invocation(call.request(), call.path(), call.key(), call.handler(), input, seed), this);
     }
 
     @Override
@@ -112,7 +120,7 @@ abstract class HandlerRun implements CodeRun, StepDriver, StepSink, Operations {
         CallOutput end = failure != null ? failure.toOutput() : StepEnds.findOutput(result, hasOutputs, false);
         hasOutputs |= ended.hasOutputs() || result instanceof StepResult.Call;
         byteCount += STEP_OVERHEAD_BYTES + ended.getRecordBytes();
-        if (result instanceof StepResult.Defer) {
+        if (result instanceof StepResult.Defer || needsOtherVersion) {
             stopReason = StopReason.NOT_REPRODUCIBLE;
         } else if (end != null) {
             output = new RecordedOutput(end.outcome(), end.body());
@@ -164,9 +172,26 @@ abstract class HandlerRun implements CodeRun, StepDriver, StepSink, Operations {
 
     @Override
     public final Value applyOperation(String name, Value current, Value argument) {
+        return context.code().applyOperation(name, current, argument);
+    }
+
+    @Override
+    public final Op.Apply createApply(
+            String field, Value current, String name, Value argument, Op.@Nullable Write recordedWrite) {
         inOperation = true;
         try {
-            return context.code().applyOperation(name, current, argument);
+            if (recordedWrite instanceof Op.Apply recorded
+                    && recorded.operation().equals(name)) {
+                Value after = repeatOperation(recorded, current, argument);
+                if (after != null) {
+                    return new Op.Apply(
+                            field, current, name, argument, after, recorded.usesStoredOrder(), recorded.schema());
+                }
+            }
+            return context.code().createApply(field, current, name, argument, null);
+        } catch (LaterVersionException error) {
+            needsOtherVersion = true;
+            throw error;
         } finally {
             inOperation = false;
         }

@@ -1,11 +1,12 @@
 package dev.untaint.core.replay.executor;
 
-import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.FeedItem.OperationCall;
 import dev.untaint.core.replay.task.ItemResult;
 import dev.untaint.core.replay.task.TaskItem;
+import dev.untaint.core.step.LaterVersionException;
 import dev.untaint.core.step.Limits;
-import dev.untaint.core.step.Operations;
+import dev.untaint.core.step.ServiceCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -16,16 +17,17 @@ final class OperationRun implements ItemRun, CodeRun {
     /** After results of this size, the engine must request the rest. */
     private static final int FULL_BYTES = 1 << 20;
 
-    private final Operations operations;
+    private final ServiceCode code;
     private final TaskItem.EvaluateWrites item;
-    private final List<Op> applies = new ArrayList<>();
-    private Op.@Nullable Apply running;
+    private final List<ItemResult.OperationResult> results = new ArrayList<>();
+    private ItemResult.@Nullable OperationResult running;
     private String error = "";
+    private boolean needsOtherVersion;
     private boolean started;
     private boolean ended;
 
-    OperationRun(Operations operations, TaskItem.EvaluateWrites item) {
-        this.operations = operations;
+    OperationRun(ServiceCode code, TaskItem.EvaluateWrites item) {
+        this.code = code;
         this.item = item;
     }
 
@@ -40,14 +42,15 @@ final class OperationRun implements ItemRun, CodeRun {
     public void runCode() {
         Value value = item.value();
         long byteCount = 0;
-        for (Op write : item.writes()) {
-            if (write instanceof Op.Apply apply) {
-                byteCount += 2L * Limits.getValueBytes(value);
-                value = evaluate(apply, value);
+        for (TaskItem.Write write : item.writes()) {
+            OperationCall call = write.call();
+            if (call == null) {
+                value = write.value();
+            } else if (call.isAdd()) {
+                value = Objects.requireNonNullElse(call.applyAdd(value), value);
             } else {
-                value = write instanceof Op.Add add
-                        ? Objects.requireNonNullElse(value.add(add.delta()), value)
-                        : ((Op.Put) write).after();
+                byteCount += 2L * Limits.getValueBytes(value);
+                value = evaluate(call, value);
             }
             if (value == null || byteCount > FULL_BYTES) {
                 return;
@@ -56,50 +59,49 @@ final class OperationRun implements ItemRun, CodeRun {
     }
 
     /** Returns null if the run has ended. */
-    private @Nullable Value evaluate(Op.Apply apply, Value before) {
+    private @Nullable Value evaluate(OperationCall call, Value before) {
         synchronized (this) {
-            running = new Op.Apply(apply.field(), before, apply.operation(), apply.argument(), Value.ABSENT);
+            running = new ItemResult.OperationResult(call, before, Value.ABSENT);
         }
-        try {
-            if (!operations.hasOperation(apply.operation())) {
-                fail("it is not registered");
-                return null;
-            }
-            Value after = operations.applyOperation(apply.operation(), before, apply.argument());
-            synchronized (this) {
-                running = null;
-                return !ended
-                                && applies.add(
-                                        new Op.Apply(apply.field(), before, apply.operation(), apply.argument(), after))
-                        ? after
-                        : null;
-            }
-        } catch (RuntimeException | Error thrown) {
-            fail("it threw " + thrown.getClass().getName());
+        if (!code.hasOperation(call.operation())) {
+            fail("the service lacks it", true);
             return null;
         }
+        try {
+            Value after = call.applyTo(code, before);
+            synchronized (this) {
+                running = null;
+                return !ended && results.add(new ItemResult.OperationResult(call, before, after)) ? after : null;
+            }
+        } catch (LaterVersionException thrown) {
+            fail("it needs another version: %.500s".formatted(thrown.getMessage()), true);
+        } catch (RuntimeException | Error thrown) {
+            fail("it threw " + thrown.getClass().getName(), false);
+        }
+        return null;
     }
 
-    private synchronized void fail(String reason) {
+    private synchronized void fail(String reason, boolean isCausedByVersion) {
         if (!ended && running != null) {
-            applies.add(running);
+            results.add(running);
             error = reason;
+            needsOtherVersion = isCausedByVersion;
         }
         ended = true;
     }
 
     @Override
     public synchronized int getStepCount() {
-        return applies.size();
+        return results.size();
     }
 
     @Override
     public void abandon() {
-        fail("it did not return in time");
+        fail("it did not return in time", false);
     }
 
     @Override
     public synchronized ItemResult getResult() {
-        return new ItemResult.WritesEvaluated(applies, error);
+        return new ItemResult.WritesEvaluated(results, error, needsOtherVersion);
     }
 }

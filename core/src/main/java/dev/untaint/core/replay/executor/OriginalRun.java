@@ -12,22 +12,25 @@ import dev.untaint.core.replay.model.StopReason;
 import dev.untaint.core.replay.task.TaskItem;
 import dev.untaint.core.step.CallTarget;
 import dev.untaint.core.step.Digests;
-import dev.untaint.core.step.HandlerInfo;
+import dev.untaint.core.step.HandlerCode;
 import dev.untaint.core.step.KeyView;
 import dev.untaint.core.step.Limits;
+import dev.untaint.core.step.OpComparison;
 import dev.untaint.core.step.RecordedStep;
 import dev.untaint.core.step.StepExecutor;
 import dev.untaint.core.step.StepResult;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a handler on what its original saw. It stops unless the handler repeats the original's ops, calls and
- * output.
+ * Runs a handler on what its original saw. It stops unless the handler repeats the original's writes, calls,
+ * sends, emits and output. If it has other reads, the result holds only once it has got their values.
  */
 final class OriginalRun extends HandlerRun {
     /** The key of a step that may have failed on the number of its fields, and has therefore observed all of them. */
@@ -51,6 +54,11 @@ final class OriginalRun extends HandlerRun {
         public int countFields(long limit) {
             return key.getAll(Limits.DEFAULTS).size();
         }
+
+        @Override
+        public Op.@Nullable Write findRecordedWrite(String field, List<Op> previousOps) {
+            return key.findRecordedWrite(field, previousOps);
+        }
     }
 
     final TaskItem.RecordedCall recorded;
@@ -60,12 +68,28 @@ final class OriginalRun extends HandlerRun {
 
     final List<RecordedOutput> calleeReplies = new ArrayList<>();
     final BitSet timedSteps = new BitSet();
+    final RecordedEncodings encodings = new RecordedEncodings();
+
+    /** The reads that have got a guess. */
+    final Set<TaskItem.FurtherRead> unknownReads = new LinkedHashSet<>();
+
+    private final Set<TaskItem.FurtherRead> knownReads;
+
+    /** A callee without a record that does anything has lost its record, unless another version has run it. */
+    private final boolean mustBeEmpty;
 
     private RecordedStep view = new RecordedStep(List.of(), List.of());
 
-    OriginalRun(ExecutorContext context, TaskItem.RunCall call, HandlerInfo info, TaskItem.RecordedCall recorded) {
-        super(context, call, info, recorded.input());
+    OriginalRun(
+            ExecutorContext context,
+            TaskItem.RunCall call,
+            HandlerCode version,
+            TaskItem.RecordedCall recorded,
+            String originalVersion) {
+        super(context, call, version, recorded.input());
         this.recorded = recorded;
+        knownReads = Set.copyOf(recorded.furtherReads());
+        mustBeEmpty = recorded.outcome() == null && version.getVersion().equals(originalVersion);
     }
 
     OriginalOutline createOutline() {
@@ -95,6 +119,12 @@ final class OriginalRun extends HandlerRun {
         return getRecord().timeMillis();
     }
 
+    /** The comparison of the ops covers the argument. */
+    @Override
+    Value repeatOperation(Op.Apply recordedOp, Value current, Value argument) {
+        return recordedOp.after();
+    }
+
     @Override
     public long createId() {
         return view.takeId();
@@ -104,19 +134,27 @@ final class OriginalRun extends HandlerRun {
     void closeStep(StepExecutor ended, List<Op> ops, @Nullable StepResult result) {
         TaskItem.OriginalStep record = getRecord();
         boolean hasRecord = record.timestamp() != Timestamps.NONE;
+        if (mustBeEmpty && (!ops.isEmpty() || ended.hasReadTime())) {
+            stopReason = StopReason.RECORD_INCOMPLETE;
+            return;
+        }
+        addUnknownReads(record.ops(), ops);
         if (stopReason != null || result == null) {
             return;
         } else if (ended.hasUsedRandom() && recorded.randomSeed() == 0) {
             // A run with another seed may repeat the record by chance, and still differ in a rerun.
             stopReason = StopReason.SEED_MISSING;
             return;
-        } else if (view.findMismatch(ops) >= 0 || (ended.hasReadTime() && !hasRecord) || !hasRecordedEnd(result)) {
-            stopReason = recorded.outcome() == null ? StopReason.RECORD_INCOMPLETE : StopReason.NOT_REPRODUCIBLE;
+        } else if (!encodings.matchOps(record.ops(), ops) || !hasRecordedEnd(result)) {
+            stopReason = mustBeEmpty ? StopReason.RECORD_INCOMPLETE : StopReason.NOT_REPRODUCIBLE;
             return;
         }
         timedSteps.set(
                 steps.size(),
-                hasRecord && (ended.hasReadTime() || !ended.getOps().isEmpty()));
+                hasRecord
+                        && (ended.hasReadTime()
+                                || !ended.getOps().isEmpty()
+                                || !record.ops().isEmpty()));
         List<RecordedOutput> nextReplies = output != null
                 ? List.of()
                 : recorded.steps().get(steps.size() + 1).replies();
@@ -130,14 +168,44 @@ final class OriginalRun extends HandlerRun {
                 calleeReplies.add(reply);
             }
         }
-        steps.add(Observations.createStep(replies, ops, view, 0, stepCalls));
+        steps.add(Observations.createStep(replies, encodings.restoreOps(ops), view, 0, stepCalls));
         replies = nextReplies;
+    }
+
+    private void addUnknownReads(List<Op> recordedOps, List<Op> ops) {
+        int index = steps.size();
+        if (OpComparison.areSameActions(recordedOps, ops)
+                || recordedOps.contains(new Op.GetAll())
+                || knownReads.contains(new TaskItem.FurtherRead(index, null))) {
+            return;
+        }
+        Set<Op> recordedChecks = new HashSet<>();
+        Set<String> recordedFields = new HashSet<>();
+        for (Op op : recordedOps) {
+            // The engine may have passed any value with the results of a field's at_leasts.
+            if (op instanceof Op.AtLeast) {
+                recordedChecks.add(op);
+            } else if (op instanceof Op.FieldOp used) {
+                recordedFields.add(used.field());
+            }
+        }
+        for (Op op : ops) {
+            if (op instanceof Op.GetAll) {
+                unknownReads.add(new TaskItem.FurtherRead(index, null));
+            } else if (op instanceof Op.FieldOp read
+                    && !(op instanceof Op.Write)
+                    && !recordedFields.contains(read.field())
+                    && !recordedChecks.contains(op)
+                    && !knownReads.contains(new TaskItem.FurtherRead(index, read.field()))) {
+                unknownReads.add(new TaskItem.FurtherRead(index, read.field()));
+            }
+        }
     }
 
     private boolean hasRecordedEnd(StepResult result) {
         if (steps.size() + 1 < recorded.steps().size()) {
             return output == null
-                    && Digests.digestResult(result) == getRecord().endDigest()
+                    && Digests.matchesResult(result, getRecord().endDigest())
                     && (!(result instanceof StepResult.Call(List<CallTarget> targets))
                             || targets.size()
                                     == recorded.steps()
@@ -149,6 +217,6 @@ final class OriginalRun extends HandlerRun {
                 && (recorded.outcome() == null || recorded.outcome() == output.outcome())
                 && (recorded.output() == null
                         || output.outcome() != Outcome.OK
-                        || Arrays.equals(recorded.output(), output.body()));
+                        || encodings.matchOutput(recorded.output(), output.body()));
     }
 }

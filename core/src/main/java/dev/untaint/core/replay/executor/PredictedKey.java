@@ -13,7 +13,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The key that the steps of a rerun see. Where the engine has predicted no value, it guesses one. */
+/** The key that the steps of a rerun see. Where the engine has predicted no value, it guesses one. All reads of a step see one state, since the engine validates only what a field had before the step. */
 final class PredictedKey implements KeyView {
     private final String key;
     private final CarriedWrites carried;
@@ -24,7 +24,11 @@ final class PredictedKey implements KeyView {
     /** What the call's earlier steps were given. */
     private final Map<String, Value> earlierValues = new HashMap<>();
 
+    /** What the running step has got for fields without a prediction. */
+    private final Map<String, Value> guesses = new HashMap<>();
+
     private @Nullable RecordedStep recorded;
+    private boolean scanned;
     private int predictionIndex;
     private long timestamp;
 
@@ -37,11 +41,11 @@ final class PredictedKey implements KeyView {
 
     void openStep(int stepIndex, long stepTimestamp, TaskItem.@Nullable OriginalStep original) {
         timestamp = stepTimestamp;
-        recorded = original == null || original.ops().isEmpty()
-                ? null
-                : new RecordedStep(original.ops(), original.observedFields());
+        recorded = original == null ? null : new RecordedStep(original.ops(), original.observedFields());
         stepPredictions.forEach((field, prediction) -> earlierValues.put(field, prediction.before()));
         stepPredictions.clear();
+        guesses.clear();
+        scanned = false;
         while (predictionIndex < predictions.size()
                 && predictions.get(predictionIndex).stepIndex() <= stepIndex) {
             TaskItem.PredictedValue prediction = predictions.get(predictionIndex++);
@@ -84,7 +88,12 @@ final class PredictedKey implements KeyView {
                     && (own == null || own.timestamp() < other.timestamp());
             CarriedWrites.Write last = isOtherLast ? other : own;
             return last == null || prediction.after() == null ? prediction.before() : last.adjust(prediction.before());
-        } else if (own != null) {
+        }
+        return guesses.computeIfAbsent(field, _ -> scanned ? Value.ABSENT : guessValue(field, own));
+    }
+
+    private Value guessValue(String field, CarriedWrites.@Nullable Write own) {
+        if (own != null) {
             return own.actual();
         }
         return earlierValues.getOrDefault(field, recorded == null ? Value.ABSENT : recorded.getValue(field));
@@ -98,10 +107,16 @@ final class PredictedKey implements KeyView {
     /** For a step that is known to scan its key, the engine predicts every present field. */
     @Override
     public NavigableMap<String, Value> getAll(Limits limits) {
-        NavigableMap<String, Value> values = new TreeMap<>();
+        NavigableMap<String, Value> values = new TreeMap<>(guesses);
+        scanned = true;
         stepPredictions.keySet().forEach(field -> values.put(field, getValue(field)));
         values.values().removeIf(Value.Absent.class::isInstance);
         return values;
+    }
+
+    @Override
+    public Op.@Nullable Write findRecordedWrite(String field, List<Op> previousOps) {
+        return recorded == null ? null : recorded.findRecordedWrite(field, previousOps);
     }
 
     /** Like any repair, a replay may leave a key with more fields than its limit. */

@@ -4,17 +4,19 @@ import dev.untaint.core.step.CallTarget;
 import dev.untaint.core.step.Limits;
 import dev.untaint.core.step.ServiceCode;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 
 /** Runs the tasks of replay engines. It keeps no state, and reads and changes nothing on its shard. */
 public final class ReplayExecutor {
     private final ExecutorContext context;
 
     /**
-     * {@code checkTarget} throws a step's exception if the target of a call or send is invalid. Any thread
-     * calls it.
+     * {@code checkTarget} throws a step's exception if the target of a call or send is invalid. {@code getVersionAt}
+     * returns the version of the service that ran the shard's steps at a timestamp. Any thread calls them.
      */
-    public ReplayExecutor(ServiceCode code, Limits limits, Consumer<CallTarget> checkTarget) {
-        context = new ExecutorContext(code, limits, checkTarget);
+    public ReplayExecutor(
+            ServiceCode code, Limits limits, Consumer<CallTarget> checkTarget, LongFunction<String> getVersionAt) {
+        context = new ExecutorContext(code, limits, checkTarget, getVersionAt);
     }
 
     /** Starts {@code task}. Like this method, {@code onResult} runs on the owner thread. */

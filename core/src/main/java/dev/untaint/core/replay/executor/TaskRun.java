@@ -4,6 +4,7 @@ import dev.untaint.core.replay.model.StopReason;
 import dev.untaint.core.replay.task.ItemResult;
 import dev.untaint.core.replay.task.TaskItem;
 import dev.untaint.core.step.HandlerBatch;
+import dev.untaint.core.step.HandlerCode;
 import dev.untaint.core.step.HandlerInfo;
 import java.util.ArrayList;
 import java.util.List;
@@ -92,7 +93,9 @@ final class TaskRun implements HandlerBatch {
         }
         switch (TaskItem.CODEC.decode(encoded)) {
             case TaskItem.CheckHandler(String handler) -> {
-                HandlerInfo info = context.code().findHandler(handler);
+                List<HandlerCode> versions = context.listVersions(handler);
+                HandlerInfo info =
+                        versions.isEmpty() ? null : versions.getFirst().findHandler(handler);
                 addResult(new ItemResult.HandlerChecked(info != null && info.resubmittable()));
             }
             case TaskItem.EvaluateWrites writes -> item = new OperationRun(context.code(), writes);

@@ -2,7 +2,9 @@ package dev.untaint.core.replay.field;
 
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.FeedItem.OperationCall;
 import dev.untaint.core.replay.access.Access;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The result of one access to a corrected value. */
@@ -25,6 +27,9 @@ final class AccessResult {
 
     int unevaluatedIndex;
 
+    /** The rest of a failed step's updates, if the operation is one of those. */
+    List<OperationCall> unevaluatedUpdates = List.of();
+
     private final FieldState field;
     private int writeCount;
 
@@ -41,6 +46,7 @@ final class AccessResult {
                 case Access.Add(long delta) -> add(delta);
                 case Access.Put(Value after) -> put(after);
                 case Access.Apply(Op.Apply op) -> apply(op);
+                case Access.DerivedRead read -> repeatUpdates(read, recorded);
                 case Access.Sequence _ -> throw new IllegalArgumentException("a sequence is nested");
             }
             writeCount += Access.hasWrite(access.getPart(index)) ? 1 : 0;
@@ -69,22 +75,57 @@ final class AccessResult {
     }
 
     private void apply(Op.Apply op) {
-        if (op.hasLegacyJson() && !uncertain && !value.equals(op.before())) {
+        if (uncertain || value.equals(op.before())) {
+            value = op.after();
+            return;
+        }
+        if (op.hasLegacyJson()) {
             field.countLegacyOperation();
         }
-        Value after = uncertain || value.equals(op.before())
-                ? op.after()
-                : field.getOperations().findResult(op, value);
+        OperationCall call = OperationCall.createRepetition(op);
+        Value after = field.getOperations().findResult(call, value);
+        String error = field.getOperations().findError(call, value);
         if (after != null) {
             value = after;
-        } else if (field.getOperations().hasFailed(op, value)) {
-            differs = true;
-        } else {
+        } else if (error == null) {
             unevaluatedInput = value;
             unevaluatedIndex = writeCount;
             value = op.after();
             uncertain = true;
             unevaluated = true;
+        } else if (field.scope.context.replays) {
+            differs = true;
+        } else {
+            throw field.getOperations().createRefusal(call, error);
+        }
+    }
+
+    private void repeatUpdates(Access.DerivedRead read, Value recorded) {
+        if (read.updates().isEmpty()) {
+            return;
+        }
+        observe(true);
+        if (uncertain || differs || value.equals(read.before() == null ? recorded : read.before())) {
+            return;
+        }
+        List<OperationCall> calls = OperationCall.listRepetitions(read.updates());
+        Value current = value;
+        for (int index = 0; index < calls.size(); index++) {
+            OperationCall call = calls.get(index);
+            Value after = call.isAdd()
+                    ? call.applyAdd(current)
+                    : field.getOperations().findResult(call, current);
+            if (after == null && !call.isAdd() && field.getOperations().findError(call, current) == null) {
+                unevaluatedInput = current;
+                unevaluatedUpdates = calls.subList(index, calls.size());
+                unevaluated = true;
+                undecided = true;
+                return;
+            } else if (after == null || !read.updates().get(index).matchesReads(after)) {
+                differs = true;
+                return;
+            }
+            current = after;
         }
     }
 

@@ -2,18 +2,17 @@ package dev.untaint.core.replay.field;
 
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.FeedItem.OperationCall;
 import dev.untaint.core.replay.access.Access;
 import dev.untaint.core.replay.read.ReplayRefusedException;
 import dev.untaint.core.replay.task.ItemResult;
 import dev.untaint.core.replay.task.TaskItem;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -23,11 +22,11 @@ final class OperationResults {
     private static final int MAX_WRITES_PER_ITEM = 4_096;
     private static final int MAX_ITEM_BYTES = 1 << 20;
 
-    private record Input(String operation, Value before, Value argument) {}
+    private record Input(OperationCall call, Value before) {}
 
     private final FieldState field;
     private final Map<Input, Value> results = new HashMap<>();
-    private final Set<Input> failures = new HashSet<>();
+    private final Map<Input, String> errors = new HashMap<>();
 
     /** The nodes at which a value has become uncertain. */
     private final NavigableSet<FieldNode> waiting = new TreeSet<>(FieldNode::compare);
@@ -38,13 +37,18 @@ final class OperationResults {
         this.field = field;
     }
 
-    @Nullable Value findResult(Op.Apply op, Value before) {
-        return results.get(new Input(op.operation(), before, op.argument()));
+    @Nullable Value findResult(OperationCall call, Value before) {
+        return results.get(new Input(call, before));
     }
 
-    /** An operation must be total. If one is not, its step observes that. */
-    boolean hasFailed(Op.Apply op, Value before) {
-        return failures.contains(new Input(op.operation(), before, op.argument()));
+    /** An operation must be total. If one is not, this returns why it fails on {@code before}. */
+    @Nullable String findError(OperationCall call, Value before) {
+        return errors.get(new Input(call, before));
+    }
+
+    ReplayRefusedException createRefusal(OperationCall call, String error) {
+        return new ReplayRefusedException(
+                "operation " + call.operation() + " cannot restore " + field.describe() + ": " + error);
     }
 
     void setWaiting(FieldNode node, boolean isWaiting) {
@@ -62,7 +66,13 @@ final class OperationResults {
             AccessResult result = field.repeatAccess(first);
             if (result.unevaluated) {
                 requested = first;
-                return createItem(first, result.unevaluatedInput, result.unevaluatedIndex);
+                return result.unevaluatedUpdates.isEmpty()
+                        ? createItem(first, result.unevaluatedInput, result.unevaluatedIndex)
+                        : new TaskItem.EvaluateWrites(
+                                result.unevaluatedInput,
+                                result.unevaluatedUpdates.stream()
+                                        .map(call -> new TaskItem.Write(call, Value.ABSENT))
+                                        .toList());
             }
             field.markPending(first);
         }
@@ -70,7 +80,7 @@ final class OperationResults {
     }
 
     private static TaskItem.EvaluateWrites createItem(FieldNode first, Value value, int firstWriteIndex) {
-        List<Op> writes = new ArrayList<>();
+        List<TaskItem.Write> writes = new ArrayList<>();
         long byteCount = FieldNode.countBytes(value);
         FieldNode node = first;
         for (int count = 0;
@@ -78,9 +88,11 @@ final class OperationResults {
                 count++) {
             for (Op write : Access.listWrites(node.access, "")) {
                 writes.add(
-                        write instanceof Op.Apply op
-                                ? new Op.Apply("", Value.ABSENT, op.operation(), op.argument(), Value.ABSENT)
-                                : write);
+                        switch (write) {
+                            case Op.Apply op -> new TaskItem.Write(OperationCall.createRepetition(op), Value.ABSENT);
+                            case Op.Add add -> new TaskItem.Write(OperationCall.createAdd(add.delta()), Value.ABSENT);
+                            default -> new TaskItem.Write(null, ((Op.Put) write).after());
+                        });
                 byteCount +=
                         FieldNode.countBytes(write instanceof Op.Apply op ? op.argument() : ((Op.Write) write).after());
             }
@@ -91,14 +103,21 @@ final class OperationResults {
 
     /** Takes the response to {@link #createItem}, and returns the node from which to fold again. */
     FieldNode addResults(ItemResult result) {
-        if (result instanceof ItemResult.WritesEvaluated(List<Op> applies, String error)) {
-            for (int index = 0; index < applies.size(); index++) {
-                Op.Apply op = (Op.Apply) applies.get(index);
-                Input input = new Input(op.operation(), op.before(), op.argument());
-                if (index == applies.size() - 1 && !error.isEmpty()) {
-                    addFailure(input, error);
-                } else if (results.put(input, op.after()) == null) {
-                    field.scope.byteCount += ENTRY_BYTES + FieldNode.countContentBytes(new Access.Apply(op));
+        if (result instanceof ItemResult.WritesEvaluated evaluated) {
+            for (int index = 0; index < evaluated.results().size(); index++) {
+                ItemResult.OperationResult known = evaluated.results().get(index);
+                Input input = new Input(known.call(), known.before());
+                if (index == evaluated.results().size() - 1
+                        && !evaluated.error().isEmpty()) {
+                    if (evaluated.needsOtherVersion()) {
+                        throw createRefusal(known.call(), evaluated.error());
+                    }
+                    errors.put(input, evaluated.error());
+                } else if (results.put(input, known.after()) == null) {
+                    field.scope.byteCount += ENTRY_BYTES
+                            + FieldNode.countBytes(known.before())
+                            + FieldNode.countBytes(known.call().argument())
+                            + FieldNode.countBytes(known.after());
                 }
             }
         } else if (result instanceof ItemResult.NotReplayable) {
@@ -109,13 +128,5 @@ final class OperationResults {
         requested = null;
         field.scope.unevaluatedFields.add(field);
         return first;
-    }
-
-    private void addFailure(Input input, String error) {
-        if (!field.scope.context.replays) {
-            throw new ReplayRefusedException(
-                    "operation " + input.operation + " cannot restore " + field.describe() + ": " + error);
-        }
-        failures.add(input);
     }
 }

@@ -54,14 +54,17 @@ public final class Observations {
         return fields;
     }
 
-    /** Returns the fields that {@code ops} write before their first get_all, or null if they have none. */
+    /**
+     * Returns the fields that {@code ops} write before their first get_all, or null if they have none. In a failed step,
+     * a derived read stands for the discarded writes.
+     */
     public static @Nullable Set<String> findWrittenBeforeScan(List<Op> ops) {
         for (int index = 0; index < ops.size(); index++) {
             if (ops.get(index) instanceof Op.GetAll) {
                 Set<String> fields = new HashSet<>();
                 for (Op op : ops.subList(0, index)) {
-                    if (op instanceof Op.Write write) {
-                        fields.add(write.field());
+                    if (op instanceof Op.Write || op instanceof Op.DerivedRead) {
+                        fields.add(((Op.FieldOp) op).field());
                     }
                 }
                 return fields;

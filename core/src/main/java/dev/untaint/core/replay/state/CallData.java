@@ -18,6 +18,7 @@ import dev.untaint.core.replay.model.OutgoingCall;
 import dev.untaint.core.replay.model.StepOrder;
 import dev.untaint.core.replay.model.StopReason;
 import dev.untaint.core.replay.read.LoadedRecord;
+import dev.untaint.core.replay.task.TaskItem;
 import dev.untaint.core.step.CallTarget;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -75,6 +76,9 @@ public final class CallData {
 
     /** The present code has repeated the original. */
     public boolean verified;
+
+    /** What that code reads beyond the records, as far as it is known. An executor finds it again after {@link #pack}. */
+    public List<TaskItem.FurtherRead> furtherReads = List.of();
 
     public @Nullable StopReason executorObstacle;
     public @Nullable CallExecution rerun;

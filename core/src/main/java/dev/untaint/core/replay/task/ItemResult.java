@@ -4,12 +4,14 @@ import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.codec.Tag;
 import dev.untaint.core.record.ByteSlice;
-import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RecordedOutput;
+import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.FeedItem.OperationCall;
 import dev.untaint.core.replay.model.CallExecution;
 import dev.untaint.core.replay.model.OriginalOutline;
 import dev.untaint.core.replay.model.StopReason;
+import dev.untaint.core.step.DefaultMembers;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,16 +27,33 @@ public sealed interface ItemResult {
     record HandlerChecked(boolean resubmittable) implements ItemResult {}
 
     /**
-     * Each apply with its values, up to the first that has failed or that exceeds the size of a result.
+     * Each operation's result, up to the first that has failed or that exceeds the size of a result.
      *
-     * @param error why the last of {@code applies} has failed, or empty
+     * @param error why the last of {@code results} has failed, or empty
+     * @param needsOtherVersion that failure is one of the deployed version, and not of the operation on its value
      */
     @Tag(2)
-    record WritesEvaluated(List<Op> applies, String error) implements ItemResult {}
+    record WritesEvaluated(List<OperationResult> results, String error, boolean needsOtherVersion)
+            implements ItemResult {}
 
-    /** The call's request cannot run again, whatever it sees. */
+    /** One evaluation of an operation. */
+    record OperationResult(OperationCall call, Value before, Value after) {}
+
+    /**
+     * The call's request cannot run again, whatever it sees.
+     *
+     * @param version of the service that ran the original, or empty if that is not known
+     */
     @Tag(3)
-    record NotReplayable(StopReason reason) implements ItemResult {}
+    record NotReplayable(StopReason reason, String version) implements ItemResult {
+        public NotReplayable(StopReason reason) {
+            this(reason, "");
+        }
+    }
+
+    /** The item must be requested again, with the recorded values of {@code reads}. */
+    @Tag(5)
+    record ValuesNeeded(List<TaskItem.FurtherRead> reads) implements ItemResult {}
 
     /** The handler has repeated its original, if it has one. {@code execution} is present if a rerun was requested. */
     @Tag(4)
@@ -43,10 +62,11 @@ public sealed interface ItemResult {
             int originalOutputDigest,
             @Nullable CallExecution execution) implements ItemResult {}
 
-    /** Returns a hash other than 0. A failure's message may hold what is not recorded, so it does not count. */
+    /** Returns a hash other than 0. A failure's message may hold what is not recorded, so it does not count. Neither do {@link DefaultMembers}. */
     static int digestOutput(RecordedOutput output) {
         return (int) ByteSlice.computeHash(
-                        output.outcome().ordinal(), output.outcome() == Outcome.OK ? output.body() : new byte[0])
+                        output.outcome().ordinal(),
+                        output.outcome() == Outcome.OK ? DefaultMembers.removeFrom(output.body()) : new byte[0])
                 | 1;
     }
 }

@@ -9,6 +9,7 @@ import dev.untaint.core.record.RecordedOutput;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.ResumePoint;
 import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.FeedItem.OperationCall;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,11 +27,12 @@ public sealed interface TaskItem {
     @Tag(0)
     record CheckHandler(String handler) implements TaskItem {}
 
-    /**
-     * Applies {@code writes} to {@code value}. Of each write, only what a handler passes is used.
-     */
+    /** Applies {@code writes} to {@code value}. */
     @Tag(1)
-    record EvaluateWrites(Value value, List<Op> writes) implements TaskItem {}
+    record EvaluateWrites(Value value, List<Write> writes) implements TaskItem {}
+
+    /** An operation or an add. If {@code call} is null, a put of {@code value}. */
+    record Write(@Nullable OperationCall call, Value value) {}
 
     /**
      * Checks that the handler repeats {@code original}, and then runs it on what the engine predicts.
@@ -55,19 +57,25 @@ public sealed interface TaskItem {
      * A complete original. A callee without a record has one empty step, and no {@code outcome}.
      *
      * @param randomSeed 0 if no record has it
+     * @param furtherReads those whose values the steps have, although the records have no such read
      */
     record RecordedCall(
             byte[] input,
             List<OriginalStep> steps,
             @Nullable Outcome outcome,
             byte @Nullable [] output,
-            long randomSeed) {}
+            long randomSeed,
+            List<FurtherRead> furtherReads) {}
+
+    /** A read by a later version of a handler, in a step of an original. {@code field} is null for a get_all. */
+    record FurtherRead(int stepIndex, @Nullable String field) {}
 
     /**
      * A step of an original.
      *
      * @param observedFields values with which the step's reads have their recorded results
      * @param endDigest see {@link dev.untaint.core.record.Suspension#digest}
+     * @param timeMillis that of the call's previous record or of its start, if the step has no record
      * @param timestamp 0 if the step has no record
      */
     record OriginalStep(

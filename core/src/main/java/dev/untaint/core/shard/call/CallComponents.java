@@ -103,4 +103,9 @@ public final class CallComponents {
             keyExpiry.onTick(nowMillis);
         }
     }
+
+    /** Returns the version of the service that ran the steps at {@code timestamp}. Any thread may call it. */
+    public String getCodeVersionAt(long timestamp) {
+        return recorder.codeVersions.getVersionAt(timestamp);
+    }
 }

@@ -7,16 +7,19 @@ import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.store.Table;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 
-/** Records which version of the service runs the stream's steps, whenever that changes. Owner thread only. */
+/** Records which version of the service runs the stream's steps, whenever that changes. Owner thread only, except {@link #getVersionAt}. */
 final class CodeVersions {
     private static final int MAX_STORED_VERSIONS = 1_000;
 
     private final SessionScope session;
     private final ShardContext context;
-    /** By timestamp, in ascending order. Null once the session has recorded a step. */
-    private @Nullable Map<Long, String> storedVersions;
+    /** By the timestamp of their deployment. */
+    private final NavigableMap<Long, String> versions = new ConcurrentSkipListMap<>();
+
+    private boolean isRecordDue;
 
     CodeVersions(SessionScope session, ShardContext context) {
         this.session = session;
@@ -24,24 +27,31 @@ final class CodeVersions {
     }
 
     void restore(RecoveredState state) {
-        storedVersions = state.codeVersions();
+        versions.putAll(state.codeVersions());
+        isRecordDue = true;
+    }
+
+    /** Returns the version that ran the steps at {@code timestamp}, or an empty string if that is not known. */
+    String getVersionAt(long timestamp) {
+        Map.Entry<Long, String> deployment = versions.floorEntry(timestamp);
+        return deployment == null ? "" : deployment.getValue();
     }
 
     /** Call it before each step gets its timestamp. */
     void recordIfChanged() {
-        if (storedVersions == null) {
+        if (!isRecordDue) {
             return;
         }
-        List<Map.Entry<Long, String>> versions = List.copyOf(storedVersions.entrySet());
-        storedVersions = null;
+        isRecordDue = false;
         String version = context.code.getVersion();
-        if (!version.equals(versions.isEmpty() ? "" : versions.getLast().getValue())) {
-            session.stream.append(
-                    new StreamRecord.CodeDeployed(session.clock.createTimestamp(context.getClusterMillis()), version));
+        if (!version.equals(getVersionAt(Long.MAX_VALUE))) {
+            long timestamp = session.clock.createTimestamp(context.getClusterMillis());
+            session.stream.append(new StreamRecord.CodeDeployed(timestamp, version));
             if (versions.size() >= MAX_STORED_VERSIONS) {
-                session.stream.appendAttached(new StreamRecord.EntriesDeleted(
-                        List.of(Table.CODE_VERSION.createKey(versions.getFirst().getKey())), 0));
+                session.stream.appendAttached(
+                        new StreamRecord.EntriesDeleted(List.of(Table.CODE_VERSION.createKey(versions.firstKey())), 0));
             }
+            versions.put(timestamp, version);
         }
     }
 }

@@ -205,12 +205,7 @@ final class Reexecution {
     }
 
     private boolean checkDigest(Step step, StepResult result, int expectedDigest) {
-        // The records of earlier releases have the digest of the unchanged inputs.
-        boolean equal = !(result instanceof StepResult.Return)
-                && (Digests.digestResult(DefaultMembers.removeFrom(result)) == expectedDigest
-                        || Digests.digestResult(DefaultMembers.mapInputs(result, DefaultMembers::removeAndSortSets))
-                                == expectedDigest
-                        || Digests.digestResult(result) == expectedDigest);
+        boolean equal = Digests.matchesResult(result, expectedDigest);
         if (!equal) {
             stopOnDivergence(step, "it ends with other calls, or another wait");
         }

@@ -140,12 +140,7 @@ public final class CleanValues {
                     compensation, "needs operation " + call.operation() + ", which the service lacks", true);
         }
         try {
-            if (call.schema().isEmpty()) {
-                result = code.reapplyOperation(call.operation(), value, call.argument(), call.usesStoredOrder());
-                result = code.omitAddedMembers(call.operation(), value, result, call.resultShapes());
-            } else {
-                result = code.reapplyWithSchema(call.operation(), value, call.argument(), call.schema());
-            }
+            result = call.applyTo(code, value);
         } catch (LaterVersionException error) {
             throw new EvaluationException(
                     compensation,

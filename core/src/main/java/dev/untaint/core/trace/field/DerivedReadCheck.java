@@ -1,6 +1,5 @@
 package dev.untaint.core.trace.field;
 
-import dev.untaint.core.record.JsonMarker;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.Evaluation;
@@ -57,25 +56,12 @@ final class DerivedReadCheck {
     /** Requires that {@link #compareResults} has returned {@link Result#UNKNOWN}. */
     PendingEvaluation createRequest(int shardId, Op.DerivedRead read, Value base) {
         List<FeedItem.OperationCall> calls = new ArrayList<>();
-        boolean isCanonical = read.updates().stream()
-                .anyMatch(
-                        update -> update.readValue() instanceof Value.Bytes(byte[] json) && JsonMarker.isMarked(json));
+        List<FeedItem.OperationCall> allCalls = FeedItem.OperationCall.listRepetitions(read.updates());
         long byteCount = 0;
         for (int index = appliedCount;
                 index < read.updates().size() && byteCount < PendingEvaluation.MAX_OPERATION_BYTES;
                 index++) {
-            Op.DiscardedUpdate update = read.updates().get(index);
-            String operation = update.operation();
-            Value readValue = update.readValue();
-            calls.add(
-                    operation == null
-                            ? FeedItem.OperationCall.createAdd(((Value.Int) update.argument()).value())
-                            : new FeedItem.OperationCall(
-                                    operation,
-                                    update.argument(),
-                                    true,
-                                    readValue == null ? List.of() : FeedItem.OperationCall.listResultShapes(readValue),
-                                    isCanonical ? FeedItem.OperationCall.UNRECORDED_SCHEMA : List.of()));
+            calls.add(allCalls.get(index));
             byteCount += EventBlock.getCallBytes(calls.getLast());
         }
         request = new PendingEvaluation(shardId, new Evaluation(appliedCount == 0 ? base : value, calls, 0));

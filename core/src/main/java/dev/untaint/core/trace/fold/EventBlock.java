@@ -9,9 +9,7 @@ import dev.untaint.core.record.Op;
 import dev.untaint.core.record.OpCursor;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
-import dev.untaint.core.repair.ObjectShapes;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -342,12 +340,7 @@ public final class EventBlock {
             case Op.Apply apply -> {
                 CALL_CODEC.write(
                         addPayloadEvent(offset, requestId, Kind.APPLY, apply.after()),
-                        new FeedItem.OperationCall(
-                                apply.operation(),
-                                apply.argument(),
-                                apply.usesStoredOrder(),
-                                listLegacyShapes(apply),
-                                apply.schema()));
+                        FeedItem.OperationCall.createRepetition(apply));
                 setLegacyJson(apply.hasLegacyJson());
             }
             case Op.Send _, Op.Emit _ -> throw new IllegalArgumentException("op " + op + " has no field");
@@ -499,15 +492,5 @@ public final class EventBlock {
 
     public static int getValueBytes(Value value) {
         return PAYLOAD_OVERHEAD_BYTES + (value instanceof Value.Bytes(byte[] bytes) ? bytes.length : 0);
-    }
-
-    private static List<Long> listLegacyShapes(Op.Apply apply) {
-        if (!apply.schema().isEmpty()) {
-            return List.of();
-        }
-        // An earlier release may have stored a hash order, which no search finds.
-        return apply.usesStoredOrder()
-                ? FeedItem.OperationCall.listResultShapes(apply.after())
-                : ObjectShapes.listShapes(apply.after());
     }
 }
