@@ -1,4 +1,4 @@
-# The demo: small.yaml with a shorter history, so that it ends within 90 s on 2 cores.
+# The demo: small.yaml with a replay, a shorter history and less traffic, so that it ends within 90 s on 2 cores.
 seed: 1
 cluster:
   services: 12
@@ -12,7 +12,7 @@ population:
   listings_per_seller: 20
   buyers: 3000
 traffic:
-  requests_per_second: 300
+  requests_per_second: 60
   generator_threads: 1
   query_share: 0.8
   config_read_share: 0.3
@@ -31,8 +31,8 @@ traffic:
     set_payout_rate: 0.09
     set_setting: 0.01
 history:
-  commands: 6000
-  concurrency: 200
+  commands: 1500
+  concurrency: 100
 attack:
   payout_rates: 45
   loyalty_balances: 14
@@ -40,9 +40,10 @@ attack:
   config_field: dispute_window_days
   start_share: 0.02
   end_share: 0.3
+repair: {mode: replay}
 timing:
-  warmup_seconds: 2
-  baseline_seconds: 4
+  warmup_seconds: 1
+  baseline_seconds: 2
   lead_in_seconds: 1
   cooldown_seconds: 1
   repair_timeout_seconds: 60

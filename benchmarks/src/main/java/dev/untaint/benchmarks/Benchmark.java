@@ -27,6 +27,7 @@ import dev.untaint.benchmarks.verification.SlicedVerification;
 import dev.untaint.benchmarks.workload.Phase;
 import dev.untaint.benchmarks.workload.Workload;
 import dev.untaint.client.AdminClient;
+import dev.untaint.client.RepairRequest;
 import dev.untaint.client.RepairStatus;
 import dev.untaint.client.ServiceClient;
 import dev.untaint.config.ClusterFile;
@@ -269,23 +270,29 @@ public final class Benchmark implements AutoCloseable {
         Profile.Timing timing = profile.timing();
         ColdCostMeter meter = logHosts == null ? null : new ColdCostMeter(logHosts, cluster);
         LoadRun load = startLiveLoad(Phase.REPAIR);
+        RepairRequest request = profile.repair().createRequest(Workload.ATTACKER);
         BenchmarkResult.Review review = null;
         if (timing.summaryTimeoutSeconds() > 0) {
             runLeadIn(meter);
             progress.accept("Planning the repair, and waiting for its summary");
-            review = PlanReview.run(admin, timing, progress);
+            review = PlanReview.run(admin, request, timing, progress);
         }
         long startNanos = runLeadIn(meter);
         progress.accept("Undoing everything that " + Workload.ATTACKER + " did, under live traffic");
-        CompletableFuture<?> faults = managedCluster != null && profile.faults().killsAnyNode()
-                ? new FaultInjector(profile, cluster, admin.getClusterStatus(), progress).start(managedCluster)
-                : CompletableFuture.completedFuture(null);
-        RepairRun repair = RepairRun.run(admin, Duration.ofSeconds(timing.repairTimeoutSeconds()), progress);
+        CompletableFuture<?> faults =
+                FaultInjector.start(profile.faults(), profile.seed(), managedCluster, admin, progress);
+        RepairRun repair = RepairRun.run(
+                admin,
+                request,
+                profile.repair().listConfirmations(),
+                Duration.ofSeconds(timing.repairTimeoutSeconds()),
+                progress);
         progress.accept("Not verified yet: " + repair.describeTimings());
         // A process that is killed loses its counters.
         BenchmarkResult.ColdCost cost = meter == null || profile.faults().killsAnyNode()
                 ? null
-                : meter.finish(repair.status().getTaintedRequests());
+                : meter.finish(
+                        repair.status().getTaintedRequests() + repair.status().getRerunRequests());
         if (cost != null) {
             progress.accept("Not verified yet: " + cost);
         }
@@ -337,18 +344,24 @@ public final class Benchmark implements AutoCloseable {
         RepairImpact impact = RepairImpact.compute(log, repair.interval(), closure::contains);
         progress.accept("Not verified yet: untainted_throughput_ratio %.4f, worst_window_ratio %.4f"
                 .formatted(impact.untaintedThroughputRatio(), impact.worstWindowRatio()));
-        RepairVerifier.Outcome outcome = logHosts == null
-                ? verifier.verify(status, closure, samples.values())
-                : verifier.verifyInSlices(
-                        status,
-                        closure,
-                        samples.values(),
-                        new SlicedVerification(profile, cluster, logHosts, progress));
+        BenchmarkResult.HonestRequests honest =
+                retries.run("reading the summary", _ -> repair.readHonestRequests(admin));
+        progress.accept("Not verified yet: " + honest);
+        RepairVerifier.Outcome outcome;
+        if (status.isReplay()) {
+            outcome = verifier.verifyReplay(status, closure, samples.values(), profile);
+        } else if (logHosts == null) {
+            outcome = verifier.verify(status, closure, samples.values());
+        } else {
+            outcome = verifier.verifyInSlices(
+                    status, closure, samples.values(), new SlicedVerification(profile, cluster, logHosts, progress));
+        }
         violations.addAll(outcome.violations());
         return new RepairResult(
                 status.getMarkedRequests(),
                 status.getTaintedRequests(),
                 status.getChangedFields(),
+                honest,
                 repair.getPlanSeconds(),
                 repair.interval().getSeconds(),
                 repair.getLongestHoldMillis(),

@@ -11,9 +11,6 @@ import dev.untaint.benchmarks.verification.RepairFindings;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.PropertyNamingStrategies;
-import tools.jackson.databind.SerializationFeature;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
  * The result of a run, as {@code docs/benchmark.md} describes it.
@@ -30,12 +27,8 @@ public record BenchmarkResult(
         TrafficShape trafficShape,
         double historyLoadSeconds,
         Map<String, Map<Integer, Long>> responses,
-        Profile profile) {
-    private static final JsonMapper MAPPER = JsonMapper.builder()
-            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-            .enable(SerializationFeature.INDENT_OUTPUT)
-            .build();
-
+        Profile profile)
+        implements RunResult {
     /**
      * The figures of the repair.
      *
@@ -45,6 +38,7 @@ public record BenchmarkResult(
         "markedRequests",
         "taintedRequests",
         "changedFields",
+        "honestRequests",
         "planSeconds",
         "repairSeconds",
         "longestHoldMillis",
@@ -57,6 +51,7 @@ public record BenchmarkResult(
             long markedRequests,
             long taintedRequests,
             long changedFields,
+            HonestRequests honestRequests,
             double planSeconds,
             double repairSeconds,
             long longestHoldMillis,
@@ -75,6 +70,13 @@ public record BenchmarkResult(
     public record ColdCost(
             double historyBytesReadPerMember, double traceCpuMicrosPerMember, long unevictedHistoryBytes) {}
 
+    /**
+     * What the repair did to the tainted requests that were not forged.
+     *
+     * @param corrected those of {@code kept} whose writes, sends, emits or response changed
+     */
+    public record HonestRequests(long kept, long corrected, long removed) {}
+
     /** The times of a plan before the repair, and then of its summary. Null means that the summary timed out. */
     public record Review(
             double firstPlanSeconds,
@@ -83,8 +85,4 @@ public record BenchmarkResult(
 
     /** A state of the repair, first seen {@code startMillis} after it was submitted. */
     public record StateChange(String state, long startMillis) {}
-
-    public String toJson() {
-        return MAPPER.writeValueAsString(this) + "\n";
-    }
 }

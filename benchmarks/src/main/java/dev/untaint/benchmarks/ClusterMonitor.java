@@ -7,6 +7,7 @@ import dev.untaint.client.HttpClients;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.NodeConfig;
+import dev.untaint.config.SpareNodeConfig;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -44,8 +45,10 @@ public final class ClusterMonitor implements AutoCloseable {
 
     /** Reads the counters of all nodes at once, and sums them. */
     Usage readUsage() {
-        List<CompletableFuture<Usage>> usages =
-                cluster.nodes().stream().map(this::readUsage).toList();
+        List<CompletableFuture<Usage>> usages = cluster.nodes().stream()
+                .filter(node -> !(node instanceof SpareNodeConfig))
+                .map(this::readUsage)
+                .toList();
         try {
             return usages.stream().map(CompletableFuture::join).reduce(Usage.ZERO, Usage::plus);
         } catch (CompletionException e) {

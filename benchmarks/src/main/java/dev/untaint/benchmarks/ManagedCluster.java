@@ -35,7 +35,9 @@ public final class ManagedCluster implements AutoCloseable {
                         "service_count",
                         Integer.toString(shape.services()),
                         "supporting_key_count",
-                        Integer.toString(profile.population().supportingKeys())))
+                        Integer.toString(profile.population().supportingKeys()),
+                        "reconcile_payouts",
+                        Boolean.toString(profile.repair().reconcilePayouts())))
                 .settings(Map.of("tracking_enabled", tracking, "unix_sockets_enabled", true))
                 .logGroupCount(shape.logGroups())
                 .serviceJvmOptions(shape.serviceJvmOptions())

@@ -2,10 +2,9 @@ package dev.untaint.benchmarks;
 
 import dev.untaint.benchmarks.figures.Interval;
 import dev.untaint.benchmarks.profile.Profile;
-import dev.untaint.benchmarks.workload.Workload;
 import dev.untaint.client.AdminClient;
+import dev.untaint.client.RepairRequest;
 import dev.untaint.client.RepairStatus;
-import dev.untaint.client.Selector;
 import java.time.Duration;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
@@ -16,10 +15,11 @@ final class PlanReview {
 
     private PlanReview() {}
 
-    static BenchmarkResult.Review run(AdminClient admin, Profile.Timing timing, Consumer<String> progress)
+    static BenchmarkResult.Review run(
+            AdminClient admin, RepairRequest request, Profile.Timing timing, Consumer<String> progress)
             throws InterruptedException {
         long startNanos = System.nanoTime();
-        String id = admin.createRepair(Selector.ofPrincipal(Workload.ATTACKER), false);
+        String id = admin.createRepair(request, false);
         RepairStatus status = admin.awaitRepair(
                 id, polled -> polled.isPlanned() || getSecondsSince(startNanos) > timing.repairTimeoutSeconds());
         if (!status.isPlanned()) {

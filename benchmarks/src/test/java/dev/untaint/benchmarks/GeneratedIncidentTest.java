@@ -38,6 +38,10 @@ class GeneratedIncidentTest {
         Profile profile = ProfileReader.readPackaged(
                 "demo",
                 Map.of(
+                        "repair.mode",
+                        "remove",
+                        "history.commands",
+                        "6000",
                         "cluster.shards.ledger",
                         "2",
                         "history.generated",
@@ -46,13 +50,7 @@ class GeneratedIncidentTest {
                         "2000",
                         "traffic.requests_per_second",
                         "50",
-                        "timing.warmup_seconds",
-                        "1",
                         "timing.baseline_seconds",
-                        "1",
-                        "timing.lead_in_seconds",
-                        "1",
-                        "timing.cooldown_seconds",
                         "1",
                         "timing.summary_timeout_seconds",
                         "120"));

@@ -30,6 +30,7 @@ class BenchCommandTest {
                         output,
                         "--dir",
                         clusterDirectory,
+                        "--set=repair.mode=remove",
                         "--set=history.commands=1000",
                         "--set=history.concurrency=50",
                         "--set=traffic.requests_per_second=50",

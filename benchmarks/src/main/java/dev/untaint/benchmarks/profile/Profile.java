@@ -3,6 +3,9 @@ package dev.untaint.benchmarks.profile;
 import static dev.untaint.benchmarks.profile.InvalidProfileException.requirePositive;
 import static dev.untaint.benchmarks.profile.InvalidProfileException.requireRange;
 
+import dev.untaint.client.ApplyOption;
+import dev.untaint.client.RepairRequest;
+import dev.untaint.client.Selector;
 import dev.untaint.examples.tamberlo.Tamberlo;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +19,7 @@ public record Profile(
         Traffic traffic,
         History history,
         Attack attack,
+        Repair repair,
         Timing timing,
         Faults faults) {
 
@@ -177,6 +181,31 @@ public record Profile(
     }
 
     /**
+     * How the attack is undone.
+     *
+     * @param reconcilePayouts whether bank transfers have a reconciler, which keeps them in the ledger
+     */
+    public record Repair(RepairRequest.Mode mode, boolean reconcilePayouts) {
+        public Repair {
+            if (mode != RepairRequest.Mode.REMOVE && mode != RepairRequest.Mode.REPLAY) {
+                throw new InvalidProfileException("repair.mode must be remove or replay, but is " + mode);
+            }
+        }
+
+        /** Returns the request that undoes all commands of {@code principal}. */
+        public RepairRequest createRequest(String principal) {
+            return new RepairRequest(mode, Selector.ofPrincipal(principal), null, List.of());
+        }
+
+        /** Returns what an attack on Tamberlo can need. The verification checks which of them the repair requires. */
+        public List<ApplyOption> listConfirmations() {
+            return mode == RepairRequest.Mode.REPLAY
+                    ? List.of(ApplyOption.ALLOW_COMPENSATIONS, ApplyOption.ALLOW_MOVED_REQUESTS)
+                    : List.of();
+        }
+    }
+
+    /**
      * The lengths of the phases with live traffic.
      *
      * @param baselineSeconds the measured period before the repair, after {@code warmupSeconds}
@@ -203,7 +232,12 @@ public record Profile(
 
     /** The nodes to kill {@code delayMillis} after the repair is submitted, and to start {@code downMillis} later. */
     public record Faults(
-            boolean killLogLeader, boolean killCoordinator, double killShardShare, int delayMillis, int downMillis) {
+            boolean killLogLeader,
+            boolean killCoordinator,
+            boolean killHotKeyHosts,
+            double killShardShare,
+            int delayMillis,
+            int downMillis) {
         public Faults {
             requireRange("faults.kill_shard_share", killShardShare, 0, 1);
             requireRange("faults.delay_millis", delayMillis, 0, 600_000);
@@ -211,7 +245,7 @@ public record Profile(
         }
 
         public boolean killsAnyNode() {
-            return killLogLeader || killCoordinator || killShardShare > 0;
+            return killLogLeader || killCoordinator || killHotKeyHosts || killShardShare > 0;
         }
     }
 }

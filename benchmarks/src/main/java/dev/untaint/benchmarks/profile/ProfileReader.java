@@ -11,6 +11,7 @@ import java.util.Objects;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
@@ -19,6 +20,7 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
 public final class ProfileReader {
     private static final YAMLMapper MAPPER = YAMLMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
             .enable(
                     DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
                     DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES,
@@ -31,6 +33,9 @@ public final class ProfileReader {
             "history.commands_per_second", "9000",
             "history.later_commands", "0",
             "history.distinct_queries", "16000000",
+            "repair.mode", "remove",
+            "repair.reconcile_payouts", "true",
+            "faults.kill_hot_key_hosts", "false",
             "timing.summary_timeout_seconds", "0");
 
     private ProfileReader() {}
@@ -41,8 +46,22 @@ public final class ProfileReader {
      * @param overrides YAML values by dotted parameter name, such as {@code traffic.requests_per_second}
      */
     public static Profile read(Path file, Map<String, String> overrides) {
+        return convertTree(file.toString(), addDefaults(readFile(file)), overrides, Profile.class);
+    }
+
+    /** Returns whether {@code file} names its application, as only an {@link OrdinaryProfile} does. */
+    public static boolean isOrdinary(Path file) {
+        return readFile(file).has("application");
+    }
+
+    /** Like {@link #read}, for Tamberlo in the ordinary style. */
+    public static OrdinaryProfile readOrdinary(Path file, Map<String, String> overrides) {
+        return convertTree(file.toString(), readFile(file), overrides, OrdinaryProfile.class);
+    }
+
+    private static ObjectNode readFile(Path file) {
         try (InputStream input = Files.newInputStream(file)) {
-            return read(file.toString(), input, overrides);
+            return parseTree(file.toString(), input);
         } catch (IOException e) {
             throw new InvalidProfileException("cannot read the profile " + file + ": " + e, e);
         }
@@ -52,24 +71,40 @@ public final class ProfileReader {
     public static Profile readPackaged(String name, Map<String, String> overrides) {
         String resource = "/profiles/" + name + ".yaml";
         try (InputStream input = ProfileReader.class.getResourceAsStream(resource)) {
-            return read(resource, Objects.requireNonNull(input, resource), overrides);
+            return convertTree(
+                    resource,
+                    addDefaults(parseTree(resource, Objects.requireNonNull(input, resource))),
+                    overrides,
+                    Profile.class);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private static Profile read(String source, InputStream input, Map<String, String> overrides) {
+    private static ObjectNode parseTree(String source, InputStream input) {
         try {
-            if (!(MAPPER.readTree(input) instanceof ObjectNode root)) {
-                throw new InvalidProfileException(source + " is not a YAML mapping");
+            if (MAPPER.readTree(input) instanceof ObjectNode root) {
+                return root;
             }
-            DEFAULTS.forEach((name, value) -> {
-                if (root.at(createPointer(name)).isMissingNode()) {
-                    setParameter(root, name, value);
-                }
-            });
+            throw new InvalidProfileException(source + " is not a YAML mapping");
+        } catch (JacksonException e) {
+            throw new InvalidProfileException(source + ": " + e.getOriginalMessage(), e);
+        }
+    }
+
+    private static ObjectNode addDefaults(ObjectNode root) {
+        DEFAULTS.forEach((name, value) -> {
+            if (root.at(createPointer(name)).isMissingNode()) {
+                setParameter(root, name, value);
+            }
+        });
+        return root;
+    }
+
+    private static <P> P convertTree(String source, ObjectNode root, Map<String, String> overrides, Class<P> type) {
+        try {
             overrides.forEach((name, value) -> setParameter(root, name, value));
-            return MAPPER.treeToValue(root, Profile.class);
+            return MAPPER.treeToValue(root, type);
         } catch (JacksonException e) {
             String reason = e.getCause() instanceof IllegalArgumentException cause
                     ? cause.getMessage()

@@ -23,6 +23,11 @@ final class HistoryExport {
         return readRoute(group, "/v1/history", "", consumer);
     }
 
+    /** Like {@link #readPages}, with all that the oracle of a replay needs. */
+    static long readDetailedPages(GroupClient group, Consumer<byte[]> consumer) throws InterruptedException {
+        return readRoute(group, "/v1/history", "&details=true", consumer);
+    }
+
     /** Like {@link #readPages}, for some keys, from the replica that gets the calls instead of from the leader. */
     static void readReplicaPages(GroupClient group, KeySlice slice, Consumer<byte[]> consumer)
             throws InterruptedException {

@@ -38,14 +38,14 @@ public final class LedgerCheck {
             long sumCents = Ledger.ACCOUNTS.stream()
                     .mapToLong(account -> getCents(book, account))
                     .sum();
-            if (sumCents != 0 || getCents(book, Ledger.PAYABLE) < 0) {
+            if (sumCents != 0 || getCents(book, Ledger.PAYABLE) < -getCents(book, Ledger.OVERPAID)) {
                 violations.add("the accounts of " + sellers.get(index) + " do not balance: " + book.integers());
             }
         }
         return violations;
     }
 
-    private static long getCents(KeyExport export, Field<Long> field) {
+    static long getCents(KeyExport export, Field<Long> field) {
         return export.integers().getOrDefault(field.name(), 0L);
     }
 }

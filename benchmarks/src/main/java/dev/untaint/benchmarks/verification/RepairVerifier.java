@@ -1,12 +1,13 @@
 package dev.untaint.benchmarks.verification;
 
 import dev.untaint.benchmarks.load.SampleLog;
+import dev.untaint.benchmarks.profile.Profile;
 import dev.untaint.benchmarks.workload.Workload;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.RepairStatus;
 import dev.untaint.config.ClusterFile;
+import dev.untaint.examples.tamberlo.Tamberlo;
 import dev.untaint.oracle.Oracle;
-import dev.untaint.oracle.Step;
 import dev.untaint.oracle.Verdict;
 import dev.untaint.oracle.Verification;
 import java.util.Collection;
@@ -27,12 +28,14 @@ public final class RepairVerifier implements AutoCloseable {
 
     private final List<GroupClient> groups;
     private final KeyReader reader;
+    private final Map<String, String> applicationSettings;
     private final Consumer<String> progress;
     private final Tasks tasks = new Tasks();
 
     /** {@code leaderNames} are the last known leaders, which are asked first. */
     public RepairVerifier(ClusterFile cluster, Set<String> leaderNames, KeyReader reader, RetryPolicy retries) {
         this.reader = reader;
+        applicationSettings = cluster.applicationSettings();
         this.progress = retries.log();
         groups = IntStream.range(0, cluster.getLogGroupCount())
                 .mapToObj(group -> new GroupClient(
@@ -67,7 +70,7 @@ public final class RepairVerifier implements AutoCloseable {
                     List.of(closure.toRepair(Workload.ATTACKER)),
                     ReportChecks::evaluateOperation,
                     storedValues::addKey);
-            long byteCount = exportHistory(oracle, _ -> {});
+            long byteCount = exportHistory(oracle);
             timer.finishStage("exported the history, %,d MiB,".formatted(byteCount >> 20));
 
             Verification verification = oracle.replay();
@@ -83,7 +86,7 @@ public final class RepairVerifier implements AutoCloseable {
             timer.finishStage("checked the changes");
             Map<String, Map<String, Long>> effectCounts = ReportChecks.countEffects(Tasks.getResults(effects));
             timer.finishStage("counted the effects");
-            long keyCount = storedValues.check(verification);
+            long keyCount = storedValues.check(verification::checkFinalValues);
             timer.finishStage("checked %,d keys of the shards".formatted(keyCount));
 
             Verdict verdict = verification.finish();
@@ -98,7 +101,8 @@ public final class RepairVerifier implements AutoCloseable {
                     statistics.getStepsPerMember(),
                     verdict.stepCount(),
                     changeCounts,
-                    effectCounts);
+                    effectCounts,
+                    null);
             timer.finishStage("counted the key-level suspects");
             return new Outcome(findings, violations);
         }
@@ -121,8 +125,18 @@ public final class RepairVerifier implements AutoCloseable {
                 statistics.getStepsPerMember(),
                 verdict.stepCount(),
                 slices.getChangeCounts(),
-                Tasks.getResult(effectCounts));
+                Tasks.getResult(effectCounts),
+                null);
         return new Outcome(findings, violations);
+    }
+
+    /** Like {@link #verify}, for a replay. */
+    public Outcome verifyReplay(RepairStatus status, Closure closure, Collection<SampleLog> samples, Profile profile)
+            throws InterruptedException {
+        progress.accept("Verifying with the oracle, which runs the handlers serially");
+        return new ReplayVerifier(
+                        groups, reader, new ServiceApplication(new Tamberlo().services(applicationSettings)), progress)
+                .verify(status, closure, samples, profile);
     }
 
     @Override
@@ -137,9 +151,9 @@ public final class RepairVerifier implements AutoCloseable {
     }
 
     /** Returns the number of bytes received. The pages have no trace ids, which the selector does not use. */
-    private long exportHistory(Oracle oracle, Consumer<Step> listener) throws InterruptedException {
+    private long exportHistory(Oracle oracle) throws InterruptedException {
         List<Future<Long>> exports = tasks.startAll(
-                groups, group -> HistoryExport.readPages(group, page -> oracle.readHistoryPage(page, listener)));
+                groups, group -> HistoryExport.readPages(group, page -> oracle.readHistoryPage(page, _ -> {})));
         return Tasks.getResults(exports).stream().mapToLong(count -> count).sum();
     }
 }

@@ -69,17 +69,22 @@ final class ReportChecks {
 
     static List<String> findViolations(RepairStatus status, Closure closure, Verdict verdict) {
         Verdict.RepairStatistics statistics = verdict.repairs().getFirst();
-        var violations = new ArrayList<>(verdict.examples());
+        List<String> violations = listViolations(verdict);
         checkCount(violations, "marked_requests", status.getMarkedRequests(), closure.getMarkedCount());
         checkCount(violations, "tainted_requests", status.getTaintedRequests(), statistics.memberCount());
         checkCount(violations, "changed_fields", status.getChangedFields(), statistics.changedFieldCount());
+        return violations;
+    }
+
+    static List<String> listViolations(Verdict verdict) {
+        var violations = new ArrayList<>(verdict.examples());
         if (!verdict.isVerified()) {
             violations.addFirst("violations by check: " + verdict.violationCounts());
         }
         return violations;
     }
 
-    private static void checkCount(List<String> violations, String member, long reported, long expected) {
+    static void checkCount(List<String> violations, String member, long reported, long expected) {
         if (reported != expected) {
             violations.add("the repair's status has " + member + " " + reported + ", expected " + expected);
         }

@@ -65,7 +65,7 @@ public final class SliceVerifier {
                     ReportChecks.checkChanges(verification, List.of(Tasks.getResult(changes)), this::isOwnChange);
             timer.finishStage("checked the changes");
             List<String> violations = new ArrayList<>();
-            long keyCount = storedValues.check(verification);
+            long keyCount = storedValues.check(verification::checkFinalValues);
             if (keyCount != verification.getKeyCount() || foreignKeyCount.sum() > 0) {
                 violations.add("slice %s of group %d has %d keys, of which %d were read and %d belong elsewhere"
                         .formatted(slice, task.group(), verification.getKeyCount(), keyCount, foreignKeyCount.sum()));

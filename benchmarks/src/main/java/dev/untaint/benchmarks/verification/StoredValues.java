@@ -4,7 +4,6 @@ import com.github.luben.zstd.Zstd;
 import dev.untaint.examples.tamberlo.Audit;
 import dev.untaint.oracle.ShardId;
 import dev.untaint.oracle.Value;
-import dev.untaint.oracle.Verification;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +27,11 @@ final class StoredValues implements AutoCloseable {
 
     private record Batch(String service, List<String> keys, byte[] compressedResponse) {}
 
+    /** Gets all fields of a key, on several threads at once. */
+    interface ValueCheck {
+        void checkFinalValues(String service, String key, Map<String, Value> values);
+    }
+
     private final KeyReader reader;
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final Semaphore permits = new Semaphore(MAX_BATCHES_IN_FLIGHT, true);
@@ -44,7 +48,7 @@ final class StoredValues implements AutoCloseable {
     }
 
     /** Waits for the reads of all added keys, and passes their values to {@code verification}. Returns their number. */
-    long check(Verification verification) throws InterruptedException {
+    long check(ValueCheck verification) throws InterruptedException {
         List<Future<Batch>> reads = readsByShard.values().stream()
                 .flatMap(shard -> shard.flush().stream())
                 .toList();
@@ -53,7 +57,7 @@ final class StoredValues implements AutoCloseable {
                 .sum();
     }
 
-    private static int checkBatch(Batch batch, Verification verification) {
+    private static int checkBatch(Batch batch, ValueCheck verification) {
         List<Audit.KeyExport> exports = JsonMapper.shared()
                 .readValue(Zstd.decompress(batch.compressedResponse), Audit.Response.class)
                 .keys();

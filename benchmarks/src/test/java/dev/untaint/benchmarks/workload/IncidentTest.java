@@ -22,7 +22,8 @@ class IncidentTest {
 
     @Test
     void forgedPayoutRateUndoesSettlementsButNoSale() {
-        Map<String, String> overrides = Map.of("attack.loyalty_balances", "0", "attack.config_writes", "0");
+        Map<String, String> overrides =
+                Map.of("history.commands", "6000", "attack.loyalty_balances", "0", "attack.config_writes", "0");
 
         var model = new IncidentModel(ProfileReader.readPackaged("demo", overrides));
 
@@ -32,7 +33,8 @@ class IncidentTest {
 
     @Test
     void forgedConfigurationTaintsOnlyReadersOfTheChangedField() {
-        Map<String, String> overrides = Map.of("attack.loyalty_balances", "0", "attack.payout_rates", "0");
+        Map<String, String> overrides =
+                Map.of("history.commands", "6000", "attack.loyalty_balances", "0", "attack.payout_rates", "0");
 
         var model = new IncidentModel(ProfileReader.readPackaged("demo", overrides));
 

@@ -2,8 +2,10 @@ package dev.untaint.cli.benchmark;
 
 import dev.untaint.benchmarks.Benchmark;
 import dev.untaint.benchmarks.BenchmarkResult;
+import dev.untaint.benchmarks.RunResult;
 import dev.untaint.benchmarks.generation.NodeDataGenerator;
 import dev.untaint.benchmarks.host.RemoteLogHosts;
+import dev.untaint.benchmarks.ordinary.OrdinaryResult;
 import dev.untaint.benchmarks.profile.Profile;
 import dev.untaint.benchmarks.profile.ProfileReader;
 import dev.untaint.config.ClusterFile;
@@ -92,6 +94,9 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (ProfileReader.isOrdinary(profileFile)) {
+            return runOrdinary();
+        }
         Profile profile = ProfileReader.read(profileFile, options.overrides);
         PrintWriter out = command.commandLine().getOut();
         if (hosts != null) {
@@ -108,13 +113,7 @@ public final class BenchCommand implements Callable<Integer> {
             out.println(directory.getClusterFilePath());
             return ExitCode.OK;
         }
-        if (outputFile == null) {
-            throw new ParameterException(command.commandLine(), "Missing required option: '--output=FILE'");
-        }
-        Path outputDirectory = outputFile.toAbsolutePath().getParent();
-        if (outputDirectory == null || !Files.isWritable(outputDirectory) || Files.isDirectory(outputFile)) {
-            throw new ParameterException(command.commandLine(), "--output " + outputFile + " is not a writable file");
-        }
+        Path output = requireOutputFile();
         if (clusterFile == null && !generatorUrls.isEmpty()) {
             throw new ParameterException(command.commandLine(), "--generators needs --cluster");
         }
@@ -128,6 +127,35 @@ public final class BenchCommand implements Callable<Integer> {
                 ? options.runLocally(profile, !noTracking, printer)
                 : runOnCluster(profile, readCluster(clusterFile), printer);
         printer.printResult(result);
+        return writeResult(result, output);
+    }
+
+    private int runOrdinary() throws IOException, InterruptedException {
+        if (hosts != null || clusterFile != null || noTracking || logAgentPort != null || !generatorUrls.isEmpty()) {
+            throw new ParameterException(
+                    command.commandLine(),
+                    profileFile + " runs only on a local cluster that bench starts, with tracking");
+        }
+        Path output = requireOutputFile();
+        var printer = new BenchmarkPrinter(command.commandLine().getOut());
+        OrdinaryResult result =
+                options.runOrdinary(ProfileReader.readOrdinary(profileFile, options.overrides), printer);
+        printer.printOrdinaryResult(result);
+        return writeResult(result, output);
+    }
+
+    private Path requireOutputFile() {
+        if (outputFile == null) {
+            throw new ParameterException(command.commandLine(), "Missing required option: '--output=FILE'");
+        }
+        Path outputDirectory = outputFile.toAbsolutePath().getParent();
+        if (outputDirectory == null || !Files.isWritable(outputDirectory) || Files.isDirectory(outputFile)) {
+            throw new ParameterException(command.commandLine(), "--output " + outputFile + " is not a writable file");
+        }
+        return outputFile;
+    }
+
+    private static int writeResult(RunResult result, Path outputFile) {
         try {
             Files.writeString(outputFile, result.toJson());
         } catch (IOException e) {

@@ -3,6 +3,10 @@ package dev.untaint.cli.benchmark;
 import dev.untaint.benchmarks.Benchmark;
 import dev.untaint.benchmarks.BenchmarkResult;
 import dev.untaint.benchmarks.ManagedCluster;
+import dev.untaint.benchmarks.RunResult;
+import dev.untaint.benchmarks.ordinary.OrdinaryBenchmark;
+import dev.untaint.benchmarks.ordinary.OrdinaryResult;
+import dev.untaint.benchmarks.profile.OrdinaryProfile;
 import dev.untaint.benchmarks.profile.Profile;
 import dev.untaint.launcher.ClusterLayout;
 import dev.untaint.launcher.ClusterSpec;
@@ -41,15 +45,35 @@ final class BenchmarkOptions {
     Map<String, String> settings = new LinkedHashMap<>();
 
     ClusterSpec.Builder createSpec(Profile profile, boolean tracking) {
-        ClusterSpec.Builder spec = ManagedCluster.createSpec(profile, tracking)
-                .settings(tls ? ClusterSpec.DEVELOPMENT_TLS_SETTINGS : Map.of())
-                .settings(settings);
+        return applyOptions(ManagedCluster.createSpec(profile, tracking));
+    }
+
+    private ClusterSpec.Builder applyOptions(ClusterSpec.Builder spec) {
+        spec.settings(tls ? ClusterSpec.DEVELOPMENT_TLS_SETTINGS : Map.of()).settings(settings);
         return basePort == null ? spec : spec.basePort(basePort);
     }
 
     BenchmarkResult runLocally(Profile profile, boolean tracking, BenchmarkPrinter printer)
             throws InterruptedException {
-        ClusterSpec.Builder spec = createSpec(profile, tracking);
+        return runInDirectory(
+                createSpec(profile, tracking),
+                printer,
+                (spec, path) -> Benchmark.runLocally(profile, spec, path, printer::printProgress));
+    }
+
+    OrdinaryResult runOrdinary(OrdinaryProfile profile, BenchmarkPrinter printer)
+            throws IOException, InterruptedException {
+        try (var benchmark = new OrdinaryBenchmark(profile, printer::printProgress)) {
+            return runInDirectory(applyOptions(benchmark.createSpec()), printer, benchmark::runLocally);
+        }
+    }
+
+    private interface LocalRun<R> {
+        R run(ClusterSpec spec, Path directory) throws IOException, InterruptedException;
+    }
+
+    private <R extends RunResult> R runInDirectory(ClusterSpec.Builder spec, BenchmarkPrinter printer, LocalRun<R> run)
+            throws InterruptedException {
         try {
             Path path = directory == null ? Files.createTempDirectory("untaint-") : directory;
             if (basePort == null) {
@@ -59,7 +83,7 @@ final class BenchmarkOptions {
                 spec.basePort(Ports.findFreeRange(portCount));
             }
             printer.printProgress("The cluster's data and logs are in " + path);
-            BenchmarkResult result = Benchmark.runLocally(profile, spec.build(), path, printer::printProgress);
+            R result = run.run(spec.build(), path);
             if (directory == null && result.verified()) {
                 PathUtils.deleteDirectory(path);
             }

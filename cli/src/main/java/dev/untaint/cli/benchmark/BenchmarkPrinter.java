@@ -2,12 +2,16 @@ package dev.untaint.cli.benchmark;
 
 import dev.untaint.benchmarks.BenchmarkResult;
 import dev.untaint.benchmarks.BenchmarkResult.RepairResult;
+import dev.untaint.benchmarks.RunResult;
 import dev.untaint.benchmarks.figures.BaselineFigures;
 import dev.untaint.benchmarks.figures.RepairImpact;
-import dev.untaint.benchmarks.verification.RepairFindings;
+import dev.untaint.benchmarks.ordinary.OrdinaryResult;
+import dev.untaint.benchmarks.verification.SellerMoney;
 import dev.untaint.cli.terminal.Table;
 import dev.untaint.cli.terminal.TerminalText;
 import java.io.PrintWriter;
+import java.math.BigDecimal;
+import java.util.Map;
 import java.util.TreeMap;
 
 /** Prints the progress and the result of a benchmark run for a terminal. Thread-safe. */
@@ -27,13 +31,15 @@ final class BenchmarkPrinter {
         RepairResult repair = result.repair();
         if (repair != null) {
             printUndoneWork(repair);
-            printEffects(repair.findings());
+            printEffects(repair.findings().effects());
             printTraffic(result.baseline(), repair);
+            if (repair.findings().sellerMoney() != null) {
+                printSellerMoney(repair.findings().sellerMoney());
+            }
         }
         out.println();
         if (!result.verified()) {
-            out.println("NOT VERIFIED:");
-            result.violations().forEach(violation -> out.println("  " + TerminalText.escape(violation)));
+            printViolations(result);
         } else if (repair == null) {
             out.println("VERIFIED: the ledger balances. Without tracking there is no history for the oracle.");
         } else {
@@ -43,13 +49,49 @@ final class BenchmarkPrinter {
         }
     }
 
-    private void printUndoneWork(RepairResult repair) {
+    void printOrdinaryResult(OrdinaryResult result) {
         out.printf(
-                "%nUndid %,d forged requests and %,d that depended on them, up to %d requests deep, in %.2f s.%n",
-                repair.markedRequests(),
-                repair.taintedRequests() - repair.markedRequests(),
-                repair.findings().taintDepth(),
-                repair.repairSeconds());
+                "%nUndid %,d forged requests among %,d orders in %.2f s. The honest requests that depended on them:%n",
+                result.markedRequests(), result.orders(), result.repairSeconds());
+        printHonestRequests(result.honestRequests());
+        printEffects(result.effects());
+        out.println();
+        var table = new Table("CHECK", "ERRORS");
+        result.errors().forEach((check, count) -> table.addRow(check, "%,d".formatted(count)));
+        table.print(out);
+        out.println();
+        if (result.verified()) {
+            out.println("VERIFIED: all records agree with those of the clients and of the effect sink, to the cent.");
+        } else {
+            printViolations(result);
+        }
+    }
+
+    private void printViolations(RunResult result) {
+        out.println("NOT VERIFIED:");
+        result.violations().forEach(violation -> out.println("  " + TerminalText.escape(violation)));
+    }
+
+    private void printHonestRequests(BenchmarkResult.HonestRequests counts) {
+        out.printf(
+                "%,d kept, of which %,d corrected, and %,d removed.%n",
+                counts.kept(), counts.corrected(), counts.removed());
+    }
+
+    private void printUndoneWork(RepairResult repair) {
+        if (repair.findings().taintDepth() == null) {
+            out.printf(
+                    "%nUndid %,d forged requests in %.2f s, and replayed the honest ones that depended on them:%n",
+                    repair.markedRequests(), repair.repairSeconds());
+            printHonestRequests(repair.honestRequests());
+        } else {
+            out.printf(
+                    "%nUndid %,d forged requests and %,d that depended on them, up to %d requests deep, in %.2f s.%n",
+                    repair.markedRequests(),
+                    repair.taintedRequests() - repair.markedRequests(),
+                    repair.findings().taintDepth(),
+                    repair.repairSeconds());
+        }
         if (repair.findings().keyLevelSuspects() != null) {
             out.printf(
                     "Tracking whole keys instead of fields would have undone %,d.%n",
@@ -67,12 +109,12 @@ final class BenchmarkPrinter {
         table.print(out);
     }
 
-    private void printEffects(RepairFindings findings) {
-        out.printf("%nEffects of the undone requests. The irreversible ones are listed for an administrator:%n%n");
+    private void printEffects(Map<String, Map<String, Long>> effects) {
+        out.printf(
+                "%nEffects of these requests. The changed, held and irreversible ones are listed for an administrator:%n%n");
         var table = new Table("EFFECT", "STATUS", "COUNT");
-        findings.effects()
-                .forEach((type, counts) ->
-                        counts.forEach((status, count) -> table.addRow(type, status, "%,d".formatted(count))));
+        effects.forEach((type, counts) ->
+                counts.forEach((status, count) -> table.addRow(type, status, "%,d".formatted(count))));
         table.print(out);
     }
 
@@ -92,6 +134,27 @@ final class BenchmarkPrinter {
                 formatMillis(baseline.commandP99Millis()),
                 formatMillis(impact.commandP99MillisDuringRepair()));
         table.print(out);
+    }
+
+    private void printSellerMoney(SellerMoney money) {
+        out.println();
+        var table = new Table("SELLERS' MONEY", "PAID + PAYABLE", "ERROR", "WRONG SELLERS");
+        addMoneyRow(table, "without the attack", new SellerMoney.Total(money.attackFreeCents(), 0, 0));
+        addMoneyRow(table, "without a repair", money.withoutRepair());
+        addMoneyRow(table, "after the repair", money.afterRepair());
+        table.print(out);
+    }
+
+    private static void addMoneyRow(Table table, String label, SellerMoney.Total total) {
+        table.addRow(
+                label,
+                formatCents(total.cents()),
+                formatCents(total.errorCents()),
+                "%,d".formatted(total.wrongSellers()));
+    }
+
+    private static String formatCents(long cents) {
+        return "%,.2f".formatted(BigDecimal.valueOf(cents, 2));
     }
 
     private static String formatMillis(double millis) {

@@ -1,6 +1,7 @@
 package dev.untaint.examples.tamberlo;
 
 import static dev.untaint.api.HandlerOption.PUBLIC;
+import static dev.untaint.api.HandlerOption.RESUBMITTABLE;
 
 import dev.untaint.api.CallResult;
 import dev.untaint.api.CommandHandler;
@@ -133,7 +134,7 @@ public final class Gateway {
             supporting.addCommandCalls(calls, request.envelope().tree());
             return serveRequest(context, request.envelope(), calls, route.addCalls(calls, context.key(), request));
         };
-        service.command(handler, body, PUBLIC);
+        service.command(handler, body, PUBLIC, RESUBMITTABLE);
     }
 
     private static @Nullable Object serveRequest(

@@ -21,6 +21,9 @@ public final class Ledger {
     public static final Field<Long> PAID_OUT = Field.int64("paid_out");
     public static final Field<Long> FEES = Field.int64("fees");
     public static final List<Field<Long>> ACCOUNTS = List.of(SALES, PAYABLE, PAID_OUT, FEES);
+    /** The sum of the overpayments that repairs have found. The payable balance may be negative by that much. */
+    public static final Field<Long> OVERPAID = Field.int64("overpaid");
+
     public static final Field<Long> TOTAL_FEES = Field.int64("total_fees");
     public static final Field<Long> SETTLED_RATE = Field.int64("settled_rate");
     public static final String PLATFORM_KEY = "platform";
@@ -30,6 +33,9 @@ public final class Ledger {
 
     /** Moves the whole payable balance to the paid-out account, and returns it. */
     static final CommandRef<String, Long> WITHDRAW = CommandRef.of(NAME, "withdraw", String.class, Long.class);
+
+    /** Takes the cents by which a transfer exceeds its payout in the repaired history, which may be negative. */
+    static final CommandRef<Long, Void> BOOK_OVERPAYMENT = CommandRef.of(NAME, "book_overpayment", Long.class);
 
     private static final CommandRef<Entry, Void> POST_ENTRY = CommandRef.of(NAME, "post_entry", Entry.class);
     private static final CommandRef<Long, Void> COUNT_FEE = CommandRef.of(NAME, "count_fee", Long.class);
@@ -56,7 +62,10 @@ public final class Ledger {
                 .voidCommand(POST_ENTRY, Ledger::postEntry)
                 .voidCommand(COUNT_FEE, (context, cents) -> context.add(TOTAL_FEES, cents))
                 .command(WITHDRAW, Ledger::withdraw)
-                .rule("payable balance is not negative", (key, fields) -> fields.getOrDefault(PAYABLE, 0L) >= 0);
+                .voidCommand(BOOK_OVERPAYMENT, Ledger::bookOverpayment, HandlerOption.RESUBMITTABLE)
+                .rule(
+                        "only overpayments make the payable balance negative",
+                        (key, fields) -> fields.getOrDefault(PAYABLE, 0L) >= -fields.getOrDefault(OVERPAID, 0L));
     }
 
     private void settle(CommandContext context, Sale sale) {
@@ -92,6 +101,12 @@ public final class Ledger {
             context.add(PAID_OUT, balanceCents);
             context.set(LAST_PAYEE, payee);
         }
-        return balanceCents;
+        return Math.max(0, balanceCents);
+    }
+
+    private static void bookOverpayment(CommandContext context, long cents) {
+        context.add(PAYABLE, -cents);
+        context.add(PAID_OUT, cents);
+        context.add(OVERPAID, Math.max(0, cents));
     }
 }

@@ -5,6 +5,7 @@ import dev.untaint.api.CommandContext;
 import dev.untaint.api.CommandRef;
 import dev.untaint.api.EffectType;
 import dev.untaint.api.Field;
+import dev.untaint.api.HandlerOption;
 import dev.untaint.api.ParallelQueries;
 import dev.untaint.api.QueryRef;
 import dev.untaint.api.Service;
@@ -31,11 +32,10 @@ final class Notification {
         return Service.named(NAME)
                 .query(GET_MESSAGE_COUNT, context -> context.getOrDefault(MESSAGE_COUNT, 0L))
                 .voidCommand(ANNOUNCE_SALE, Notification::announceSale)
-                .voidCommand(MAIL_STATEMENT, Notification::mailStatement)
+                .voidCommand(MAIL_STATEMENT, Notification::mailStatement, HandlerOption.RESUBMITTABLE)
                 .effect(EMAIL, effects.createHandler(EMAIL));
     }
 
-    /** A settlement is resubmittable, so all its writes to shared keys commute. */
     private static void announceSale(CommandContext context, long cents) {
         context.add(ANNOUNCED_CENTS, cents);
         sendEmail(context, "You earned " + cents + " cents");

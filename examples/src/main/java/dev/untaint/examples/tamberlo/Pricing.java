@@ -16,11 +16,10 @@ public final class Pricing {
     public static final String NAME = "pricing";
 
     public static final Operation<Long, Long> KEEP_MAXIMUM = new Operation<Long, Long>(
-                    "keep_maximum",
-                    ValueType.INT64,
-                    ValueType.INT64,
-                    (current, candidate) -> current == null ? candidate : Math.max(current, candidate))
-            .asCommutative();
+            "keep_maximum",
+            ValueType.INT64,
+            ValueType.INT64,
+            (current, candidate) -> current == null ? candidate : Math.max(current, candidate));
 
     static final QueryRef<Void, Statistics> GET_STATISTICS = QueryRef.of(NAME, "get_statistics", Statistics.class);
     static final CommandRef<Long, Void> RECORD_SALE = CommandRef.of(NAME, "record_sale", Long.class);

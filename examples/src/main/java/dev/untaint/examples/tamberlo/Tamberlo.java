@@ -43,8 +43,8 @@ public final class Tamberlo implements Application {
     }
 
     /**
-     * Reads the settings {@code service_count} (default 12), {@code supporting_key_count} (per service) and
-     * {@code effect_url} (see {@link EffectEndpoint}).
+     * Reads the settings {@code service_count} (default 12), {@code supporting_key_count} (per service),
+     * {@code reconcile_payouts} (default true) and {@code effect_url} (see {@link EffectEndpoint}).
      */
     @Override
     public List<Service> services(Map<String, String> settings) {
@@ -63,7 +63,7 @@ public final class Tamberlo implements Application {
                 Payment.define(),
                 Pricing.define(),
                 new Ledger(supporting).define(),
-                Payout.define(effects),
+                Payout.define(effects, !"false".equals(settings.get("reconcile_payouts"))),
                 Notification.define(effects)));
         builders.addAll(supporting.define());
         List<String> names = getServiceNames(builders.size());
