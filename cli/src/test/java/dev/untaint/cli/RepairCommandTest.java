@@ -53,7 +53,7 @@ class RepairCommandTest {
         assertThat(runRepair("report", id, "--json").requireSuccess().lines().map(JsonMapper.shared()::readTree))
                 .map(line -> line.path("before").asString(""))
                 .contains("value\u202e\u009b");
-        assertThat(runRepair("list").requireSuccess()).containsPattern("\n" + id + " +done +1 +1 +1\n");
+        assertThat(runRepair("list").requireSuccess()).containsPattern("\n" + id + " +done +1 +1 +1 +remove\n");
         assertThat(runRepair("cancel", id).requireFailure()).contains("409");
     }
 

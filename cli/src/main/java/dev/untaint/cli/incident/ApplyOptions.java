@@ -14,19 +14,25 @@ final class ApplyOptions {
     @Option(
             names = "--reviewed",
             paramLabel = "N",
-            description = "The tainted requests that you reviewed. Default: those of the first plan.")
+            description = "The removed requests that you reviewed. Default: those of the first plan.")
     @Nullable Long reviewedRequests;
+
+    @Option(names = "--reviewed-reruns", paramLabel = "N", description = "The same for a replay's rerun requests.")
+    @Nullable Long reviewedReruns;
 
     @Option(
             names = "--margin",
             paramLabel = "PERCENT",
-            description = "The growth that is accepted. Default: 10, and at least 100 requests.")
+            description = "The growth that is accepted. Default: 10 to 900, by the age of the attack.")
     @Nullable Double marginPercent;
 
-    @Option(names = "--max-tainted", paramLabel = "N", description = "The bound itself.")
+    @Option(names = "--max-tainted", paramLabel = "N", description = "The bound of removed requests itself.")
     @Nullable Long maxTaintedRequests;
 
-    @Option(names = "--unbounded", description = "Commits a closure of any size.")
+    @Option(names = "--max-reruns", paramLabel = "N", description = "The bound of rerun requests itself.")
+    @Nullable Long maxRerunRequests;
+
+    @Option(names = "--unbounded", description = "Commits a repair of any size.")
     boolean unbounded;
 
     @Option(names = "--keep-pinned-writes", description = "Confirms that pinned fields keep marked requests' writes.")
@@ -70,7 +76,7 @@ final class ApplyOptions {
 
     private ApplyBound toApplyBound(RepairStatus status) {
         Long reviewed = reviewedRequests;
-        if (reviewed == null && maxTaintedRequests == null && !unbounded) {
+        if (reviewed == null && maxTaintedRequests == null && maxRerunRequests == null && !unbounded) {
             JsonNode planned = status.json().path("planned_requests");
             if (!planned.isNumber() && !status.isCancelled()) {
                 throw new IllegalArgumentException("repair " + status.getId()
@@ -78,6 +84,6 @@ final class ApplyOptions {
             }
             reviewed = planned.asLong(0);
         }
-        return new ApplyBound(reviewed, marginPercent, maxTaintedRequests, unbounded);
+        return new ApplyBound(reviewed, marginPercent, maxTaintedRequests, reviewedReruns, maxRerunRequests, unbounded);
     }
 }

@@ -156,11 +156,9 @@ public final class RepairCommand {
                                     .toString());
                 }
             } else {
-                long reviewedRequests =
-                        new ReportPrinter(options, admin, id).printReport(status.isDone(), !status.isDone());
+                String reviewed = new ReportPrinter(options, admin, id).printReport(status.isDone(), !status.isDone());
                 if (status.isPlanned()) {
-                    options.printNote("To undo: "
-                            + options.formatCommand("repair apply", "--reviewed " + reviewedRequests + " " + id));
+                    options.printNote("To undo: " + options.formatCommand("repair apply", reviewed + " " + id));
                 }
             }
             int exitStatus = checkWorklist(options, admin, status);

@@ -24,9 +24,11 @@ final class ReportPrinter {
         tables = new ReportTables(options, admin, id);
     }
 
-    /** Returns the number of requests that the report covers. With {@code refresh}, it is computed again. It fails
-     * if someone else refreshes the report meanwhile, since the number would not be that of the printed rows. */
-    long printReport(boolean committed, boolean refresh) throws InterruptedException {
+    /**
+     * Returns the options of {@code apply} that state what the report covers. With {@code refresh}, it is computed
+     * again. It fails if someone else refreshes the report meanwhile, since those would not fit the printed rows.
+     */
+    String printReport(boolean committed, boolean refresh) throws InterruptedException {
         if (refresh) {
             admin.refreshSummary(id);
         }
@@ -71,7 +73,11 @@ final class ReportPrinter {
                     "the preview of repair " + id + " was computed again while it was printed; review it again: "
                             + options.formatCommand("repair preview", id));
         }
-        return requests.path("total").asLong();
+        String reviewed = "--reviewed " + requests.path("total").asLong();
+        return status.isReplay()
+                ? reviewed + " --reviewed-reruns "
+                        + honestWork.honest().path("kept").asLong()
+                : reviewed;
     }
 
     /** The count reads all query records, so a new plan does not wait long for it. */

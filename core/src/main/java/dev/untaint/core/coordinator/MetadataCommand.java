@@ -85,8 +85,8 @@ public sealed interface MetadataCommand {
     }
 
     /**
-     * Queues a plan. It becomes a plan again if it would remove more than {@code maxTaintedRequests}, or requires a
-     * confirmation that is not among {@code confirmations}.
+     * Queues a plan. It becomes a plan again if it would remove more than {@code maxTaintedRequests}, rerun more than
+     * {@code maxRerunRequests}, or requires a confirmation that is not among {@code confirmations}.
      *
      * @param releasesHeld the shards release all effects and child requests that this repair holds
      */
@@ -94,11 +94,12 @@ public sealed interface MetadataCommand {
     record Apply(
             long repairId,
             long maxTaintedRequests,
+            @Since(9) long maxRerunRequests,
             @Since(9) List<Confirmation> confirmations,
             @Since(9) boolean releasesHeld)
             implements MetadataCommand {
         public Apply(long repairId, long maxTaintedRequests) {
-            this(repairId, maxTaintedRequests, List.of(), false);
+            this(repairId, maxTaintedRequests, Long.MAX_VALUE, List.of(), false);
         }
     }
 

@@ -175,7 +175,11 @@ final class MetadataState {
                 updateRepair(apply.repairId(), repair -> switch (repair.state()) {
                     case Repair.Unapplied _ ->
                         repair.withState(new Repair.Queued(
-                                ++lastOrder, apply.maxTaintedRequests(), apply.confirmations(), apply.releasesHeld()));
+                                ++lastOrder,
+                                apply.maxTaintedRequests(),
+                                apply.maxRerunRequests(),
+                                apply.confirmations(),
+                                apply.releasesHeld()));
                     case Repair.Cancelled _ -> null;
                     default -> repair;
                 });

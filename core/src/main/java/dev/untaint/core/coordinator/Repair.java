@@ -74,17 +74,23 @@ public record Repair(
      * @param counts those of the first complete closure
      * @param durationMillis from the creation of the repair to that closure
      * @param laterCounts those of the last recorded round, or null if no round has differed from the first
+     * @param oldestMemberMillis the time of the oldest request that it removes or restores; 0 if that is unknown
      */
     public record Plan(
             TraceCounts counts,
             long durationMillis,
-            @Since(6) @Nullable TraceCounts laterCounts) {
+            @Since(6) @Nullable TraceCounts laterCounts,
+            @Since(9) long oldestMemberMillis) {
+        public Plan(TraceCounts counts, long durationMillis, @Nullable TraceCounts laterCounts) {
+            this(counts, durationMillis, laterCounts, 0);
+        }
+
         TraceCounts getLatestCounts() {
             return laterCounts == null ? counts : laterCounts;
         }
 
         Plan withLaterCounts(TraceCounts next) {
-            return new Plan(counts, durationMillis, next);
+            return new Plan(counts, durationMillis, next, oldestMemberMillis);
         }
     }
 
@@ -107,11 +113,12 @@ public record Repair(
     public record Queued(
             long order,
             long maxTaintedRequests,
+            @Since(9) long maxRerunRequests,
             @Since(9) List<Confirmation> confirmations,
             @Since(9) boolean releasesHeld)
             implements State {
         public Queued(long order, long maxTaintedRequests) {
-            this(order, maxTaintedRequests, List.of(), false);
+            this(order, maxTaintedRequests, Long.MAX_VALUE, List.of(), false);
         }
     }
 

@@ -238,7 +238,8 @@ final class RepairScheduler {
             }
             // The creation time is that of the later of two clocks, so it can be ahead of the cluster time.
             long durationMillis = Math.max(0, term.getClusterMillis() - repair.createdMillis());
-            proposeCommand(new MetadataCommand.RecordPlan(repair.id(), new Repair.Plan(counts, durationMillis, null)));
+            proposeCommand(new MetadataCommand.RecordPlan(
+                    repair.id(), new Repair.Plan(counts, durationMillis, null, run.getOldestMemberMillis())));
         } else if (repair.state() instanceof Repair.Unapplied && !counts.equals(plan.getLatestCounts())) {
             proposeCommand(new MetadataCommand.RecordPlan(repair.id(), plan.withLaterCounts(counts)));
         } else if (!objection.isEmpty()) {
@@ -262,6 +263,9 @@ final class RepairScheduler {
         if (memberCount > queued.maxTaintedRequests()) {
             return "the closure has " + memberCount + " requests, and at most " + queued.maxTaintedRequests()
                     + " were approved";
+        } else if (counts.getRerunRequests() > queued.maxRerunRequests()) {
+            return "the replay reruns " + counts.getRerunRequests() + " requests, and at most "
+                    + queued.maxRerunRequests() + " were approved";
         }
         return Confirmation.listMissing(counts, queued.confirmations()).stream()
                 .map(missing -> missing.describeCases(counts) + ", which requires " + missing.getApiName())

@@ -122,6 +122,15 @@ final class RunControl {
         return completeCounts;
     }
 
+    /** Returns 0 if the run has no member. */
+    long getOldestMemberMillis() {
+        return streamReports()
+                .mapToLong(RunReport::oldestMemberMillis)
+                .filter(millis -> millis != Long.MAX_VALUE)
+                .min()
+                .orElse(0);
+    }
+
     /** Returns whether a round is complete that started after {@code timeMillis}, and has one started if not. */
     boolean requestRoundAfter(long timeMillis) {
         requestedMillis = Math.max(requestedMillis, timeMillis);

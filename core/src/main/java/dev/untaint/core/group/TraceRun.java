@@ -353,6 +353,7 @@ abstract class TraceRun {
                 settled ? startedRound : 0,
                 listBatchCounts(),
                 getOutput().counts().plusFindings(listShardFindings(sessions)),
+                oldestMemberMillis,
                 settled ? provisionalRefusal : getDriver().getRefusal(),
                 unresponsiveMillis,
                 new ControlMessage.Activity(progress, waitingFor),

@@ -144,6 +144,7 @@ public sealed interface ControlMessage extends Message {
      *
      * @param settledRound the round for which the group has nothing left to do, or 0
      * @param batchCounts the member batches that this group has found or traced, by source, without zeros
+     * @param oldestMemberMillis {@link Long#MAX_VALUE} without members
      * @param refusal why the repair is impossible; else empty
      * @param unresponsiveMillis the longest time for which a shard that has yet to reach the fence has sent nothing
      */
@@ -153,6 +154,7 @@ public sealed interface ControlMessage extends Message {
             long settledRound,
             List<BatchCount> batchCounts,
             TraceCounts counts,
+            long oldestMemberMillis,
             String refusal,
             long unresponsiveMillis,
             Activity activity,

@@ -32,6 +32,10 @@ public record TraceCounts(
         this(markedRequests, taintedRequests, dirtyFields, effects, replay, List.of());
     }
 
+    public long getRerunRequests() {
+        return replay == null ? 0 : replay.rerunRequests();
+    }
+
     /** Combines the counts of two groups. */
     public TraceCounts merge(TraceCounts other) {
         return new TraceCounts(

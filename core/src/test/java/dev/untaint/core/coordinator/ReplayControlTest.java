@@ -94,6 +94,7 @@ class ReplayControlTest {
                 idleRound,
                 List.of(),
                 TraceCounts.ZERO,
+                Long.MAX_VALUE,
                 "",
                 0,
                 new ControlMessage.Activity(0, List.of()),

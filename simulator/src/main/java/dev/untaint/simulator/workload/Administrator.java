@@ -154,6 +154,7 @@ public final class Administrator {
         return new MetadataCommand.Apply(
                 repairId,
                 maxTaintedRequests,
+                Long.MAX_VALUE,
                 List.copyOf(getConfirmations(repairId)),
                 events.drawBoolean(releaseProbability));
     }

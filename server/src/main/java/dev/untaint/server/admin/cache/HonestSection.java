@@ -1,5 +1,6 @@
 package dev.untaint.server.admin.cache;
 
+import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.report.block.ReportBlock;
 import dev.untaint.core.report.honest.HonestSummary;
 import dev.untaint.core.report.honest.StoppedList;
@@ -8,6 +9,7 @@ import dev.untaint.core.report.scan.ReportMemory;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.RowFile;
 import dev.untaint.server.admin.format.RowJson;
+import dev.untaint.server.admin.repair.ApplyBound;
 import java.util.List;
 import java.util.concurrent.Callable;
 import tools.jackson.databind.node.ObjectNode;
@@ -33,11 +35,15 @@ record HonestSection(RowFile responses, RowFile stopped, RowFile pinnedWrites, H
     }
 
     /** A removal loses all of {@code members} that are not marked. */
-    ObjectNode describeSummary(RequestSummary members, boolean replays) {
+    ObjectNode describeSummary(RequestSummary members, Repair repair) {
+        boolean replays = repair.kind().replays();
         return Json.MAPPER
                 .<ObjectNode>valueToTree(summary)
                 .remove(List.of("stopped", "resubmittable_handlers"))
                 .put("lost", replays ? summary.stopped() : members.total() - members.marked())
-                .put("replayable", replays ? null : summary.countReplayable(members));
+                .put("replayable", replays ? null : summary.countReplayable(members))
+                .put(
+                        "default_max_rerun_requests",
+                        replays ? (Long) ApplyBound.addDefaultMargin(repair, summary.kept()) : null);
     }
 }

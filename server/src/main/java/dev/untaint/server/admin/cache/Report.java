@@ -1,5 +1,6 @@
 package dev.untaint.server.admin.cache;
 
+import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.repair.Finding;
 import dev.untaint.core.repair.TraceCounts;
 import dev.untaint.core.report.ReportPart;
@@ -194,11 +195,10 @@ public final class Report implements AutoCloseable {
                         addPlannedFindings(
                                 sources.local().getStatus(subject.repairId).counts(), POLL_TIMEOUT));
             }
-            json.set("requests", summarizeSection(requests, RequestsSection::describeSummary));
+            Repair repair = sources.local().getStatus(subject.repairId).repair();
+            json.set("requests", summarizeSection(requests, section -> section.describeSummary(repair)));
             RequestSummary members = requests.getResult(POLL_TIMEOUT).value.summary();
-            boolean replays =
-                    sources.local().getStatus(subject.repairId).repair().kind().replays();
-            json.set("honest_requests", summarizeSection(honest, section -> section.describeSummary(members, replays)));
+            json.set("honest_requests", summarizeSection(honest, section -> section.describeSummary(members, repair)));
             json.set("exposed", summarizeSection(exposedCount, count -> Map.of("total", count)));
             return json.put("ready", true);
         } catch (ApiException error) {

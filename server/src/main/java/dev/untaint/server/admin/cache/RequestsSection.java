@@ -1,5 +1,6 @@
 package dev.untaint.server.admin.cache;
 
+import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.report.block.ReportBlock;
 import dev.untaint.core.report.member.MemberList;
 import dev.untaint.core.report.member.RequestSummary;
@@ -23,9 +24,9 @@ record RequestsSection(RowFile rows, RequestSummary summary) {
         return new RequestsSection(rows, summary);
     }
 
-    ObjectNode describeSummary() {
+    ObjectNode describeSummary(Repair repair) {
         return Json.MAPPER
                 .<ObjectNode>valueToTree(summary)
-                .put("default_max_tainted_requests", ApplyBound.addMargin(summary.total(), null));
+                .put("default_max_tainted_requests", ApplyBound.addDefaultMargin(repair, summary.total()));
     }
 }

@@ -50,11 +50,15 @@ public final class RepairStatusJson {
                 .putPOJO("pins", formatPins(repair.pins()));
         putFindings(json, repair.kind(), status.counts());
         json.put("starts_at_retention", repair.selector().hasDefaultStart());
-        json.putNull("max_tainted_requests").putNull("planned_requests");
+        json.putNull("max_tainted_requests")
+                .putNull("planned_requests")
+                .putNull("max_rerun_requests")
+                .putNull("planned_reruns");
         Repair.Plan plan = repair.plan();
         if (plan != null) {
             json.put("plan_seconds", plan.durationMillis() / 1000.0)
-                    .put("planned_requests", plan.counts().taintedRequests());
+                    .put("planned_requests", plan.counts().taintedRequests())
+                    .put("planned_reruns", plan.counts().getRerunRequests());
         }
         List<String> warnings = new ArrayList<>(activityWarnings);
         SelectorResolver.describeDefaultStart(repair.selector()).ifPresent(warnings::add);
@@ -90,12 +94,16 @@ public final class RepairStatusJson {
                 json.put("longest_hold_millis", done.longestHoldMillis())
                         .put("done_at", Json.formatTime(done.doneMillis()));
             case Repair.Cancelled(String reason) -> json.put("reason", reason);
-            case Repair.Queued queued
-            when queued.maxTaintedRequests() != Long.MAX_VALUE ->
-                json.put("max_tainted_requests", queued.maxTaintedRequests());
-            case Repair.Queued _, Repair.Committed _ -> {}
+            case Repair.Queued queued ->
+                json.put("max_tainted_requests", convertBound(queued.maxTaintedRequests()))
+                        .put("max_rerun_requests", convertBound(queued.maxRerunRequests()));
+            case Repair.Committed _ -> {}
         }
         return json.putPOJO("warnings", warnings);
+    }
+
+    private static @Nullable Long convertBound(long bound) {
+        return bound == Long.MAX_VALUE ? null : bound;
     }
 
     private static void putFindings(ObjectNode json, RepairKind kind, TraceCounts counts) {

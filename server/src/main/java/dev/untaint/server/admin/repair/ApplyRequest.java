@@ -1,16 +1,25 @@
 package dev.untaint.server.admin.repair;
 
+import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.repair.Confirmation;
+import dev.untaint.core.repair.TraceCounts;
+import dev.untaint.server.admin.format.ApiException;
+import dev.untaint.server.admin.format.Json;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The body of an apply: the members of an {@link ApplyBound}, the confirmations, and the release of held work. */
+/** The body of an apply: how far the repair may outgrow its review, the confirmations, and the release of held work. */
 record ApplyRequest(
         @Nullable Long reviewedRequests,
         @Nullable Double marginPercent,
         @Nullable Long maxTaintedRequests,
+        @Nullable Long reviewedReruns,
+        @Nullable Long maxRerunRequests,
         boolean unbounded,
         boolean keepPinnedWrites,
         boolean allowCompensations,
@@ -18,11 +27,48 @@ record ApplyRequest(
         boolean allowHistoryGaps,
         boolean allowLegacyOperations,
         boolean releaseHeld) {
-    static final ApplyRequest EMPTY =
-            new ApplyRequest(null, null, null, false, false, false, false, false, false, false);
+    static final ApplyRequest EMPTY = Json.MAPPER.readValue("{}", ApplyRequest.class);
 
-    ApplyBound toBound() {
-        return new ApplyBound(reviewedRequests, marginPercent, maxTaintedRequests, unbounded);
+    ApplyBound computeBound(Repair repair) {
+        boolean isRelative = reviewedRequests != null || reviewedReruns != null || marginPercent != null;
+        validateBound(isRelative);
+        if (!isRelative) {
+            return new ApplyBound(
+                    Objects.requireNonNullElse(maxTaintedRequests, Long.MAX_VALUE),
+                    Objects.requireNonNullElse(maxRerunRequests, Long.MAX_VALUE));
+        }
+        return new ApplyBound(
+                addMargin(repair, reviewedRequests, TraceCounts::taintedRequests),
+                repair.kind().replays()
+                        ? addMargin(repair, reviewedReruns, TraceCounts::getRerunRequests)
+                        : Long.MAX_VALUE);
+    }
+
+    /** Without {@code reviewedCount}, the review is that of the first plan. */
+    private long addMargin(Repair repair, @Nullable Long reviewedCount, ToLongFunction<TraceCounts> getCount) {
+        Repair.Plan plan = repair.plan();
+        if (reviewedCount == null && plan == null) {
+            throw ApiException.createConflict("repair " + repair.id() + " has no plan yet to add margin_percent to");
+        }
+        long reviewed = reviewedCount != null
+                ? reviewedCount
+                : getCount.applyAsLong(Objects.requireNonNull(plan).counts());
+        return marginPercent == null
+                ? ApplyBound.addDefaultMargin(repair, reviewed)
+                : (long) (reviewed + reviewed * marginPercent / 100);
+    }
+
+    private void validateBound(boolean isRelative) {
+        if (Stream.of(reviewedRequests, reviewedReruns, marginPercent, maxTaintedRequests, maxRerunRequests)
+                .anyMatch(number -> number != null && number.doubleValue() < 0)) {
+            throw ApiException.createInvalid("reviewed_requests, reviewed_reruns, margin_percent, max_tainted_requests"
+                    + " and max_rerun_requests must not be negative");
+        }
+        boolean isAbsolute = maxTaintedRequests != null || maxRerunRequests != null;
+        if (Stream.of(isRelative, isAbsolute, unbounded).filter(given -> given).count() > 1) {
+            throw ApiException.createInvalid("give one bound: reviewed_requests, reviewed_reruns and margin_percent,"
+                    + " or max_tainted_requests and max_rerun_requests, or unbounded");
+        }
     }
 
     List<Confirmation> listConfirmations() {
@@ -39,10 +85,10 @@ record ApplyRequest(
         };
     }
 
-    /** Returns the details of the audit entry, for the computed bound {@code maxTainted}. */
-    String describe(long maxTainted) {
+    /** Returns the details of the audit entry. */
+    String describe(ApplyBound bound) {
         List<String> terms = new ArrayList<>();
-        terms.add(maxTainted == Long.MAX_VALUE ? "unbounded" : "at most " + maxTainted + " tainted requests");
+        terms.add(bound.describe());
         listConfirmations().forEach(confirmation -> terms.add(confirmation.getApiName()));
         if (releaseHeld) {
             terms.add("release_held");

@@ -70,8 +70,8 @@ public final class RepairEndpoints {
                 context.bodyAsBytes().length == 0 ? ApplyRequest.EMPTY : Json.readBody(context, ApplyRequest.class);
         RepairStatus plan = findStatus(context);
         Repair repair = plan.repair();
-        long maxTainted = request.toBound().computeMaxTaintedRequests(repair);
-        requireWithinBound(repair, maxTainted);
+        ApplyBound bound = request.computeBound(repair);
+        bound.checkRepair(repair);
         requireSameRelease(repair, request);
         TraceCounts counts = addPlannedFindings(plan, request);
         List<Confirmation> missing = Confirmation.listMissing(counts, request.listConfirmations());
@@ -87,10 +87,15 @@ public final class RepairEndpoints {
                 context,
                 "repair.apply",
                 "repair " + repair.id(),
-                request.describe(maxTainted),
-                new MetadataCommand.Apply(repair.id(), maxTainted, request.listConfirmations(), request.releaseHeld()));
+                request.describe(bound),
+                new MetadataCommand.Apply(
+                        repair.id(),
+                        bound.maxTaintedRequests(),
+                        bound.maxRerunRequests(),
+                        request.listConfirmations(),
+                        request.releaseHeld()));
         RepairStatus status = findStatus(context);
-        requireWithinBound(status.repair(), maxTainted);
+        bound.checkRepair(status.repair());
         requireSameRelease(status.repair(), request);
         respondWithStatus(context, status);
     }
@@ -117,18 +122,6 @@ public final class RepairEndpoints {
         if (repair.state() instanceof Repair.Queued queued && queued.releasesHeld() != request.releaseHeld()) {
             throw ApiException.createConflict(
                     "repair " + repair.id() + " is already being applied, with release_held " + queued.releasesHeld());
-        }
-    }
-
-    /** Only the first apply sets the bound, so a later one with a lower bound must not look accepted. */
-    private static void requireWithinBound(Repair repair, long maxTainted) {
-        Repair.Committed commit = repair.findCommit();
-        if (commit != null && commit.counts().taintedRequests() > maxTainted) {
-            throw ApiException.createStaleReview("repair " + repair.id() + " has already committed, with "
-                    + commit.counts().taintedRequests() + " requests");
-        } else if (repair.state() instanceof Repair.Queued queued && queued.maxTaintedRequests() > maxTainted) {
-            throw ApiException.createStaleReview("repair " + repair.id()
-                    + " is already being applied, with a bound above " + maxTainted + " requests");
         }
     }
 

@@ -140,7 +140,11 @@ public final class ReportEndpoints {
         if (list == RepairList.REQUESTS) {
             json.put(
                     "default_max_tainted_requests",
-                    ApplyBound.addMargin(rows.value().getRowCount(), null));
+                    ApplyBound.addDefaultMargin(
+                            services.local()
+                                    .getStatus(Parameters.getRepairId(context))
+                                    .repair(),
+                            rows.value().getRowCount()));
         }
         Json.respond(context, json);
     }
