@@ -3,14 +3,13 @@ package dev.untaint.runtime;
 import dev.untaint.api.Application;
 import dev.untaint.api.HandlerRef;
 import dev.untaint.api.InvalidRequestException;
-import dev.untaint.api.QueryRef;
 import dev.untaint.api.UntaintException;
 import dev.untaint.api.Utf8;
 import dev.untaint.core.record.CallOwner;
 import dev.untaint.runtime.handler.ContextTickets;
 import dev.untaint.runtime.http.CallRequest;
 import dev.untaint.runtime.http.CallResponse;
-import dev.untaint.runtime.json.JsonCodec;
+import dev.untaint.runtime.json.EmbeddedOutput;
 import dev.untaint.runtime.json.StoredJson;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -70,8 +69,7 @@ public final class EmbeddedShard implements AutoCloseable {
                         : CallOwner.Client.digestInput(StoredJson.encodeWithoutDefaults(input, handler.inputType())));
         CallResponse response;
         try {
-            response = server.submit(request, caller.context(), handler instanceof QueryRef)
-                    .join();
+            response = server.submit(request, caller.context(), handler).join();
         } catch (CompletionException e) {
             throw e.getCause() instanceof UntaintException refusal ? refusal : e;
         }
@@ -80,7 +78,7 @@ public final class EmbeddedShard implements AutoCloseable {
         }
         Map<String, String> headers = new TreeMap<>();
         response.forEachHeader((name, value) -> headers.put(name.toString(), value));
-        return new Result<>(JsonCodec.decode(response.payload(), handler.outputType()), headers);
+        return new Result<>(EmbeddedOutput.decode(response.payload(), handler.outputType()), headers);
     }
 
     /** See {@link ShardServer#isReady}. */

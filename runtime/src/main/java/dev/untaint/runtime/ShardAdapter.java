@@ -1,7 +1,9 @@
 package dev.untaint.runtime;
 
 import dev.untaint.api.ErrorCode;
+import dev.untaint.api.HandlerRef;
 import dev.untaint.api.InvalidRequestException;
+import dev.untaint.api.QueryRef;
 import dev.untaint.api.UntaintException;
 import dev.untaint.config.ServiceProcessConfig;
 import dev.untaint.config.tls.CertificateMonitor;
@@ -12,6 +14,7 @@ import dev.untaint.core.message.MessagePolicy;
 import dev.untaint.core.message.PlacementMessage;
 import dev.untaint.core.message.Routed;
 import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.JsonMarker;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.shard.IngressRequest;
 import dev.untaint.core.shard.stream.Counter;
@@ -25,8 +28,11 @@ import dev.untaint.runtime.handler.ServiceHost;
 import dev.untaint.runtime.http.CallRequest;
 import dev.untaint.runtime.http.CallResponse;
 import dev.untaint.runtime.http.IngressBackend;
+import dev.untaint.runtime.json.EmbeddedOutput;
 import dev.untaint.transport.NodeHost;
 import dev.untaint.transport.TransportListener;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -90,11 +96,40 @@ final class ShardAdapter implements IngressBackend, TransportListener {
         if (!httpCallsEnabled) {
             throw new InvalidRequestException("this shard is embedded: call the application's own server");
         }
-        call(request, null, false, respond);
+        call(request, null, null, respond);
     }
 
-    /** With a {@code context} header, the call joins that request, and otherwise it starts one. */
-    void call(CallRequest request, @Nullable String context, boolean queryHandler, Consumer<CallResponse> respond) {
+    boolean isEmbedded() {
+        return !httpCallsEnabled;
+    }
+
+    /** The owner of the key may be embedded. Only a caller with the handler's own type can read its fields. */
+    private CallOutput convertOutput(CallOutput output, String handler, @Nullable Class<?> callerType) {
+        if (output.outcome() != Outcome.OK || !JsonMarker.isMarked(output.body())) {
+            return output;
+        }
+        try {
+            Class<?> type = Objects.requireNonNull(code).getOutputType(handler);
+            return type == callerType
+                    ? output
+                    : new CallOutput(Outcome.OK, EmbeddedOutput.toResponse(output.body(), type));
+        } catch (RuntimeException _) {
+            return new CallOutput(
+                    Outcome.OUTCOME_UNKNOWN,
+                    "this version cannot read the handler's output".getBytes(StandardCharsets.UTF_8));
+        }
+    }
+
+    /**
+     * With a {@code context} header, the call joins that request, and otherwise it starts one.
+     *
+     * @param ref null for an HTTP client, which has no {@code context}
+     */
+    void call(
+            CallRequest request,
+            @Nullable String context,
+            @Nullable HandlerRef<?, ?> ref,
+            Consumer<CallResponse> respond) {
         if (!request.service().equals(service)) {
             throw new InvalidRequestException(
                     "unknown service '%s': this shard serves '%s'".formatted(request.service(), service));
@@ -103,7 +138,8 @@ final class ShardAdapter implements IngressBackend, TransportListener {
             throw new UntaintException(ErrorCode.UNAVAILABLE, "the shard is starting");
         }
         if (context != null) {
-            var target = new CallTarget(service, request.key(), request.handler(), queryHandler, request.body());
+            var target =
+                    new CallTarget(service, request.key(), request.handler(), ref instanceof QueryRef, request.body());
             tickets.join(context, target, limits, output -> {
                 runningCallCount--;
                 respond.accept(toCallResponse(output, Ids.NONE, 0, false));
@@ -125,7 +161,10 @@ final class ShardAdapter implements IngressBackend, TransportListener {
                 response -> {
                     runningCallCount--;
                     respond.accept(toCallResponse(
-                            response.output(), response.requestId(), response.epoch(), response.underRepair()));
+                            convertOutput(response.output(), request.handler(), ref == null ? null : ref.outputType()),
+                            response.requestId(),
+                            response.epoch(),
+                            response.underRepair()));
                 });
     }
 

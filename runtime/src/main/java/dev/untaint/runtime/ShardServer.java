@@ -2,6 +2,7 @@ package dev.untaint.runtime;
 
 import dev.untaint.api.Application;
 import dev.untaint.api.ErrorCode;
+import dev.untaint.api.HandlerRef;
 import dev.untaint.api.Service;
 import dev.untaint.api.UntaintException;
 import dev.untaint.config.ClusterFile;
@@ -112,14 +113,14 @@ public final class ShardServer implements AutoCloseable {
     }
 
     /** Runs a call for an {@link EmbeddedShard}. */
-    CompletableFuture<CallResponse> submit(CallRequest request, @Nullable String context, boolean queryHandler) {
+    CompletableFuture<CallResponse> submit(CallRequest request, @Nullable String context, HandlerRef<?, ?> handler) {
         CompletableFuture<CallResponse> response = new CompletableFuture<>();
         Runnable cancellation = () ->
                 response.completeExceptionally(new UntaintException(ErrorCode.OUTCOME_UNKNOWN, "the shard was closed"));
         callCancellations.add(cancellation);
         var _ = response.whenComplete((_, _) -> callCancellations.remove(cancellation));
         var _ = CompletableFuture.completedFuture(request)
-                .thenAcceptAsync(_ -> adapter.call(request, context, queryHandler, response::complete), host.getLoop())
+                .thenAcceptAsync(_ -> adapter.call(request, context, handler, response::complete), host.getLoop())
                 .exceptionally(error -> {
                     response.completeExceptionally(error);
                     return null;
@@ -185,7 +186,12 @@ public final class ShardServer implements AutoCloseable {
         host.start(adapter);
         ShardStores.Stores homeStores = node instanceof ServiceNodeConfig ? stores.openStores(node.getNodeId()) : null;
         ServiceHost code = new ServiceHost(
-                service, loop, HandlerScheduler.create(), adapter.getTickets(), settings.servesDevelopmentHandlers());
+                service,
+                loop,
+                HandlerScheduler.create(),
+                adapter.getTickets(),
+                settings.servesDevelopmentHandlers(),
+                adapter.isEmbedded());
 
         loop.run(() -> {
             var shards = new ShardHost(

@@ -15,7 +15,6 @@ import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.step.ServiceCode;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One change to what a shard must do when a repair commits. A shard applies the items of a feed in order. */
@@ -130,44 +129,19 @@ public sealed interface FeedItem {
      * A service-defined operation, or an add that follows one.
      *
      * @param usesStoredOrder that of its record
-     * @param resultShapes what {@link #listResultShapes} returns for its recorded result, if it has no schema
      * @param schema that of its record
      */
-    record OperationCall(
-            String operation, Value argument, boolean usesStoredOrder, List<Long> resultShapes, List<Long> schema) {
-        /** The schema of a failed step's operation, whose canonical result is only compared. */
-        public static final List<Long> UNRECORDED_SCHEMA = List.of(-1L);
-
+    record OperationCall(String operation, Value argument, boolean usesStoredOrder, List<Long> schema) {
         /** No service can give an operation this name. */
         private static final String ADD = "";
-
-        public OperationCall(String operation, Value argument, boolean usesStoredOrder, List<Long> resultShapes) {
-            this(operation, argument, usesStoredOrder, resultShapes, List.of());
-        }
 
         public OperationCall(String operation, Value argument) {
             this(operation, argument, true, List.of());
         }
 
-        /** Returns the {@link ObjectShapes} of {@code result}, followed by its {@link ArrayDigests}. */
-        public static List<Long> listResultShapes(Value result) {
-            return result instanceof Value.Bytes(byte[] json)
-                    ? Stream.concat(ObjectShapes.listShapes(result).stream(), ArrayDigests.listDigests(json).stream())
-                            .toList()
-                    : List.of();
-        }
-
         /** Returns the call that repeats {@code apply} in the format of its record. */
         public static OperationCall createRepetition(Op.Apply apply) {
-            List<Long> shapes = List.of();
-            if (apply.schema().isEmpty()) {
-                // An earlier release may have stored a hash order, which no search finds.
-                shapes = apply.usesStoredOrder()
-                        ? listResultShapes(apply.after())
-                        : ObjectShapes.listShapes(apply.after());
-            }
-            return new OperationCall(
-                    apply.operation(), apply.argument(), apply.usesStoredOrder(), shapes, apply.schema());
+            return new OperationCall(apply.operation(), apply.argument(), apply.usesStoredOrder(), apply.schema());
         }
 
         /** Returns the calls that repeat the updates of a failed step in the format of the values that it has read. */
@@ -182,18 +156,15 @@ public sealed interface FeedItem {
                                     update.operation(),
                                     update.argument(),
                                     true,
-                                    update.readValue() == null ? List.of() : listResultShapes(update.readValue()),
                                     isCanonical ? Op.Apply.UNRECORDED_SCHEMA : List.of()))
                     .toList();
         }
 
         /** Repeats a known operation on {@code current}. It throws what the methods of {@code code} throw. */
         public Value applyTo(ServiceCode code, Value current) {
-            if (!schema.isEmpty()) {
-                return code.reapplyWithSchema(operation, current, argument, schema);
-            }
-            Value result = code.reapplyOperation(operation, current, argument, usesStoredOrder);
-            return code.omitAddedMembers(operation, current, result, resultShapes);
+            return schema.isEmpty()
+                    ? code.reapplyOperation(operation, current, argument, usesStoredOrder)
+                    : code.reapplyWithSchema(operation, current, argument, schema);
         }
 
         public static OperationCall createAdd(long delta) {

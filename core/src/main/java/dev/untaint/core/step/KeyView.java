@@ -19,6 +19,11 @@ public interface KeyView {
     /** Returns the number of fields. If that exceeds {@code limit}, it may return a lower one that does too. */
     int countFields(long limit);
 
+    /** If the step repeats one of a resumed call, returns its recorded ops after {@code previousOps}. */
+    default @Nullable List<Op> findRemainingOps(List<Op> previousOps) {
+        return null;
+    }
+
     /** If the step repeats a recorded one, returns its write of {@code field} after {@code previousOps}. */
     default Op.@Nullable Write findRecordedWrite(String field, List<Op> previousOps) {
         return null;

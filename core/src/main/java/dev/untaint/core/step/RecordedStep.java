@@ -181,6 +181,11 @@ public final class RecordedStep implements KeyView {
     }
 
     @Override
+    public List<Op> findRemainingOps(List<Op> previousOps) {
+        return ops.subList(Math.min(previousOps.size(), ops.size()), ops.size());
+    }
+
+    @Override
     public Op.@Nullable Write findRecordedWrite(String field, List<Op> previousOps) {
         writes = writes == null ? new RecordedWrites(ops) : writes;
         return writes.findNext(field, previousOps);

@@ -48,16 +48,6 @@ public interface ServiceCode extends Operations, HandlerCode {
         return applyOperation(name, current, argument);
     }
 
-    /**
-     * Returns {@code result} of {@link #reapplyOperation} without the members that its types have gained since the
-     * operation was recorded, and with the recorded order of unchanged sets, provided that it reads back the same.
-     *
-     * @param recordedShapes the object shapes and array digests of the operation's recorded result
-     */
-    default Value omitAddedMembers(String name, Value current, Value result, List<Long> recordedShapes) {
-        return result;
-    }
-
     /** Also called from background threads. */
     default boolean hasRules() {
         return false;

@@ -54,6 +54,11 @@ public interface StepContext {
     /** Ends the step. It does nothing if the execution has been aborted. */
     void end(StepResult result);
 
+    /** Returns the recorded ops that a step of a resumed call has yet to repeat, or null in a new step. */
+    default @Nullable List<Op> findRemainingOps() {
+        return null;
+    }
+
     /** Returns the recorded write that the next write of {@code field} repeats, or null in a new step. */
     default Op.@Nullable Write findRecordedWrite(String field) {
         return null;

@@ -187,6 +187,11 @@ public final class StepExecutor implements StepContext {
     }
 
     @Override
+    public synchronized @Nullable List<Op> findRemainingOps() {
+        return key.findRemainingOps(ops);
+    }
+
+    @Override
     public synchronized Op.@Nullable Write findRecordedWrite(String field) {
         return key.findRecordedWrite(field, ops);
     }

@@ -10,19 +10,19 @@ import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Op;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
-import dev.untaint.core.repair.ArrayDigests;
+import dev.untaint.core.repair.Confirmation;
 import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.repair.Finding;
 import dev.untaint.core.repair.MemberBatch;
-import dev.untaint.core.repair.ObjectShapes;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.repair.TraceCounts;
 import dev.untaint.core.report.scan.MemoryBudgetException;
 import dev.untaint.core.report.scan.ReportMemory;
 import dev.untaint.core.trace.closure.TraceOutput;
-import dev.untaint.faults.ExpectedFailure;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Small histories with exactly one right closure, and the behaviour of feeds and refusals. */
@@ -193,42 +194,37 @@ class TracerTest {
     }
 
     @Test
-    void feedHasTheShapesOfEachOperationsResult() {
-        Value result =
-                new Value.Bytes("{\"seats\":[{\"id\":1},{\"id\":2}],\"title\":\"}\"}".getBytes(StandardCharsets.UTF_8));
-        runAttack(step -> step.set("field", 1));
-        runUser(step -> step.apply("field", new Value.Int(0), (_, _) -> result));
+    void listsEachFieldThatRepeatsAnOperationOnLegacyJson() {
+        Value legacy = new Value.Bytes("{\"seats\":[]}".getBytes(StandardCharsets.UTF_8));
+        Value canonical = new Value.Bytes("{\"seats\":[]} ".getBytes(StandardCharsets.UTF_8));
+        Value zero = new Value.Int(0);
+        runUser(step -> step.apply("earlier", zero, (_, _) -> legacy));
+        runAttack(step -> {
+            Stream.of("result", "argument", "canonical", "earlier").forEach(field -> step.set(field, 1));
+            step.apply("removed", zero, (_, _) -> legacy);
+        });
+        runUser(step -> step.apply("result", zero, (_, _) -> legacy)
+                .apply("result", zero, (_, _) -> legacy)
+                .apply("argument", legacy, (_, _) -> zero)
+                .apply("canonical", canonical, (_, _) -> canonical)
+                .apply("untainted", zero, (_, _) -> legacy));
 
-        assertThat(TestRun.traceAttacker(cluster)
-                        .getFeed(0)
-                        .getCompensations()
-                        .getFirst()
-                        .operations()
-                        .getFirst()
-                        .resultShapes())
-                .hasSize(4)
-                .endsWith(ArrayDigests.listArrays(((Value.Bytes) result).value())
-                        .getFirst()
-                        .computeDigest())
-                .containsAll(ObjectShapes.listOccurrences(result).stream()
-                        .map(ObjectShapes.Occurrence::computeQualifiedShape)
-                        .toList())
-                .startsWith(
-                        ObjectShapes.computeShape(List.of("id")), ObjectShapes.computeShape(List.of("seats", "title")));
+        TraceCounts counts = TestRun.traceAttacker(cluster).getOutput().counts();
+
+        assertThat(counts.findings())
+                .containsExactly(
+                        new Finding(Finding.Kind.LEGACY_OPERATIONS, "service0/argument", 1),
+                        new Finding(Finding.Kind.LEGACY_OPERATIONS, "service0/result", 1));
+        assertThat(Confirmation.listRequired(counts)).containsExactly(Confirmation.ALLOW_LEGACY_OPERATIONS);
     }
 
     @Test
-    @ExpectedFailure(message = "the closure of a set with an added null member")
-    void readerOfAnEqualValueWithAnAddedMemberSurvives() {
-        Value earlier = new Value.Bytes("{\"rate\":85}".getBytes(StandardCharsets.UTF_8));
-        Value later = new Value.Bytes("{\"rate\":85,\"note\":null}".getBytes(StandardCharsets.UTF_8));
-        runUser(step -> step.put("terms", earlier));
-        RequestInfo attack = runAttack(step -> step.put("terms", later));
-        runUser(step -> step.get("terms"));
+    void newOperationOnTextInBracesIsNoLegacyJson() {
+        Value text = new Value.Bytes("{text}".getBytes(StandardCharsets.UTF_8));
 
-        assertThat(TestRun.traceAttacker(cluster).getMemberIds())
-                .as("the closure of a set with an added null member")
-                .containsExactly(attack.id());
+        assertThat(Op.Apply.createNew("field", text, "append", text, text, List.of())
+                        .hasLegacyJson())
+                .isFalse();
     }
 
     @Test

@@ -11,7 +11,6 @@ import dev.untaint.core.step.CallOutput;
 import dev.untaint.core.step.CallTarget;
 import dev.untaint.core.step.StepResult;
 import dev.untaint.runtime.json.JsonCodec;
-import dev.untaint.runtime.json.StoredJson;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -33,7 +32,7 @@ final class CallGroup implements ParallelCalls {
     }
 
     <O> O callOne(HandlerRef<?, O> handler, String key, @Nullable Object input) {
-        StepResult call = new StepResult.Call(List.of(createTarget(memory, handler, key, input)));
+        StepResult call = new StepResult.Call(List.of(createTarget(handler, key, input)));
         CallOutput output = thread.suspend(call).getCallOutputs().getFirst();
         memory.reserve(output.body().length);
         return decodeOutput(output, handler);
@@ -70,17 +69,15 @@ final class CallGroup implements ParallelCalls {
     }
 
     private <O> CallResult<O> addCall(HandlerRef<?, O> handler, String key, @Nullable Object input) {
-        thread.getStep();
         PendingCall<O> call = new PendingCall<>(handler);
-        targets.add(createTarget(memory, handler, key, input));
+        targets.add(createTarget(handler, key, input));
         pendingCalls.add(call);
         return call;
     }
 
-    private static CallTarget createTarget(
-            CallMemory.Account memory, HandlerRef<?, ?> handler, String key, @Nullable Object input) {
+    private CallTarget createTarget(HandlerRef<?, ?> handler, String key, @Nullable Object input) {
         Objects.requireNonNull(key, "key must not be null");
-        byte[] json = StoredJson.encodeCallInput(input, handler.inputType()); // A resumed call must repeat these bytes.
+        byte[] json = PassedValues.encodeCallInput(thread.getStep(), input, handler.inputType());
         memory.reserve(json.length);
         return new CallTarget(handler.service(), key, handler.name(), handler instanceof QueryRef, json);
     }

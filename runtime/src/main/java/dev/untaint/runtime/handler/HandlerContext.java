@@ -18,7 +18,6 @@ import dev.untaint.core.step.Invocation;
 import dev.untaint.core.step.StepContext;
 import dev.untaint.core.step.StepException;
 import dev.untaint.core.step.StepResult;
-import dev.untaint.runtime.json.StoredJson;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.SplittableRandom;
@@ -135,9 +134,12 @@ final class HandlerContext implements CommandContext {
 
     @Override
     public <I> String send(CommandRef<I, ?> handler, String key, I input, Duration delay) {
-        byte[] json = StoredJson.encodeVerified(input, handler.inputType());
-        return Ids.formatRequestId(
-                evaluateOutput(step -> step.send(handler.service(), key, handler.name(), json, toMillis(delay))));
+        return Ids.formatRequestId(evaluateOutput(step -> step.send(
+                handler.service(),
+                key,
+                handler.name(),
+                PassedValues.encodeSentValue(step, input, handler.inputType()),
+                toMillis(delay))));
     }
 
     @Override
@@ -146,8 +148,8 @@ final class HandlerContext implements CommandContext {
             throw new HandlerFailedException(
                     "service '%s' has no effect type '%s'".formatted(service.name(), type.name()));
         }
-        byte[] json = StoredJson.encodeVerified(payload, type.payloadType());
-        return Ids.formatEffectId(evaluateOutput(step -> step.emit(type.name(), json, toMillis(delay))));
+        return Ids.formatEffectId(evaluateOutput(step -> step.emit(
+                type.name(), PassedValues.encodeSentValue(step, payload, type.payloadType()), toMillis(delay))));
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.step.Invocation;
 import dev.untaint.core.step.StepResult;
+import dev.untaint.runtime.json.EmbeddedOutput;
 import dev.untaint.runtime.json.InputJson;
 import dev.untaint.runtime.json.JsonCodec;
 import dev.untaint.runtime.json.JsonFailures;
@@ -32,8 +33,11 @@ final class HandlerInvoker {
     }
 
     private final BiConsumer<String, Throwable> onException;
+    private final boolean isEmbedded;
 
-    HandlerInvoker(BiConsumer<String, Throwable> onException) {
+    /** With {@code isEmbedded}, the caller of a root call gets an object instead of JSON. */
+    HandlerInvoker(BiConsumer<String, Throwable> onException, boolean isEmbedded) {
+        this.isEmbedded = isEmbedded;
         this.onException = onException;
     }
 
@@ -50,7 +54,7 @@ final class HandlerInvoker {
                 hasClient(invocation.request()) && invocation.callPath().isEmpty();
         try {
             Object output = runHandler(definition, invocation.input(), isClientCall, memory, context);
-            byte[] json = isClientCall ? JsonCodec.encodeResponse(output) : JsonCodec.encodeOutput(output);
+            byte[] json = isClientCall ? encodeResponse(output, definition) : JsonCodec.encodeOutput(output);
             if (!invocation.callPath().isEmpty()) {
                 StoredJson.verifyCallValue(output, json, definition.ref().outputType());
             }
@@ -114,6 +118,12 @@ final class HandlerInvoker {
                             ? "invalid JSON input" + JsonFailures.formatLocation(e) + ": " + e.getOriginalMessage()
                             : "invalid JSON input: " + JsonFailures.describeWithoutValue(e));
         }
+    }
+
+    private byte[] encodeResponse(@Nullable Object output, HandlerDefinition<?, ?> definition) {
+        return isEmbedded
+                ? EmbeddedOutput.encode(output, definition.ref().outputType())
+                : JsonCodec.encodeResponse(output);
     }
 
     private static StepResult createFailure(ErrorCode code, String message) {

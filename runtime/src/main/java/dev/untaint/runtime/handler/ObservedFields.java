@@ -6,6 +6,7 @@ import dev.untaint.core.record.JsonMarker;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Value;
 import dev.untaint.runtime.json.CanonicalJson;
+import dev.untaint.runtime.json.LegacyJson;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -31,21 +32,21 @@ final class ObservedFields {
         });
     }
 
-    /** {@code recordedOp} is the op that this write repeats, whose format it keeps. */
+    /** {@code recordedOp} is the op that this write repeats. An earlier release's bytes stay if the value is equal. */
     <T> Value encodeField(Field<T> field, T object, @Nullable Op recordedOp) {
-        if (!(recordedOp instanceof Op.Put put && isLegacy(put.after()))) {
-            return ValueCodec.encodeVerified(field.type(), object, json, decodedValues.get(field.name()));
+        if (recordedOp instanceof Op.Put put
+                && isLegacyJsonOf(put.after(), field.type(), object)
+                && (put.before().equals(storedValues.get(field.name())) || !hasUnknownMembers(put.after(), field))) {
+            storedValues.computeIfPresent(field.name(), (_, _) -> put.after());
+            return put.after();
         }
-        Value encoded = ValueCodec.encodeLegacy(field.type(), object);
-        Value merged = storedValues.computeIfPresent(
-                field.name(), (_, stored) -> ValueCodec.copyUnknownMembers(field.type(), stored, encoded));
-        return merged == null ? encoded : merged;
+        return ValueCodec.encodeVerified(field.type(), object, json, decodedValues.get(field.name()));
     }
 
     /** An argument has only the members that the operation can read. */
     static <A> Value encodeArgument(ValueType<A> type, A argument, @Nullable Op recordedOp) {
-        return recordedOp instanceof Op.Apply apply && isLegacy(apply.argument())
-                ? ValueCodec.encodeLegacy(type, argument)
+        return recordedOp instanceof Op.Apply apply && isLegacyJsonOf(apply.argument(), type, argument)
+                ? apply.argument()
                 : ValueCodec.encodeVerified(type, argument);
     }
 
@@ -54,7 +55,18 @@ final class ObservedFields {
         storedValues.remove(field.name());
     }
 
-    private static boolean isLegacy(Value value) {
-        return value instanceof Value.Bytes(byte[] bytes) && !JsonMarker.isMarked(bytes);
+    private static boolean isLegacyJsonOf(Value recorded, ValueType<?> type, @Nullable Object object) {
+        return type.encoding() == ValueType.Encoding.JSON
+                && object != null
+                && recorded instanceof Value.Bytes(byte[] bytes)
+                && !JsonMarker.isMarked(bytes)
+                && LegacyJson.readsAs(bytes, object, type.javaType());
+    }
+
+    /** The recorded write has copied them from the value that it had read, which a replay may have corrected. */
+    private static boolean hasUnknownMembers(Value recorded, Field<?> field) {
+        return !LegacyJson.listDroppedNames(
+                        ((Value.Bytes) recorded).value(), field.type().javaType())
+                .isEmpty();
     }
 }

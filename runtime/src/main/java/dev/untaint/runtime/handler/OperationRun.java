@@ -8,7 +8,6 @@ import dev.untaint.runtime.json.CanonicalJson.Decoded;
 import dev.untaint.runtime.json.EarlierMapping;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One evaluation of a service's operation on the value {@code current}. Not thread-safe. */
@@ -37,10 +36,13 @@ final class OperationRun<T, A> {
                 : ValueCodec.encodeLegacy(operation.valueType(), result);
     }
 
-    /** Repeats an operation whose recorded result is not canonical JSON. */
+    /** Repeats an operation whose recorded result is not canonical JSON, and so cannot keep unknown members. */
     Value repeatLegacy(boolean usesStoredOrder) {
-        ValueType<T> type = operation.valueType();
-        return ValueCodec.copyUnknownMembers(type, current, ValueCodec.encodeLegacy(type, runBody(usesStoredOrder)));
+        T result = runBody(usesStoredOrder);
+        if (replaced != null) {
+            refuseUnknownMembers(replaced);
+        }
+        return ValueCodec.encodeLegacy(operation.valueType(), result);
     }
 
     private T runBody(boolean usesStoredOrder) {
@@ -59,10 +61,7 @@ final class OperationRun<T, A> {
         return operation.body().apply(before, Objects.requireNonNull(input));
     }
 
-    private static void refuseUnknownMembers(Decoded argument) {
-        Set<String> names = argument.listUnknownNames();
-        if (!names.isEmpty()) {
-            ValueCodec.refuseLoss(names);
-        }
+    private static void refuseUnknownMembers(Decoded decoded) {
+        ValueCodec.refuseLoss(decoded.listUnknownNames());
     }
 }

@@ -14,11 +14,9 @@ import org.jspecify.annotations.Nullable;
  * Runs the handlers of {@code version} for replays, with the effect types of the {@code present} one. A replayed call
  * counts against {@code callMemory}, but never waits for memory or fails for lack of it. Thread-safe.
  */
-record ReplayedHandlers(Service present, Service version, ContextTickets tickets, CallMemory callMemory)
+record ReplayedHandlers(
+        Service present, Service version, ContextTickets tickets, CallMemory callMemory, HandlerInvoker invoker)
         implements HandlerCode {
-    /** It logs no exception, since most come from predictions that are then discarded. */
-    private static final HandlerInvoker INVOKER = new HandlerInvoker((_, _) -> {});
-
     @Override
     public String getVersion() {
         return version.version();
@@ -43,7 +41,7 @@ record ReplayedHandlers(Service present, Service version, ContextTickets tickets
             ReplayedSteps steps = new ReplayedSteps(driver);
             var context = new HandlerContext(present, invocation, steps, tickets, memory);
             steps.endStep(ScopedValue.where(ValueCodec.ON_LATER_VERSION, steps::deferAtEndOfStep)
-                    .call(() -> INVOKER.invoke(definition, invocation, memory, context)));
+                    .call(() -> invoker.invoke(definition, invocation, memory, context)));
         }
     }
 }

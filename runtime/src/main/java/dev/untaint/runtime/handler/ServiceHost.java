@@ -17,11 +17,10 @@ import dev.untaint.core.step.ServiceCode.PayloadChange;
 import dev.untaint.core.step.StepDriver;
 import dev.untaint.core.step.StepResult;
 import dev.untaint.metrics.MetricsPage;
-import dev.untaint.runtime.json.AddedMembers;
 import dev.untaint.runtime.json.EarlierMapping;
+import dev.untaint.runtime.json.EmbeddedOutput;
 import dev.untaint.runtime.json.InputJson;
 import dev.untaint.runtime.json.JsonCodec;
-import dev.untaint.runtime.json.RecordedSetOrder;
 import dev.untaint.runtime.json.StoredSchema;
 import dev.untaint.transport.NodeEventLoop;
 import java.security.SecureRandom;
@@ -46,7 +45,7 @@ public final class ServiceHost implements ServiceCode {
     private final EffectRunner effects;
     private final Set<String> reconciledTypes;
     private final SecureRandom seeds = new SecureRandom();
-    private final HandlerInvoker invoker = new HandlerInvoker(new FailureLog()::record);
+    private final HandlerInvoker invoker;
 
     private final HandlerCode replayedHandlers;
     private final List<HandlerCode> earlierVersions;
@@ -61,12 +60,24 @@ public final class ServiceHost implements ServiceCode {
             HandlerScheduler scheduler,
             ContextTickets tickets,
             boolean development) {
+        this(service, loop, scheduler, tickets, development, false);
+    }
+
+    /** With {@code isEmbedded}, the outputs of root calls are {@link EmbeddedOutput}. */
+    public ServiceHost(
+            Service service,
+            NodeEventLoop loop,
+            HandlerScheduler scheduler,
+            ContextTickets tickets,
+            boolean development,
+            boolean isEmbedded) {
         this(
                 service,
                 loop,
                 scheduler,
                 tickets,
                 development,
+                isEmbedded,
                 Runtime.getRuntime().maxMemory() / 3);
     }
 
@@ -76,15 +87,19 @@ public final class ServiceHost implements ServiceCode {
             HandlerScheduler scheduler,
             ContextTickets tickets,
             boolean development,
+            boolean isEmbedded,
             long callBudgetBytes) {
         this.callMemory = new CallMemory(callBudgetBytes);
         this.tickets = tickets;
         this.service = service;
         this.loop = loop;
         this.scheduler = scheduler;
-        replayedHandlers = new ReplayedHandlers(service, service, tickets, callMemory);
+        invoker = new HandlerInvoker(new FailureLog()::record, isEmbedded);
+        // It logs no exception, since most come from predictions that are then discarded.
+        var replayInvoker = new HandlerInvoker((_, _) -> {}, isEmbedded);
+        replayedHandlers = new ReplayedHandlers(service, service, tickets, callMemory, replayInvoker);
         earlierVersions = service.earlierVersions().stream()
-                .<HandlerCode>map(earlier -> new ReplayedHandlers(service, earlier, tickets, callMemory))
+                .<HandlerCode>map(earlier -> new ReplayedHandlers(service, earlier, tickets, callMemory, replayInvoker))
                 .toList();
         service.operations().keySet().forEach(this::getSchema); // Refuses an unstorable type at the start.
         this.effects = new EffectRunner(service, loop, scheduler, EffectRunner.ATTEMPT_TIMEOUT_MILLIS);
@@ -104,6 +119,11 @@ public final class ServiceHost implements ServiceCode {
             handlerInfos.put(
                     name, new HandlerInfo(definition instanceof HandlerDefinition.Query, exposed, resubmittable));
         });
+    }
+
+    /** Returns the output type of a known handler. Thread-safe. */
+    public Class<?> getOutputType(String handler) {
+        return Objects.requireNonNull(service.handlers().get(handler)).ref().outputType();
     }
 
     public void addMetrics(MetricsPage page) {
@@ -221,18 +241,6 @@ public final class ServiceHost implements ServiceCode {
                     throw new LaterVersionException(reason);
                 })
                 .call(evaluation::get);
-    }
-
-    @Override
-    public Value omitAddedMembers(String name, Value current, Value result, List<Long> recordedShapes) {
-        ValueType<?> type =
-                Objects.requireNonNull(service.operations().get(name)).valueType();
-        return type.encoding() == ValueType.Encoding.JSON && result instanceof Value.Bytes json
-                ? RecordedSetOrder.restoreOrder(
-                        AddedMembers.omitFrom(json, current, recordedShapes, type.javaType()),
-                        recordedShapes,
-                        type.javaType())
-                : result;
     }
 
     @Override

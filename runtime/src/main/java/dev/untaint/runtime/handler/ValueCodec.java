@@ -4,13 +4,12 @@ import dev.untaint.api.HandlerFailedException;
 import dev.untaint.api.Value.Bytes;
 import dev.untaint.api.Value.Int64;
 import dev.untaint.api.ValueType;
+import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Value;
-import dev.untaint.core.repair.FeedItem.OperationCall;
 import dev.untaint.runtime.json.CanonicalJson;
 import dev.untaint.runtime.json.CanonicalJson.Decoded;
 import dev.untaint.runtime.json.JsonFailures;
 import dev.untaint.runtime.json.StoredJson;
-import dev.untaint.runtime.json.UnknownMembers;
 import dev.untaint.runtime.json.UnstorableValueException;
 import java.util.Arrays;
 import java.util.List;
@@ -40,16 +39,16 @@ final class ValueCodec {
     /** Also throws if the write may drop a member of {@code replaced}, which {@code json} has decoded. */
     static <T> Value encodeVerified(ValueType<T> type, T object, CanonicalJson json, @Nullable Decoded replaced) {
         return type.encoding() == ValueType.Encoding.JSON && object != null
-                ? toValue(json.encode(object, type.javaType(), replaced, true))
+                ? toValue(json.encodeVerified(object, type.javaType(), replaced))
                 : encodeLegacy(type, object);
     }
 
     /** Encodes the result of a repeated operation, unless the version with {@code recordedSchema} may differ. */
     static <T> Value encodeRepeated(
             ValueType<T> type, T object, CanonicalJson json, @Nullable Decoded replaced, List<Long> recordedSchema) {
-        CanonicalJson.Encoded encoded = json.encode(Objects.requireNonNull(object), type.javaType(), replaced, false);
+        CanonicalJson.Encoded encoded = json.encodeRepeated(Objects.requireNonNull(object), type.javaType(), replaced);
         Value value = toValue(encoded);
-        if (!recordedSchema.equals(OperationCall.UNRECORDED_SCHEMA)
+        if (!recordedSchema.equals(Op.Apply.UNRECORDED_SCHEMA)
                 && !encoded.matchesSchema(type.javaType(), recordedSchema)) {
             refuseVersion(
                     "the operation creates an object in " + type.javaType().getSimpleName()
@@ -60,9 +59,7 @@ final class ValueCodec {
     }
 
     private static Value toValue(CanonicalJson.Encoded encoded) {
-        if (!encoded.lostNames().isEmpty()) {
-            refuseLoss(encoded.lostNames());
-        }
+        refuseLoss(encoded.lostNames());
         return new Value.Bytes(encoded.json());
     }
 
@@ -81,21 +78,12 @@ final class ValueCodec {
         };
     }
 
-    /**
-     * Returns {@code value} with the members of {@code replacedValue} that this version of {@code type} lacks. It
-     * throws {@link HandlerFailedException} for one that it cannot keep.
-     */
-    static Value copyUnknownMembers(ValueType<?> type, Value replacedValue, Value value) {
-        return type.encoding() == ValueType.Encoding.JSON
-                        && replacedValue instanceof Value.Bytes(byte[] storedJson)
-                        && value instanceof Value.Bytes(byte[] json)
-                ? new Value.Bytes(UnknownMembers.copy(storedJson, json, type.javaType(), ValueCodec::refuseLoss))
-                : value;
-    }
-
-    static void refuseLoss(Set<String> names) {
-        refuseVersion("the write would drop the members " + names + ", which this version lacks;"
-                + " deploy a version that has them, or declare them with @JsonIgnoreProperties");
+    /** Throws {@link HandlerFailedException} unless {@code lostNames} is empty. */
+    static void refuseLoss(Set<String> lostNames) {
+        if (!lostNames.isEmpty()) {
+            refuseVersion("the write would drop the members " + lostNames + ", which this version lacks;"
+                    + " deploy a version that has them, or declare them with @JsonIgnoreProperties");
+        }
     }
 
     private static void refuseVersion(String reason) {

@@ -2,10 +2,14 @@ package dev.untaint.runtime.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.untaint.api.HandlerFailedException;
+import dev.untaint.api.Utf8;
 import dev.untaint.core.record.JsonMarker;
 import dev.untaint.runtime.json.CanonicalReader.Source;
+import dev.untaint.runtime.json.CanonicalWriter.Changes;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -13,7 +17,6 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
-import tools.jackson.databind.JavaType;
 
 /**
  * Encodes field values and operations' arguments, so that their bytes depend only on the values of an object's fields.
@@ -61,46 +64,67 @@ public final class CanonicalJson {
 
     private static final Pattern UNPAIRED_SURROGATE = Pattern.compile("\\p{Cs}");
 
-    private final IdentityHashMap<Object, Source> sources = new IdentityHashMap<>(2);
+    private final Map<Object, Source> sources = new IdentityHashMap<>(2);
 
     /** Also reads earlier releases' JSON. Throws {@link JacksonException} or {@link UnstorableValueException}. */
     public Decoded decode(byte[] json, Class<?> type) {
+        return decode(json, type, sources);
+    }
+
+    private static Decoded decode(byte[] json, Class<?> type, @Nullable Map<Object, Source> sources) {
         if (!JsonMarker.isMarked(json)) {
             // An unknown member has the accessors' mapping, so canonical JSON cannot keep it.
+            boolean isScalar = StoredKind.classifyClass(type) == StoredKind.SCALAR;
             return new Decoded(
-                    JsonCodec.decode(json, type), List.of(), () -> UnknownMembers.listDroppedNames(json, type));
+                    JsonCodec.decode(json, type),
+                    List.of(),
+                    () -> isScalar ? Set.of() : LegacyJson.listDroppedNames(json, type));
         }
         String text = JsonCodec.decodeText(json);
         try (JsonParser parser = JsonCodec.MAPPER.createParser(text.toCharArray())) {
             parser.nextToken();
             var reader = new CanonicalReader(sources, text, parser);
-            Object value = reader.readValue(JsonCodec.MAPPER.constructType(type), null);
+            Object value = reader.readValue(StoredType.describeRoot(type));
             Set<String> droppedNames = reader.droppedNames;
             return new Decoded(value, reader.partialSources, () -> droppedNames);
         }
     }
 
     /**
-     * Encodes {@code value}. With {@code verifies}, it throws {@link dev.untaint.api.HandlerFailedException} unless the
-     * JSON reads back with the same field values.
+     * Encodes {@code value} for a new write. It throws {@link HandlerFailedException} unless the JSON reads back with
+     * the same field values.
      *
      * @param replaced what this instance has decoded from the same field, or null for a blind write
      */
-    public Encoded encode(Object value, Class<?> type, @Nullable Decoded replaced, boolean verifies) {
-        JavaType javaType = JsonCodec.MAPPER.constructType(type);
+    public Encoded encodeVerified(Object value, Class<?> type, @Nullable Decoded replaced) {
+        boolean canLoseMembers = replaced != null && !replaced.partialSources.isEmpty();
+        return encode(value, type, replaced, canLoseMembers ? new Changes() : null, true);
+    }
+
+    /** Encodes the result of a repeated operation, which no check may refuse. Only this has changed entries. */
+    public Encoded encodeRepeated(Object value, Class<?> type, @Nullable Decoded replaced) {
+        return encode(value, type, replaced, new Changes(), false);
+    }
+
+    private Encoded encode(
+            Object value, Class<?> type, @Nullable Decoded replaced, @Nullable Changes changes, boolean verifies) {
         Source root = replaced == null ? null : sources.get(replaced.value);
         boolean inheritsRoot =
                 root != null && root.type() == value.getClass() && sources.putIfAbsent(value, root) == null;
         try {
-            var writer = new CanonicalWriter(sources);
-            byte[] json = encodeText(writer.writeValue(value, javaType, null), javaType);
+            StoredType storedType = StoredType.describeRoot(type);
+            var writer = new CanonicalWriter(sources, changes, verifies);
+            String text = writer.writeRoot(value, storedType);
+            byte[] json = encodeText(text, storedType);
             if (verifies
-                    && !writeFields(value, javaType)
-                            .equals(writeFields(new CanonicalJson().decode(json, type).value, javaType))) {
+                    && !writeFields(decode(json, type, null).value, storedType)
+                            .equals(writer.differsFromFields() ? writeFields(value, storedType) : text)) {
                 throw new UnstorableValueException("a constructor or a container changes it");
             }
             return new Encoded(
-                    json, replaced == null ? Set.of() : listLostNames(replaced, writer), writer.changedEntries);
+                    json,
+                    replaced == null ? Set.of() : listLostNames(replaced, changes),
+                    changes == null ? Set.of() : changes.changedEntries);
         } catch (JacksonException e) {
             throw StoredJson.createFailure(type, JsonFailures.describeWithoutValue(e));
         } catch (UnstorableValueException e) {
@@ -113,27 +137,32 @@ public final class CanonicalJson {
     }
 
     /** An object that disappears while another of its class is constructed may have been copied. */
-    private static Set<String> listLostNames(Decoded replaced, CanonicalWriter writer) {
+    private static Set<String> listLostNames(Decoded replaced, @Nullable Changes changes) {
+        if (changes == null) {
+            return replaced.droppedNames.get();
+        }
         Set<String> names = new TreeSet<>(replaced.droppedNames.get());
         for (Source source : replaced.partialSources) {
-            if (writer.constructedClasses.contains(source.type())
-                    && !writer.writtenSources.contains(source.storedJson().toString())) {
+            if (changes.constructedClasses.contains(source.type())
+                    && !changes.writtenSources.contains(source.storedJson().toString())) {
                 names.addAll(source.unknownMembers().keySet());
             }
         }
         return names;
     }
 
-    private static String writeFields(@Nullable Object value, JavaType type) {
-        return new CanonicalWriter(new IdentityHashMap<>(0)).writeValue(value, type, null);
+    private static String writeFields(@Nullable Object value, StoredType type) {
+        return new CanonicalWriter(Map.of(), null, false).writeRoot(value, type);
     }
 
     /** A scalar type has the same JSON in all releases, and so no marker. UTF-8 has no unpaired surrogates. */
-    private static byte[] encodeText(String json, JavaType type) {
-        String escaped = UNPAIRED_SURROGATE
-                .matcher(json)
-                .replaceAll(match -> "\\\\u%04X".formatted((int) match.group().charAt(0)));
-        return (StoredKind.classifyType(type) == StoredKind.SCALAR ? escaped : escaped + JsonMarker.SUFFIX)
-                .getBytes(UTF_8);
+    private static byte[] encodeText(String json, StoredType type) {
+        String escaped = Utf8.findUnpairedSurrogate(json, 0) < 0
+                ? json
+                : UNPAIRED_SURROGATE
+                        .matcher(json)
+                        .replaceAll(match ->
+                                "\\\\u%04X".formatted((int) match.group().charAt(0)));
+        return (type.kind == StoredKind.SCALAR ? escaped : escaped + JsonMarker.SUFFIX).getBytes(UTF_8);
     }
 }

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,7 +20,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
-import tools.jackson.databind.JavaType;
 import tools.jackson.databind.introspect.AnnotatedField;
 
 /** Reads one value of canonical JSON, and records the source of each object. Not thread-safe. */
@@ -38,7 +36,14 @@ final class CanonicalReader {
             CharSequence storedJson,
             @Nullable String knownJson,
             Map<String, String> unknownMembers,
-            @Nullable String typeId) {}
+            @Nullable String typeId) {
+        /** Returns whether the fields had the JSON that {@code output} has from {@code start} on. */
+        boolean matchesFields(StringBuilder output, int start) {
+            String json = knownJson == null ? storedJson.toString() : knownJson;
+            return output.length() - start == json.length()
+                    && output.substring(start).equals(json);
+        }
+    }
 
     /** The sources that have unknown members. */
     final List<Source> partialSources = new ArrayList<>();
@@ -46,33 +51,33 @@ final class CanonicalReader {
     /** The members that any write would drop, because their objects are equal elements of a set in this version. */
     final Set<String> droppedNames = new TreeSet<>();
 
-    private final IdentityHashMap<Object, Source> sources;
-    private final Deque<Object> enclosingObjects = new ArrayDeque<>();
+    private final @Nullable Map<Object, Source> sources;
+    private final Deque<Object> enclosingObjects = new ArrayDeque<>(0);
     private final String json;
     private final JsonParser parser;
 
-    CanonicalReader(IdentityHashMap<Object, Source> sources, String json, JsonParser parser) {
+    /** The reader adds to {@code sources}, which is by identity, unless that is null. */
+    CanonicalReader(@Nullable Map<Object, Source> sources, String json, JsonParser parser) {
         this.sources = sources;
         this.json = json;
         this.parser = parser;
     }
 
     /** Reads from the parser's current token to the value's last one. */
-    @Nullable Object readValue(JavaType type, @Nullable Member member) {
-        AnnotatedField field = member == null ? null : member.field();
-        if (parser.hasToken(JsonToken.VALUE_NULL) || !Subtypes.isPolymorphic(type, field)) {
-            return readContent(type, member);
+    @Nullable Object readValue(StoredType type) {
+        if (!type.isPolymorphic || parser.hasToken(JsonToken.VALUE_NULL)) {
+            return readContent(type);
         }
         if (!parser.hasToken(JsonToken.START_ARRAY)) {
-            return readContent(Subtypes.resolveTypeId("", type, field), member); // Only a defaultImpl matches.
+            return readContent(type.resolveSubtype("")); // Only a defaultImpl matches.
         }
         String typeId = String.valueOf(parser.nextStringValue());
-        JavaType subtype = Subtypes.resolveTypeId(typeId, type, field);
+        StoredType subtype = type.resolveSubtype(typeId);
         parser.nextToken();
-        Object value = readContent(subtype, StoredKind.classifyType(subtype) == StoredKind.OBJECT ? member : null);
+        Object value = readContent(subtype);
         parser.nextToken();
         requireToken(JsonToken.END_ARRAY, type);
-        if (value != null && !typeId.equals(Subtypes.getTypeId(value, type, field))) {
+        if (sources != null && value != null && !typeId.equals(type.getTypeId(value))) {
             sources.computeIfPresent(
                     value,
                     (_, source) -> new Source(
@@ -81,39 +86,38 @@ final class CanonicalReader {
         return value;
     }
 
-    private @Nullable Object readContent(JavaType type, @Nullable Member member) {
+    private @Nullable Object readContent(StoredType type) {
         boolean isNull = parser.hasToken(JsonToken.VALUE_NULL);
-        return switch (StoredKind.classifyType(type)) {
-            case SCALAR -> isNull ? JsonCodec.MAPPER.readValue("null", type) : parser.readValueAs(type);
+        return switch (type.kind) {
+            case SCALAR -> StoredScalars.readScalar(parser, type);
             case REFERENCE -> {
-                Object content = readValue(StoredKind.getContentType(type), member);
-                yield type.hasRawClass(Optional.class) ? Optional.ofNullable(content) : new AtomicReference<>(content);
+                Object content = readValue(type.getContentType());
+                yield type.rawClass == Optional.class ? Optional.ofNullable(content) : new AtomicReference<>(content);
             }
             case ARRAY ->
                 isNull
                         ? null
-                        : readElements(type, member).toArray((Object[])
-                                Array.newInstance(type.getRawClass().componentType(), 0));
-            case COLLECTION -> isNull ? null : readElements(type, member);
-            case MAP -> isNull ? null : readMap(type, member);
+                        : readElements(type).toArray((Object[]) Array.newInstance(type.rawClass.componentType(), 0));
+            case COLLECTION -> isNull ? null : readElements(type);
+            case MAP -> isNull ? null : readMap(type);
             case OBJECT -> isNull ? null : readObject(type);
         };
     }
 
-    private Collection<@Nullable Object> readElements(JavaType type, @Nullable Member member) {
+    private Collection<@Nullable Object> readElements(StoredType type) {
         requireToken(JsonToken.START_ARRAY, type);
         Collection<@Nullable Object> elements;
-        if (type.isArrayType() || type.isTypeOrSuperTypeOf(ArrayList.class)) {
+        if (type.kind == StoredKind.ARRAY || type.rawClass.isAssignableFrom(ArrayList.class)) {
             elements = new ArrayList<>();
-        } else if (type.isTypeOrSuperTypeOf(LinkedHashSet.class)) {
+        } else if (type.rawClass.isAssignableFrom(LinkedHashSet.class)) {
             elements = new LinkedHashSet<>();
         } else {
-            elements = JsonCodec.MAPPER.readValue("[]", type);
+            elements = JsonCodec.MAPPER.readValue("[]", type.javaType);
         }
         int firstSourceIndex = partialSources.size();
         boolean hasDuplicates = false;
         while (parser.nextToken() != JsonToken.END_ARRAY) {
-            hasDuplicates |= !elements.add(readValue(StoredKind.getContentType(type), member));
+            hasDuplicates |= !elements.add(readValue(type.getContentType()));
         }
         if (hasDuplicates) {
             partialSources
@@ -123,80 +127,69 @@ final class CanonicalReader {
         return elements;
     }
 
-    private Map<Object, @Nullable Object> readMap(JavaType type, @Nullable Member member) {
+    private Map<Object, @Nullable Object> readMap(StoredType type) {
         requireToken(JsonToken.START_OBJECT, type);
-        Map<Object, @Nullable Object> map = new LinkedHashMap<>();
-        if (!type.isTypeOrSuperTypeOf(LinkedHashMap.class)) {
-            map = JsonCodec.MAPPER.readValue("{}", type);
-        }
+        Map<Object, @Nullable Object> map = type.rawClass.isAssignableFrom(LinkedHashMap.class)
+                ? new LinkedHashMap<>()
+                : JsonCodec.MAPPER.readValue("{}", type.javaType);
         for (String name = parser.nextName(); name != null; name = parser.nextName()) {
             parser.nextToken();
-            map.put(readKey(name, type.getKeyType()), readValue(type.getContentType(), member));
+            map.put(StoredScalars.parseKey(name, type.javaType.getKeyType()), readValue(type.getContentType()));
         }
         return map;
     }
 
-    static Object readKey(String name, JavaType keyType) {
-        if (keyType.isTypeOrSuperTypeOf(String.class)) {
-            return name;
-        }
-        JavaType mapType = JsonCodec.MAPPER
-                .getTypeFactory()
-                .constructMapType(Map.class, keyType, JsonCodec.MAPPER.constructType(Integer.class));
-        Map<Object, Integer> map = JsonCodec.MAPPER.convertValue(Map.of(name, 0), mapType);
-        return map.keySet().iterator().next();
-    }
-
-    private Object readObject(JavaType type) {
+    private Object readObject(StoredType type) {
         if (parser.currentToken().isScalarValue()) {
-            return parser.readValueAs(type);
+            return parser.readValueAs(type.javaType);
         }
         requireToken(JsonToken.START_OBJECT, type);
-        int startOffset = getTokenOffset();
-        StoredClass storedClass = StoredClass.describeType(type);
-        if (!type.isRecordType()) {
+        int startOffset = sources == null ? 0 : getTokenOffset();
+        StoredClass storedClass = type.getStoredClass();
+        if (!storedClass.isRecord) {
             enclosingObjects.push(createPlainObject(storedClass));
         }
-        Map<String, @Nullable Object> values = new HashMap<>();
-        Map<String, String> unknownMembers = new HashMap<>();
+        @Nullable Object[] values = storedClass.createZeroValues();
+        Map<String, String> unknownMembers = Map.of();
         boolean isExact = true;
         for (String name = parser.nextName(); name != null; name = parser.nextName()) {
             parser.nextToken();
             Member member = storedClass.membersByName.get(name);
             isExact &= member != null && member.name().equals(name);
             if (member != null) {
-                values.put(member.field().getName(), readValue(member.type(), member));
+                values[member.index()] = readValue(member.type());
+            } else if (storedClass.ignoredNames.contains(name)) {
+                parser.skipChildren();
             } else {
+                unknownMembers = unknownMembers.isEmpty() ? new HashMap<>() : unknownMembers;
                 unknownMembers.put(name, readRawValue());
             }
         }
-        unknownMembers.keySet().removeAll(storedClass.ignoredNames);
-        Object value = type.isRecordType() ? storedClass.createInstance(values) : enclosingObjects.pop();
+        Object value = storedClass.isRecord ? storedClass.createInstance(values) : enclosingObjects.pop();
         for (Member member : storedClass.members) {
-            Object memberValue = values.getOrDefault(member.field().getName(), member.zeroValue());
-            if (type.isRecordType()) {
-                isExact &= Objects.equals(memberValue, member.field().getValue(value));
-            } else {
-                member.field().setValue(value, memberValue);
+            if (!storedClass.isRecord) {
+                member.field().setValue(value, values[member.index()]);
+            } else if (sources != null) {
+                isExact &= Objects.equals(values[member.index()], member.field().getValue(value));
             }
         }
-        var source = new Source(
-                value.getClass(),
-                CharBuffer.wrap(json, startOffset, getTokenOffset() + 1),
-                isExact
-                        ? null
-                        : CanonicalWriter.joinMembers(new CanonicalWriter(sources).writeMembers(value, storedClass)),
-                Map.copyOf(unknownMembers),
-                null);
-        sources.put(value, source);
-        if (!unknownMembers.isEmpty()) {
-            partialSources.add(source);
+        if (sources != null) {
+            var source = new Source(
+                    value.getClass(),
+                    CharBuffer.wrap(json, startOffset, getTokenOffset() + 1),
+                    isExact ? null : new CanonicalWriter(sources, null, false).writeOwnMembers(value, storedClass),
+                    unknownMembers,
+                    null);
+            sources.put(value, source);
+            if (!unknownMembers.isEmpty()) {
+                partialSources.add(source);
+            }
         }
         return value;
     }
 
     private Object createPlainObject(StoredClass storedClass) {
-        Object value = storedClass.createInstance(new HashMap<>());
+        Object value = storedClass.createInstance();
         for (AnnotatedField field : storedClass.backReferences) {
             enclosingObjects.stream()
                     .filter(field.getRawType()::isInstance)
@@ -216,10 +209,10 @@ final class CanonicalReader {
         return (int) parser.currentTokenLocation().getCharOffset();
     }
 
-    private void requireToken(JsonToken expected, JavaType type) {
+    private void requireToken(JsonToken expected, StoredType type) {
         if (!parser.hasToken(expected)) {
             throw new UnstorableValueException("expected %s for %s, but found %s"
-                    .formatted(expected, type.getRawClass().getSimpleName(), parser.currentToken()));
+                    .formatted(expected, type.rawClass.getSimpleName(), parser.currentToken()));
         }
     }
 }

@@ -1,7 +1,5 @@
 package dev.untaint.runtime.json;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.untaint.runtime.json.CanonicalReader.Source;
 import dev.untaint.runtime.json.StoredClass.Member;
 import java.math.BigDecimal;
@@ -9,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,124 +16,146 @@ import java.util.SequencedCollection;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Collectors;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.databind.JavaType;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.introspect.AnnotatedField;
 
 /** Writes one value as canonical JSON. The recursion ends at the parser's nesting limit. Not thread-safe. */
 final class CanonicalWriter {
-    private record MapEntry(Object key, String json) {}
+    /** What a write has done with the decoded objects. */
+    static final class Changes {
+        /** The stored JSON of the written objects that have unknown members. */
+        final Set<String> writtenSources = new HashSet<>();
 
-    /** The stored JSON of the written objects that have a {@link Source}. */
-    final Set<String> writtenSources = new HashSet<>();
+        /** The classes of the written objects that no reader has returned. */
+        final Set<Class<?>> constructedClasses = new HashSet<>();
 
-    /** The classes of the written objects that no reader has returned. */
-    final Set<Class<?>> constructedClasses = new HashSet<>();
-
-    /** The {@link StoredSchema} entries of the constructed or changed objects, and of their written members. */
-    final Set<Long> changedEntries = new HashSet<>();
-
-    private final IdentityHashMap<Object, Source> sources;
-    private int depth;
-    private long scalarLength;
-
-    CanonicalWriter(IdentityHashMap<Object, Source> sources) {
-        this.sources = sources;
+        /** The {@link StoredSchema} entries of the constructed or changed objects, and of their written members. */
+        final Set<Long> changedEntries = new HashSet<>();
     }
 
-    /** {@code member} holds {@code value}, directly or in containers. It is null for the root. */
-    String writeValue(@Nullable Object value, JavaType type, @Nullable Member member) {
-        if (value == null) {
-            return countLength("null");
-        }
-        if (++depth > StreamReadConstraints.DEFAULT_MAX_DEPTH) {
+    private record MapEntry(Object key, String json) {}
+
+    private static final int INITIAL_CAPACITY = 64;
+
+    private final StringBuilder output = new StringBuilder(INITIAL_CAPACITY);
+    private final Map<Object, Source> sources;
+    private final @Nullable Changes changes;
+    private final boolean verifiesScalars;
+    private int depth;
+
+    /** The characters of the unsorted containers' entries, which are outside {@link #output}. */
+    private long detachedLength;
+
+    private boolean differsFromFields;
+
+    /** {@code sources} is by identity. The writer fills {@code changes}, if present. */
+    CanonicalWriter(Map<Object, Source> sources, @Nullable Changes changes, boolean verifiesScalars) {
+        this.sources = sources;
+        this.changes = changes;
+        this.verifiesScalars = verifiesScalars;
+    }
+
+    String writeRoot(@Nullable Object value, StoredType type) {
+        appendValue(value, type);
+        return output.toString();
+    }
+
+    /** Returns the JSON of {@code value} without its own source. */
+    String writeOwnMembers(Object value, StoredClass storedClass) {
+        appendMembers(value, storedClass, null);
+        return output.toString();
+    }
+
+    /** Returns whether a writer without sources could have written other JSON. */
+    boolean differsFromFields() {
+        return differsFromFields;
+    }
+
+    private void appendValue(@Nullable Object value, StoredType type) {
+        if (++depth > StreamReadConstraints.DEFAULT_MAX_DEPTH && value != null) {
             throw new UnstorableValueException(
                     "it has a cycle, or its nesting depth exceeds " + StreamReadConstraints.DEFAULT_MAX_DEPTH);
         }
-        AnnotatedField field = member == null ? null : member.field();
-        String json;
-        if (Subtypes.isPolymorphic(type, field)) {
+        if (value == null) {
+            output.append("null");
+        } else if (type.isPolymorphic) {
             Source source = sources.get(value);
-            String typeId = source == null || source.typeId() == null
-                    ? Subtypes.getTypeId(value, type, field)
-                    : source.typeId();
-            JavaType subtype = Subtypes.resolveTypeId(typeId, type, field);
-            boolean isObject = StoredKind.classifyType(subtype) == StoredKind.OBJECT;
-            String content = StoredKind.classifyType(subtype) == StoredKind.COLLECTION
-                    ? writeElements((Iterable<?>) value, subtype, type, null)
-                    : writeContent(value, subtype, isObject ? member : null);
-            json = "[" + quoteName(typeId) + "," + content + "]";
+            String storedTypeId = source == null ? null : source.typeId();
+            differsFromFields |= storedTypeId != null;
+            String typeId = storedTypeId == null ? type.getTypeId(value) : storedTypeId;
+            StoredScalars.appendString(output.append('['), typeId);
+            output.append(',');
+            appendContent(value, type.resolveSubtype(typeId), type.javaType);
+            output.append(']');
         } else {
-            json = writeContent(value, type, member);
+            appendContent(value, type, type.javaType);
         }
         depth--;
-        return json;
+        if (output.length() + detachedLength > BoundedOutput.MAX_BYTES) {
+            throw new UnstorableValueException("its size exceeds the limit max_json_bytes: " + BoundedOutput.MAX_BYTES);
+        }
     }
 
-    private String writeContent(Object value, JavaType type, @Nullable Member member) {
-        return switch (StoredKind.classifyType(type)) {
-            case SCALAR -> countLength(writeScalar(value, type.getRawClass()));
+    private void appendContent(Object value, StoredType type, JavaType declaredType) {
+        switch (type.kind) {
+            case SCALAR -> StoredScalars.appendScalar(output, value, type, verifiesScalars);
             case REFERENCE ->
-                writeValue(
+                appendValue(
                         value instanceof Optional<?> optional
                                 ? optional.orElse(null)
                                 : ((AtomicReference<?>) value).get(),
-                        StoredKind.getContentType(type),
-                        member);
-            case ARRAY -> writeElements(Arrays.asList((Object[]) value), type, type, member);
-            case COLLECTION -> writeElements((Iterable<?>) value, type, type, member);
-            case MAP -> writeMap((Map<?, ?>) value, type, member);
-            case OBJECT -> writeObject(value, type, member);
-        };
-    }
-
-    private static String writeScalar(Object value, Class<?> type) {
-        byte[] json = StoredJson.encodeVerified(value, type);
-        if (type == Object.class || type == Number.class || value instanceof JsonNode) {
-            json = StoredJson.encode(JsonCodec.decode(json, type), type); // It reads back as other classes.
+                        type.getContentType());
+            case ARRAY -> appendElements(Arrays.asList((Object[]) value), type, declaredType);
+            case COLLECTION -> appendElements((Iterable<?>) value, type, declaredType);
+            case MAP -> appendMap((Map<?, ?>) value, type);
+            case OBJECT -> appendObject(value, type);
         }
-        return new String(json, UTF_8);
     }
 
-    private String writeElements(Iterable<?> elements, JavaType type, JavaType declaredType, @Nullable Member member) {
-        if ((elements instanceof PriorityQueue<?> queue && (queue.comparator() != null || type.isAbstract()))
+    private void appendElements(Iterable<?> elements, StoredType type, JavaType declaredType) {
+        if ((elements instanceof PriorityQueue<?> queue && (queue.comparator() != null || type.javaType.isAbstract()))
                 || elements instanceof PriorityBlockingQueue) {
             throw new UnstorableValueException(
                     "a priority queue needs the natural order and the declared type PriorityQueue");
         }
-        List<SortingSerializer.Entry> entries = new ArrayList<>();
-        boolean isSorted = elements instanceof Set && !declaredType.isTypeOrSubTypeOf(SequencedCollection.class);
-        for (Object element : elements) {
-            String json = writeValue(element, StoredKind.getContentType(type), member);
-            boolean isNumber = isSorted && (json.charAt(0) == '-' || Character.isDigit(json.charAt(0)));
-            entries.add(new SortingSerializer.Entry(isNumber ? new BigDecimal(json) : null, json));
-        }
-        if (isSorted) {
+        int start = output.append('[').length();
+        if (elements instanceof Set && !declaredType.isTypeOrSubTypeOf(SequencedCollection.class)) {
+            List<SortingSerializer.Entry> entries = new ArrayList<>();
+            for (Object element : elements) {
+                appendValue(element, type.getContentType());
+                String json = detachText(start);
+                boolean isNumber = json.charAt(0) == '-' || Character.isDigit(json.charAt(0));
+                entries.add(new SortingSerializer.Entry(isNumber ? new BigDecimal(json) : null, json));
+            }
             entries.sort(SortingSerializer.ORDER);
+            attachEntries(entries, SortingSerializer.Entry::json);
+        } else {
+            for (Object element : elements) {
+                appendSeparator(start);
+                appendValue(element, type.getContentType());
+            }
         }
-        return entries.stream()
-                .map(SortingSerializer.Entry::json)
-                .collect(Collectors.joining(",", countLength("["), "]"));
+        output.append(']');
     }
 
     @SuppressWarnings("unchecked")
-    private String writeMap(Map<?, ?> map, JavaType type, @Nullable Member member) {
-        List<MapEntry> entries = new ArrayList<>();
-        map.forEach((key, value) -> entries.add(new MapEntry(
-                key,
-                countLength(writeKey(key, type.getKeyType())) + ":"
-                        + writeValue(value, type.getContentType(), member))));
-        if (!type.isTypeOrSubTypeOf(SequencedMap.class)) {
+    private void appendMap(Map<?, ?> map, StoredType type) {
+        JavaType keyType = type.javaType.getKeyType();
+        int start = output.append('{').length();
+        List<MapEntry> entries = new ArrayList<>(map.size());
+        map.forEach((key, value) -> {
+            StoredScalars.appendString(output, StoredScalars.formatKey(key, keyType, verifiesScalars));
+            output.append(':');
+            appendValue(value, type.getContentType());
+            entries.add(new MapEntry(key, detachText(start)));
+        });
+        if (!type.javaType.isTypeOrSubTypeOf(SequencedMap.class)) {
             // The natural order of a service's own class or enum can change with a deployment.
-            JavaType keyType = type.getKeyType();
             boolean hasNaturalOrder = keyType.isTypeOrSubTypeOf(Comparable.class)
                     && !keyType.isEnumType()
                     && StoredKind.classifyType(keyType) == StoredKind.SCALAR;
@@ -144,98 +163,96 @@ final class CanonicalWriter {
                     (entry, other) -> hasNaturalOrder ? ((Comparable<Object>) entry.key).compareTo(other.key) : 0;
             entries.sort(byKey.thenComparing(MapEntry::json));
         }
-        return entries.stream().map(MapEntry::json).collect(Collectors.joining(",", countLength("{"), "}"));
+        attachEntries(entries, MapEntry::json);
+        output.append('}');
     }
 
-    private static String writeKey(@Nullable Object key, JavaType keyType) {
-        if (key == null) {
-            throw new UnstorableValueException("a map key is null");
-        } else if (key instanceof String name) {
-            return quoteName(name);
-        }
-        String name = JsonCodec.MAPPER
-                .valueToTree(Map.of(key, 0))
-                .propertyNames()
-                .iterator()
-                .next();
-        if (!keyType.isJavaLangObject() && !key.equals(CanonicalReader.readKey(name, keyType))) {
-            throw new UnstorableValueException(
-                    "the mapping changes a map key of " + key.getClass().getSimpleName());
-        }
-        return quoteName(name);
-    }
-
-    private String writeObject(Object value, JavaType type, @Nullable Member parent) {
-        if (value.getClass() != type.getRawClass()) {
+    private void appendObject(Object value, StoredType type) {
+        if (value.getClass() != type.rawClass) {
             throw new UnstorableValueException("%s is a subtype of %s, which has no @JsonTypeInfo"
-                    .formatted(
-                            value.getClass().getSimpleName(), type.getRawClass().getSimpleName()));
+                    .formatted(value.getClass().getSimpleName(), type.rawClass.getSimpleName()));
         }
-        StoredClass storedClass = StoredClass.describeType(type);
-        String scalar = storedClass.hasSerializer ? findScalarForm(value) : null;
+        StoredClass storedClass = type.getStoredClass();
+        String scalar = storedClass.hasSerializer ? StoredScalars.findScalarForm(value) : null;
         if (scalar != null) {
-            return countLength(scalar);
+            output.append(scalar);
+            return;
         }
-        SortedMap<String, String> members = writeMembers(value, storedClass);
-        Source source = sources.get(value);
-        if (source == null) {
-            constructedClasses.add(value.getClass());
-        } else {
-            String storedJson = source.storedJson().toString();
-            if (!source.unknownMembers().isEmpty()) {
-                writtenSources.add(storedJson);
+        Source source = sources.isEmpty() ? null : sources.get(value);
+        Map<String, String> unknownMembers = source == null ? Map.of() : source.unknownMembers();
+        SortedMap<String, String> members = changes == null && unknownMembers.isEmpty() ? null : new TreeMap<>();
+        int start = output.length();
+        appendMembers(value, storedClass, members);
+        if (source != null && changes != null && !unknownMembers.isEmpty()) {
+            changes.writtenSources.add(source.storedJson().toString());
+        }
+        if (source != null && source.matchesFields(output, start)) {
+            if (source.knownJson() != null) {
+                differsFromFields = true;
+                output.setLength(start);
+                output.append(source.storedJson());
             }
-            if (joinMembers(members).equals(Objects.requireNonNullElse(source.knownJson(), storedJson))) {
-                return storedJson;
-            }
+        } else if (members != null) {
+            recordChange(type, source == null, members.keySet());
+            differsFromFields |= !unknownMembers.isEmpty();
+            unknownMembers.forEach((name, json) -> members.put(name, StoredClass.formatPrefix(name) + json));
+            output.setLength(start);
+            output.append('{').append(String.join(",", members.values())).append('}');
         }
-        changedEntries.add(StoredSchema.computeEntry(parent, ""));
-        members.keySet().forEach(name -> changedEntries.add(StoredSchema.computeEntry(parent, name)));
-        if (source != null) {
-            members.putAll(source.unknownMembers());
-        }
-        return joinMembers(members);
     }
 
-    SortedMap<String, String> writeMembers(Object value, StoredClass storedClass) {
-        SortedMap<String, String> members = new TreeMap<>();
-        countLength("{}");
+    private void recordChange(StoredType type, boolean isConstructed, Set<String> writtenNames) {
+        if (changes == null) {
+            return;
+        }
+        if (isConstructed) {
+            changes.constructedClasses.add(type.rawClass);
+        }
+        changes.changedEntries.add(StoredSchema.computeEntry(type.memberName, ""));
+        for (String name : writtenNames) {
+            changes.changedEntries.add(StoredSchema.computeEntry(type.memberName, name));
+        }
+    }
+
+    /** {@code members} gets the JSON of each written member, with its prefix. */
+    private void appendMembers(Object value, StoredClass storedClass, @Nullable Map<String, String> members) {
+        int start = output.append('{').length();
         for (Member member : storedClass.members) {
             Object memberValue = member.field().getValue(value);
             if (!Objects.equals(memberValue, member.zeroValue())) {
-                members.put(countLength(member.name()), writeValue(memberValue, member.type(), member));
+                appendSeparator(start);
+                int memberStart = output.length();
+                output.append(member.prefix());
+                appendValue(memberValue, member.type());
+                if (members != null) {
+                    members.put(member.name(), output.substring(memberStart));
+                }
             }
         }
-        return members;
+        output.append('}');
     }
 
-    static String joinMembers(SortedMap<String, String> members) {
-        StringJoiner json = new StringJoiner(",", "{", "}");
-        members.forEach((name, value) -> json.add(quoteName(name) + ":" + value));
-        return json.toString();
-    }
-
-    /** Returns what the class's own serializer writes, if that is a scalar that reads back equal. */
-    private static @Nullable String findScalarForm(Object value) {
-        try {
-            byte[] json = JsonCodec.encode(value);
-            return json[0] != '{' && json[0] != '[' && value.equals(JsonCodec.decode(json, value.getClass()))
-                    ? new String(json, UTF_8)
-                    : null;
-        } catch (JacksonException _) {
-            return null;
+    private void appendSeparator(int firstEntryStart) {
+        if (output.length() > firstEntryStart) {
+            output.append(',');
         }
     }
 
-    private String countLength(String text) {
-        scalarLength += text.length();
-        if (scalarLength > BoundedOutput.MAX_BYTES) {
-            throw new UnstorableValueException("its size exceeds the limit max_json_bytes: " + BoundedOutput.MAX_BYTES);
-        }
+    /** Removes the output from {@code start} on, and returns it. */
+    private String detachText(int start) {
+        String text = output.substring(start);
+        output.setLength(start);
+        detachedLength += text.length();
         return text;
     }
 
-    private static String quoteName(String name) {
-        return new String(JsonCodec.encode(name), UTF_8);
+    private <T> void attachEntries(List<T> entries, Function<T, String> getJson) {
+        int start = output.length();
+        for (T entry : entries) {
+            String json = getJson.apply(entry);
+            appendSeparator(start);
+            output.append(json);
+            detachedLength -= json.length();
+        }
     }
 }

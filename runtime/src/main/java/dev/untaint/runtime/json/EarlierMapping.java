@@ -4,8 +4,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The mapping of {@code 346f68fe}: sets and maps have their hash order, and a write drops unknown members. A call that
- * this release has left unfinished keeps that mapping, or it would diverge from its record.
+ * The mapping of {@code 346f68fe}: sets and maps have their hash order. A call that this release has left unfinished keeps that mapping, or it would diverge from its record.
  */
 public final class EarlierMapping {
     private static final ScopedValue<Boolean> ENABLED = ScopedValue.newInstance();
@@ -19,16 +18,12 @@ public final class EarlierMapping {
         return ScopedValue.where(ENABLED, true).call(handler::get);
     }
 
-    static boolean isEnabled() {
-        return ENABLED.isBound();
-    }
-
     /** Runs {@code decoder} with an operation's own order, which does not depend on the call that applies it. */
     public static <T> @Nullable T runForOperation(boolean usesStoredOrder, Supplier<@Nullable T> decoder) {
         return ScopedValue.where(OPERATION_HAS_HASH_ORDER, !usesStoredOrder).call(decoder::get);
     }
 
     static boolean usesHashOrder() {
-        return OPERATION_HAS_HASH_ORDER.orElse(isEnabled());
+        return OPERATION_HAS_HASH_ORDER.orElse(ENABLED.isBound());
     }
 }

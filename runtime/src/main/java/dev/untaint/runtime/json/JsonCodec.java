@@ -33,6 +33,7 @@ public final class JsonCodec {
     static final JsonMapper MAPPER = createMapperBuilder(StreamReadConstraints.builder()
                     .maxNameLength(Integer.MAX_VALUE)
                     .maxNumberLength(Integer.MAX_VALUE))
+            .annotationIntrospector(new ZonePatternIntrospector())
             .build();
 
     private static final ObjectWriter WRITER = MAPPER.writer();
@@ -92,10 +93,6 @@ public final class JsonCodec {
         return ESCAPE.matcher(text)
                 .replaceAll(escape ->
                         escape.group(1) == null ? "$0" : Character.toString(HexFormat.fromHexDigits(escape.group(1))));
-    }
-
-    static boolean isPlain(Class<?> type) {
-        return PLAIN_TYPES.get(type) != null;
     }
 
     static byte[] encode(@Nullable Object value, ObjectWriter writer) {

@@ -12,6 +12,7 @@ import java.lang.reflect.Modifier;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,16 +30,25 @@ import tools.jackson.databind.introspect.AnnotatedField;
 
 /** The fields of a record or a plain class, which are the members of its canonical JSON. Immutable. */
 final class StoredClass {
-    /** {@code zeroValue} is the value of an omitted member: null, an empty optional, or a primitive's 0 or false. */
+    /**
+     * A stored field.
+     *
+     * @param prefix the JSON before its value
+     * @param index its index in the result of {@link #createZeroValues}
+     * @param zeroValue the value of an omitted member: null, an empty optional, or a primitive's 0 or false
+     */
     record Member(
             String name,
+            String prefix,
+            int index,
             AnnotatedField field,
-            JavaType type,
+            StoredType type,
             @Nullable Object zeroValue) {}
 
     private static final Map<JavaType, StoredClass> CLASSES = new ConcurrentHashMap<>();
     private static final Objenesis OBJENESIS = new ObjenesisStd(false);
 
+    /** Sorted by name. */
     final List<Member> members = new ArrayList<>();
 
     /** Also has the aliases. */
@@ -51,14 +61,16 @@ final class StoredClass {
     final List<AnnotatedField> backReferences = new ArrayList<>();
 
     final boolean hasSerializer;
+    final boolean isRecord;
 
     private final Class<?> type;
     private final @Nullable Constructor<?> constructor;
     private final List<String> componentNames;
-    private final @Nullable Object[] zeroComponents;
+    private final @Nullable Object[] zeroValues;
 
     private StoredClass(JavaType javaType) {
         type = javaType.getRawClass();
+        isRecord = type.isRecord();
         BeanDescription bean = JsonCodec.MAPPER._serializationContext().introspectBeanDescription(javaType);
         hasSerializer =
                 bean.findJsonValueAccessor() != null || bean.getClassInfo().hasAnnotation(JsonSerialize.class);
@@ -67,13 +79,15 @@ final class StoredClass {
         if (ignored != null) {
             ignoredNames.addAll(List.of(ignored.value()));
         }
-        bean.getClassInfo().fields().forEach(this::addField);
-        RecordComponent[] components = type.isRecord() ? type.getRecordComponents() : new RecordComponent[0];
+        RecordComponent[] components = isRecord ? type.getRecordComponents() : new RecordComponent[0];
         componentNames = Arrays.stream(components).map(RecordComponent::getName).toList();
         Class<?>[] parameterTypes =
                 Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
-        zeroComponents =
-                Arrays.stream(parameterTypes).map(StoredClass::getZeroValue).toArray();
+        bean.getClassInfo().fields().forEach(this::addField);
+        zeroValues = isRecord
+                ? Arrays.stream(parameterTypes).map(StoredClass::getZeroValue).toArray()
+                : members.stream().map(Member::zeroValue).toArray();
+        members.sort(Comparator.comparing(Member::name));
         constructor = Arrays.stream(type.getDeclaredConstructors())
                 .filter(candidate -> Arrays.equals(candidate.getParameterTypes(), parameterTypes))
                 .filter(Constructor::trySetAccessible)
@@ -89,14 +103,21 @@ final class StoredClass {
         return CLASSES.computeIfAbsent(type, StoredClass::new);
     }
 
-    /** Creates a record from {@code components}, by field name, or a plain object whose fields the caller assigns. */
-    Object createInstance(Map<String, @Nullable Object> components) {
+    static String formatPrefix(String name) {
+        var prefix = new StringBuilder();
+        StoredScalars.appendString(prefix, name);
+        return prefix.append(':').toString();
+    }
+
+    /** Returns the values of an object without members, by {@link Member#index}. */
+    @Nullable Object[] createZeroValues() {
+        return zeroValues.clone();
+    }
+
+    /** Creates a record from its components, or without {@code arguments} a plain object with unassigned fields. */
+    Object createInstance(@Nullable Object... arguments) {
         if (constructor == null) {
             return OBJENESIS.newInstance(type);
-        }
-        @Nullable Object[] arguments = zeroComponents.clone();
-        for (int index = 0; index < arguments.length; index++) {
-            arguments[index] = components.getOrDefault(componentNames.get(index), arguments[index]);
         }
         try {
             return constructor.newInstance(arguments);
@@ -123,7 +144,13 @@ final class StoredClass {
             backReferences.add(field);
             return;
         }
-        var member = new Member(name, field, field.getType(), getZeroValue(field.getRawType()));
+        var member = new Member(
+                name,
+                formatPrefix(name),
+                isRecord ? componentNames.indexOf(field.getName()) : members.size(),
+                field,
+                new StoredType(field.getType(), field, name, true),
+                getZeroValue(field.getRawType()));
         members.add(member);
         if (membersByName.put(name, member) != null) {
             throw new UnstorableValueException(type.getSimpleName() + " has two members named " + name);

@@ -27,8 +27,9 @@ import tools.jackson.databind.type.CollectionType;
 import tools.jackson.databind.type.MapType;
 
 /**
- * Writes what is stored: fields, operations' arguments, children's inputs and effects' payloads. Equal values get the
- * same bytes in every JVM, because the tracer compares bytes. Thread-safe.
+ * Writes the inputs of calls and children, and effects' payloads, with the accessors' mapping, since their receiver may
+ * have its own type. Equal values get the same bytes in every JVM, because records are compared by their bytes.
+ * Thread-safe.
  */
 public final class StoredJson {
     static final JsonMapper MAPPER = JsonCodec.MAPPER
@@ -73,25 +74,23 @@ public final class StoredJson {
         return builder.build().writer();
     }
 
-    /** Like {@link #encode}, but throws {@link HandlerFailedException} unless the JSON reads back as {@code value}. */
-    public static byte[] encodeVerified(@Nullable Object value, Class<?> type) {
-        byte[] json = encode(value, type);
-        if (value == null || JsonCodec.isPlain(type)) {
-            return json;
-        }
+    /** Throws {@link HandlerFailedException} unless {@code json}, an input or a payload, reads back as its value. */
+    public static void verifySentValue(@Nullable Object value, byte[] json, Class<?> type) {
         try {
-            Object copy = JsonCodec.decode(json, type);
-            if (!Objects.deepEquals(value, copy)) {
-                refuseLostState(
-                        type,
-                        isEquivalent(json, encode(copy, type))
-                                ? new ReadBackComparison().findLostState(value, copy)
-                                : "a part of it");
-            }
-            return json;
+            refuseLostState(type, value == null ? null : findLostState(value, json, type));
         } catch (JacksonException e) {
             throw createFailure(type, JsonFailures.describeWithoutValue(e));
         }
+    }
+
+    /** Returns the part of {@code value} that reads back differently from {@code json}, or null. */
+    static @Nullable String findLostState(Object value, byte[] json, Class<?> type) {
+        Object copy = JsonCodec.decode(json, type);
+        if (Objects.deepEquals(value, copy)) {
+            return null;
+        }
+        String lostState = ReadBackComparison.findLostState(value, copy, type);
+        return lostState != null || isEquivalent(json, encode(copy, type)) ? lostState : "a part of it";
     }
 
     /** Like {@link #encode}, followed by {@link #verifyCallValue}. */
@@ -103,7 +102,7 @@ public final class StoredJson {
 
     /** Throws {@link HandlerFailedException} if {@code json} reads back without some state of {@code value}. */
     public static void verifyCallValue(@Nullable Object value, byte[] json, Class<?> type) {
-        if (value == null || JsonCodec.isPlain(type)) {
+        if (value == null) {
             return;
         }
         try {
@@ -111,7 +110,7 @@ public final class StoredJson {
             if (Objects.deepEquals(value, copy)) {
                 return;
             }
-            refuseLostState(type, new ReadBackComparison().findLostState(value, copy));
+            refuseLostState(type, ReadBackComparison.findLostState(value, copy, type));
             Set<BigDecimal> decimals = listLongDecimals(json);
             if (!decimals.isEmpty() && !listLongDecimals(encode(copy, type)).containsAll(decimals)) {
                 refuseLostState(type, "digits of a decimal");

@@ -37,7 +37,11 @@ enum StoredKind {
     };
 
     static StoredKind classifyType(JavaType type) {
-        return KINDS.get(type.getRawClass());
+        return classifyClass(type.getRawClass());
+    }
+
+    static StoredKind classifyClass(Class<?> type) {
+        return KINDS.get(type);
     }
 
     /** Returns the type of a container's elements, or of a map's values. */

@@ -33,7 +33,7 @@ public final class StoredSchema {
     private StoredSchema(Class<?> type) {
         JavaType root = JsonCodec.MAPPER.constructType(type);
         if (StoredKind.classifyType(root) != StoredKind.SCALAR) {
-            entries.add(computeEntry(null, ""));
+            entries.add(computeEntry("", ""));
             addEntries(root, null, new HashSet<>());
         }
         entryList = List.copyOf(entries);
@@ -58,10 +58,9 @@ public final class StoredSchema {
                         .allMatch(entry -> schema.entries.contains(entry) || schema.ignoredEntries.contains(entry));
     }
 
-    /** The empty {@code name} stands for the object itself. */
-    static long computeEntry(@Nullable Member parent, String name) {
-        long parentHash = parent == null ? 0 : parent.name().hashCode();
-        return (parentHash << Integer.SIZE) | Integer.toUnsignedLong(name.hashCode());
+    /** The empty {@code name} stands for the object itself, and the empty {@code parentName} for the root. */
+    static long computeEntry(String parentName, String name) {
+        return ((long) parentName.hashCode() << Integer.SIZE) | Integer.toUnsignedLong(name.hashCode());
     }
 
     private void addEntries(JavaType type, @Nullable Member parent, Set<Position> visited) {
@@ -70,15 +69,16 @@ public final class StoredSchema {
             addEntries(StoredKind.getContentType(type), parent, visited);
             return;
         }
+        String parentName = parent == null ? "" : parent.name();
         for (JavaType subtype : Subtypes.listSubtypes(type, parent == null ? null : parent.field())) {
             if (StoredKind.classifyType(subtype) == StoredKind.OBJECT
                     && !subtype.isAbstract()
                     && visited.add(new Position(subtype, parent))) {
                 StoredClass storedClass = StoredClass.describeType(subtype);
-                storedClass.ignoredNames.forEach(name -> ignoredEntries.add(computeEntry(parent, name)));
+                storedClass.ignoredNames.forEach(name -> ignoredEntries.add(computeEntry(parentName, name)));
                 for (Member member : storedClass.members) {
-                    entries.add(computeEntry(parent, member.name()));
-                    addEntries(member.type(), member, visited);
+                    entries.add(computeEntry(parentName, member.name()));
+                    addEntries(member.type().javaType, member, visited);
                 }
             }
         }

@@ -9,6 +9,7 @@ import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.exc.InvalidTypeIdException;
 import tools.jackson.databind.introspect.AnnotatedField;
 import tools.jackson.databind.jsontype.TypeDeserializer;
+import tools.jackson.databind.jsontype.TypeIdResolver;
 import tools.jackson.databind.jsontype.TypeSerializer;
 
 /**
@@ -34,14 +35,11 @@ final class Subtypes {
                         || (field != null && field.hasAnnotation(JsonTypeInfo.class)));
     }
 
-    static String getTypeId(Object value, JavaType type, @Nullable AnnotatedField field) {
+    static @Nullable TypeIdResolver findTypeIdResolver(JavaType type, @Nullable AnnotatedField field) {
         SerializationContext context = JsonCodec.MAPPER._serializationContext();
         TypeSerializer serializer =
                 field == null ? context.findTypeSerializer(type) : context.findPropertyTypeSerializer(type, field);
-        String typeId = serializer == null || serializer.getTypeIdResolver() == null
-                ? null
-                : serializer.getTypeIdResolver().idFromValue(context, value);
-        return typeId == null ? value.getClass().getSimpleName() : typeId; // Deduction declares no ids.
+        return serializer == null ? null : serializer.getTypeIdResolver();
     }
 
     static JavaType resolveTypeId(String typeId, JavaType type, @Nullable AnnotatedField field) {

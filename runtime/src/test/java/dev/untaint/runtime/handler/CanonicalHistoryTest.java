@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.untaint.api.Operation;
 import dev.untaint.api.Service;
 import dev.untaint.api.ValueType;
+import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem.Compensation;
 import dev.untaint.core.repair.FeedItem.OperationCall;
@@ -200,8 +201,7 @@ class CanonicalHistoryTest {
                         name,
                         argument,
                         true,
-                        List.of(),
-                        recordsSchema ? version.host.getSchema(name) : OperationCall.UNRECORDED_SCHEMA));
+                        recordsSchema ? version.host.getSchema(name) : Op.Apply.UNRECORDED_SCHEMA));
             } else {
                 assertThatThrownBy(() -> version.host.applyOperation(name, before, argument))
                         .hasMessageContaining("would drop the members");

@@ -11,16 +11,18 @@ import dev.untaint.api.Field;
 import dev.untaint.api.ValueType;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Value;
-import dev.untaint.runtime.handler.AddedMembersTest.RankedJob;
-import dev.untaint.runtime.handler.SubtypeSetOrderTest.AnnotatedListBoard;
-import dev.untaint.runtime.handler.SubtypeSetOrderTest.CollectionBacklog;
-import dev.untaint.runtime.handler.SubtypeSetOrderTest.DefaultBacklog;
-import dev.untaint.runtime.handler.SubtypeSetOrderTest.JobValues;
-import dev.untaint.runtime.handler.SubtypeSetOrderTest.ListBacklog;
-import dev.untaint.runtime.handler.SubtypeSetOrderTest.SetBacklog;
-import dev.untaint.runtime.handler.SubtypeSetOrderTest.ValueBacklog;
-import dev.untaint.runtime.handler.SubtypeSetOrderTest.ValueBoard;
-import dev.untaint.runtime.handler.SubtypeSetOrderTest.WrapperBoard;
+import dev.untaint.runtime.handler.RepeatedOperationTest.AnnotatedListBoard;
+import dev.untaint.runtime.handler.RepeatedOperationTest.CollectionBacklog;
+import dev.untaint.runtime.handler.RepeatedOperationTest.DefaultBacklog;
+import dev.untaint.runtime.handler.RepeatedOperationTest.JobValues;
+import dev.untaint.runtime.handler.RepeatedOperationTest.ListBacklog;
+import dev.untaint.runtime.handler.RepeatedOperationTest.RankedJob;
+import dev.untaint.runtime.handler.RepeatedOperationTest.Row;
+import dev.untaint.runtime.handler.RepeatedOperationTest.Seat;
+import dev.untaint.runtime.handler.RepeatedOperationTest.SetBacklog;
+import dev.untaint.runtime.handler.RepeatedOperationTest.ValueBacklog;
+import dev.untaint.runtime.handler.RepeatedOperationTest.ValueBoard;
+import dev.untaint.runtime.handler.RepeatedOperationTest.WrapperBoard;
 import dev.untaint.runtime.json.StoredSchema;
 import java.time.ZonedDateTime;
 import java.util.LinkedHashSet;
@@ -34,6 +36,8 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CanonicalValueTest {
     record Title(String html) {
@@ -153,7 +157,41 @@ class CanonicalValueTest {
 
         assertThat(rewriteValue(legacy, value -> value, new Op.Put("payouts", Value.ABSENT, createJson(legacy))))
                 .isEqualTo(createJson(legacy));
+        assertThat(rewriteValue(legacy, _ -> new Payouts(List.of(), Set.of()), createPut(legacy, legacy)))
+                .isEqualTo(createJson("{'paid':[],'pending':[]} "));
         assertThat(rewriteValue(legacy, value -> value, null)).isEqualTo(createJson("{'paid':[],'pending':[{}]} "));
+    }
+
+    @Test
+    void repeatedWriteKeepsAnEarlierReleasesUnknownMemberOnlyIfItHasReadTheSameValue() {
+        String before = "{'pending':[{'name':'a','iban':'A'}],'paid':[],'tax':19}";
+        String after = "{'pending':[],'paid':[],'tax':19}";
+        UnaryOperator<Payouts> clear = _ -> new Payouts(List.of(), Set.of());
+
+        assertThat(rewriteValue(before, clear, createPut(before, after))).isEqualTo(createJson(after));
+        assertThatThrownBy(() -> rewriteValue(before.replace("19", "7"), clear, createPut(before, after)))
+                .hasMessageContaining("[iban, tax]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'pending':[{'name':'a','iban':null}]}",
+                "{'paid':[{'iban':'A','name':'a'},{'iban':'B','name':'a'}]}",
+                "{'pending':[{'name':'a','removed':1},{'name':'b','iban':{'x':[-0.0]}}]}"
+            })
+    void refusesEachWriteOverAnEarlierReleasesUnknownMember(String stored) {
+        assertThatThrownBy(() -> rewriteValue(stored, value -> value, null)).hasMessageContaining("members [iban],");
+    }
+
+    @Test
+    void equalValuesOfTwoVersionsHaveTheSameBytes() {
+        assertThat(ValueCodec.encodeVerified(ValueType.json(Row.class), new Row(85)))
+                .isEqualTo(ValueCodec.encodeVerified(ValueType.json(Seat.class), new Seat(85, null)));
+    }
+
+    private static Op createPut(String before, String after) {
+        return new Op.Put("payouts", createJson(before), createJson(after));
     }
 
     private static Value rewriteValue(String stored, UnaryOperator<Payouts> change, @Nullable Op recordedOp) {

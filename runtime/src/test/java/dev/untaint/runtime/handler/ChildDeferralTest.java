@@ -49,6 +49,7 @@ class ChildDeferralTest {
             new DefaultScheduler(),
             new ContextTickets(0, loop, null, _ -> null),
             false,
+            false,
             (long) BUDGET_VALUE_COUNT * VALUE_BYTES);
 
     @AfterEach

@@ -25,6 +25,7 @@ import dev.untaint.core.step.CallOutput;
 import dev.untaint.core.step.Digests;
 import dev.untaint.core.step.Execution;
 import dev.untaint.core.step.Invocation;
+import dev.untaint.core.step.LaterVersionException;
 import dev.untaint.core.step.StepResult;
 import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.runtime.json.EarlierMapping;
@@ -139,8 +140,9 @@ class DeploymentTest {
         assertThat(host.applyOperation("raise", LATER_SELLER, new Value.Int(0))).isEqualTo(RAISED_SELLER);
         assertThat(host.reapplyWithSchema("raise", LATER_SELLER, new Value.Int(0), host.getSchema("raise")))
                 .isEqualTo(RAISED_SELLER);
-        assertThat(host.reapplyOperation("raise", LEGACY_SELLER, new Value.Int(0), true))
-                .isEqualTo(createJson("{'tier':'BASIC','rate':2,'iban':'NO93'}"));
+        assertThatThrownBy(() -> host.reapplyOperation("raise", LEGACY_SELLER, new Value.Int(0), true))
+                .isInstanceOf(LaterVersionException.class)
+                .hasMessageContaining("would drop the members [iban]");
         assertThatThrownBy(() -> host.applyOperation("raise", LEGACY_SELLER, new Value.Int(0)))
                 .hasMessageContaining("would drop the members [iban]");
     }
@@ -337,28 +339,25 @@ class DeploymentTest {
     }
 
     @Test
-    @ExpectedFailure(message = "the result of the earlier release's operation")
-    void repairGivesAnEarlierReleasesOperationItsOrderAfterItsElementsGainAMember() {
-        Value vouchers = createJson("{'values':[{'code':1},{'code':2}]}");
+    void repairGivesAnOperationItsOrderAfterItsElementsGainAMember() {
+        Value vouchers = createJson("{'values':[{'code':1},{'code':2}]} ");
 
-        assertThat(repeatEarlierOperation(
+        assertThat(repeatOperation(
                         DatedVouchers.class, set -> set.values.iterator().next().code, vouchers))
-                .as("the result of the earlier release's operation")
-                .isEqualTo(repeatEarlierOperation(
-                        Vouchers.class, set -> set.values.iterator().next().code, vouchers));
+                .isEqualTo(repeatOperation(
+                        Vouchers.class, set -> set.values.iterator().next().code, vouchers))
+                .containsExactly(new Value.Int(1));
     }
 
-    /**
-     * Evaluates an operation that was recorded without its order, and whose result is {@code getCode} of its argument.
-     */
-    private <A> List<Value> repeatEarlierOperation(Class<A> type, ToLongFunction<A> getCode, Value argument) {
+    /** Evaluates an operation whose result is {@code getCode} of its argument. */
+    private <A> List<Value> repeatOperation(Class<A> type, ToLongFunction<A> getCode, Value argument) {
         ServiceHost host = createHost(Service.named("shop")
                 .operation(new Operation<>(
                         "first",
                         ValueType.INT64,
                         ValueType.json(type),
                         (_, vouchers) -> getCode.applyAsLong(vouchers))));
-        var call = new FeedItem.OperationCall("first", argument, false, List.of());
+        var call = new FeedItem.OperationCall("first", argument);
         return CleanValues.evaluateAll(host, List.of(new Evaluation(new Value.Int(0), List.of(call), 0)))
                 .getFirst()
                 .values();

@@ -16,11 +16,14 @@ import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.step.Invocation;
 import dev.untaint.core.step.StepResult;
-import dev.untaint.faults.ExpectedFailure;
+import dev.untaint.runtime.json.EmbeddedOutput;
 import dev.untaint.runtime.json.JsonCodec;
 import java.math.BigDecimal;
+import java.sql.Timestamp;
+import java.time.Instant;
 import java.time.ZonedDateTime;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.annotation.JsonSerialize;
@@ -97,9 +100,9 @@ class HandlerOutputTest {
     @Test
     void embeddedCallerDecodesFormattedAndUntypedTimes() {
         var time = ZonedDateTime.parse("2027-01-09T10:00+01:00[Europe/Oslo]");
-        String json = encodeOutput(new Appointment(time, Map.of("at", time)), "");
+        byte[] json = encodeEmbeddedOutput(new Appointment(time, Map.of("at", time)));
 
-        Appointment copy = JsonCodec.decode(json.getBytes(UTF_8), Appointment.class);
+        Appointment copy = EmbeddedOutput.decode(json, Appointment.class);
 
         assertThat(copy.at().toInstant()).isEqualTo(time.toInstant());
         assertThat(copy.details()).containsEntry("at", "2027-01-09T10:00:00+01:00");
@@ -113,40 +116,59 @@ class HandlerOutputTest {
     }
 
     @Test
-    @ExpectedFailure(message = "the zone for an embedded caller")
     void embeddedCallerGetsTheZoneId() {
         var time = ZonedDateTime.parse("2027-01-09T10:00+01:00[Europe/Oslo]");
 
-        ZonedDateTime copy = JsonCodec.decode(encodeOutput(time, "").getBytes(UTF_8), ZonedDateTime.class);
+        ZonedDateTime copy = EmbeddedOutput.decode(encodeEmbeddedOutput(time), ZonedDateTime.class);
 
         assertThat(copy.getZone()).as("the zone for an embedded caller").isEqualTo(time.getZone());
     }
 
     @Test
-    @ExpectedFailure(message = "the result for an embedded caller")
-    void refusesAnOutputWhoseStateAnEmbeddedCallerWouldLose() {
+    void embeddedCallerGetsAFieldWithoutAGetter() {
         var quote = new Quote();
         quote.cents = 500;
 
-        assertThat(invokeHandler(quote, ""))
-                .as("the result for an embedded caller")
+        assertThat(EmbeddedOutput.decode(encodeEmbeddedOutput(quote), Quote.class).cents)
+                .isEqualTo(500);
+    }
+
+    @Test
+    void httpClientOfAnEmbeddedOwnerGetsNoPrivateFieldAndNoZoneId() {
+        var quote = new Quote();
+        quote.cents = 500;
+
+        for (Object output : List.of(quote, ZonedDateTime.parse("2027-01-09T10:00+01:00[Europe/Oslo]"))) {
+            assertThat(EmbeddedOutput.toResponse(encodeEmbeddedOutput(output), output.getClass()))
+                    .asString(UTF_8)
+                    .isEqualTo(encodeOutput(output, ""));
+        }
+    }
+
+    @Test
+    void refusesAnOutputWhoseStateAnEmbeddedCallerWouldLose() {
+        assertThat(invokeHandler(Timestamp.from(Instant.ofEpochSecond(1, 1)), "", true))
                 .isInstanceOf(StepResult.Fail.class);
     }
 
+    private static byte[] encodeEmbeddedOutput(Object output) {
+        return ((StepResult.Return) invokeHandler(output, "", true)).output();
+    }
+
     private static String encodeOutput(Object output, String callPath) {
-        return invokeHandler(output, callPath) instanceof StepResult.Return(byte[] json)
+        return invokeHandler(output, callPath, false) instanceof StepResult.Return(byte[] json)
                 ? new String(json, UTF_8)
                 : "failed";
     }
 
     @SuppressWarnings({"unchecked", "NullAway"})
-    private static <T> StepResult invokeHandler(T output, String callPath) {
+    private static <T> StepResult invokeHandler(T output, String callPath, boolean isEmbedded) {
         Service service = Service.named("shop")
                 .query(QueryRef.of("shop", "get", (Class<T>) output.getClass()), _ -> output)
                 .build();
         var invocation =
                 new Invocation(new RequestInfo(1, 0, "", TraceId.NONE), callPath, "key", "get", new byte[0], 1, false);
-        return new HandlerInvoker(new FailureLog()::record)
+        return new HandlerInvoker(new FailureLog()::record, isEmbedded)
                 .invoke(service.handlers().get("get"), invocation, new CallMemory(1 << 30).openClientAccount(), null);
     }
 }

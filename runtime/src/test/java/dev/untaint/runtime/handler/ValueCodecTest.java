@@ -200,7 +200,7 @@ class ValueCodecTest {
         assertRefused(Wallet.class, new SharedWallet(), "SharedWallet");
         assertFieldsReadBack(Bank.class, new Bank(List.of(wallet), Map.of(), new byte[0], ""));
         assertFieldsReadBack(Bank.class, new Bank(List.of(), Map.of("a", wallet), new byte[0], ""));
-        assertRefused(Sale.class, new Sale(Timestamp.from(Instant.ofEpochSecond(1, 1_000))), "Timestamp");
+        assertRefused(Sale.class, new Sale(Timestamp.from(Instant.ofEpochSecond(1, 1_000))), "Sale.paidAt");
     }
 
     @Test
@@ -241,6 +241,7 @@ class ValueCodecTest {
         withoutCoupon.coupon = null;
         Preferences withoutLimit = new Preferences();
         withoutLimit.limit = null;
+        Stream.of(withoutChannels, withoutCoupon, withoutLimit).forEach(input -> input.language = "en");
         var inputs = Map.of("channels", withoutChannels, "coupon", withoutCoupon, "limit", withoutLimit);
         return DynamicTest.stream(
                 inputs.keySet().stream(),
@@ -259,6 +260,7 @@ class ValueCodecTest {
 
         assertThat(copy.details).isEqualTo(Map.of("decimal", 19.9, "float", 0.1, "long", 5));
         assertThat(copy.override.parent).isSameAs(copy);
+        assertThat(copy.language).isNull();
         assertThat(copy.getLanguage()).isEqualTo("en");
     }
 
@@ -270,16 +272,16 @@ class ValueCodecTest {
         assertThatThrownBy(() -> StoredJson.encodeCallInput(Map.of("price", price), Map.class))
                 .hasMessageContaining("digits of a decimal");
         Preferences preferences = new Preferences();
+        preferences.language = "en";
         preferences.details = Map.of("rate", price.amount);
         assertThatThrownBy(() -> StoredJson.encodeCallInput(preferences, Preferences.class))
                 .hasMessageContaining("digits of a decimal");
     }
 
     @Test
-    void passesACallInputWhoseAccessorsReplaceNulls() {
-        assertThat(StoredJson.encodeCallInput(new Listing(), Listing.class))
-                .asString()
-                .contains("\"active\":true", "\"currency\":null");
+    void refusesACallInputWhoseAccessorsReplaceNulls() {
+        assertThatThrownBy(() -> StoredJson.encodeCallInput(new Listing(), Listing.class))
+                .hasMessageContaining("Listing.isActive");
     }
 
     @Test
@@ -411,7 +413,7 @@ class ValueCodecTest {
             beans.add(bean);
         }
 
-        ValueCodec.encodeVerified(ValueType.json(Beans.class), new Beans(beans));
+        StoredJson.verifySentValue(new Beans(beans), StoredJson.encode(new Beans(beans), Beans.class), Beans.class);
 
         assertThat(beans.stream().mapToInt(bean -> bean.encodingCount).max().orElseThrow())
                 .isLessThanOrEqualTo(4);

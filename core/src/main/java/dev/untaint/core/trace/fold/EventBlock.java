@@ -59,7 +59,7 @@ public final class EventBlock {
     private static final int MAX_PAYLOAD_BYTES = 1 << 20;
     private static final int OVERHEAD_BYTES = 128;
     private static final int PAYLOAD_OVERHEAD_BYTES = 64;
-    private static final int SHAPE_BYTES = 24;
+    private static final int SCHEMA_ENTRY_BYTES = 24;
 
     public final long fromOffset;
     public long toOffset;
@@ -487,7 +487,7 @@ public final class EventBlock {
 
     public static int getCallBytes(FeedItem.OperationCall call) {
         return getValueBytes(call.argument())
-                + SHAPE_BYTES * (call.resultShapes().size() + call.schema().size());
+                + SCHEMA_ENTRY_BYTES * call.schema().size();
     }
 
     public static int getValueBytes(Value value) {

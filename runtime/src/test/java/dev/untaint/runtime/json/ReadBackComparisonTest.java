@@ -1,5 +1,6 @@
 package dev.untaint.runtime.json;
 
+import static dev.untaint.runtime.json.StoredJsonTest.encodeSentValue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,10 +9,11 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
-import dev.untaint.faults.ExpectedFailure;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -20,7 +22,7 @@ import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 
-class InitializerCheckTest {
+class ReadBackComparisonTest {
     record Account(String owner, long cents) {}
 
     enum Size {
@@ -48,31 +50,41 @@ class InitializerCheckTest {
             assertThatThrownBy(() -> StoredJson.encodeCallInput(membership, Membership.class))
                     .hasMessageContaining("Membership." + name);
             membership.tags = List.of();
-            assertThatThrownBy(() -> StoredJson.encodeVerified(membership, Membership.class))
+            assertThatThrownBy(() -> encodeSentValue(membership, Membership.class))
                     .hasMessageContaining("would not read back");
         });
     }
 
     @Test
-    void passesACallInputWithDerivedFieldsAndDeclaredDefaults() {
-        Inventory inventory = new Inventory();
-        inventory.owner = null;
+    void refusesACallInputWithDerivedFieldsOrDefaults() {
+        Inventory withoutOwner = new Inventory();
+        withoutOwner.owner = null;
         Inventory withoutImages = new Inventory();
         withoutImages.imageUrls = null;
 
-        assertThat(StoredJson.encodeCallInput(withoutImages, Inventory.class)).isNotEmpty();
-        assertThat(StoredJson.encodeCallInput(inventory, Inventory.class)).isNotEmpty();
-        assertThat(StoredJson.encodeCallInput(new Parcel(), Parcel.class)).isNotEmpty();
+        assertThat(StoredJson.encodeCallInput(new Inventory(), Inventory.class)).isNotEmpty();
+        Map.of(withoutImages, "Inventory.imageUrls", withoutOwner, "Inventory.owner", new Parcel(), "Parcel.cachedSize")
+                .forEach(
+                        (input, member) -> assertThatThrownBy(() -> StoredJson.encodeCallInput(input, input.getClass()))
+                                .hasMessageContaining(member));
+    }
+
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    record Note(String text, List<String> tags, Optional<String> author, OptionalLong limit) {}
+
+    @Test
+    void passesAnEmptyMemberThatAnAnnotationOmits() {
+        assertThat(encodeSentValue(new Note("", List.of(), null, null), Note.class))
+                .asString()
+                .isEqualTo("{}");
     }
 
     @Test
-    @ExpectedFailure(message = "(?s).*Expecting code to raise a throwable.*")
     void refusesANullWithoutAGetterBesideASetterWithoutAField() {
         Inventory inventory = new Inventory();
         inventory.coupon = null;
 
-        assertThatThrownBy(() -> StoredJson.encodeVerified(inventory, Inventory.class))
-                .hasMessageContaining("Inventory.coupon");
+        assertThatThrownBy(() -> encodeSentValue(inventory, Inventory.class)).hasMessageContaining("Inventory.coupon");
     }
 
     @Test
@@ -80,67 +92,58 @@ class InitializerCheckTest {
         Member member = new Member("ada");
         member.roles = null;
 
-        assertThatThrownBy(() -> StoredJson.encodeVerified(member, Member.class))
-                .hasMessageContaining("Member.roles");
+        assertThatThrownBy(() -> encodeSentValue(member, Member.class)).hasMessageContaining("Member.roles");
     }
 
     @Test
-    @ExpectedFailure(message = "(?s).*Expecting code to raise a throwable.*")
     void refusesANullListWithoutAGetterInAClassWhoseCreatorRequiresAMember() {
         NamedMember member = new NamedMember("ada");
         member.roles = null;
 
-        assertThatThrownBy(() -> StoredJson.encodeVerified(member, NamedMember.class))
-                .hasMessageContaining("Member.roles");
+        assertThatThrownBy(() -> encodeSentValue(member, NamedMember.class)).hasMessageContaining("Member.roles");
     }
 
     @Test
-    void acceptsANullHelperThatTheCreatorDerives() {
+    void refusesANullHelperThatTheCreatorDerives() {
         Tariff tariff = new Tariff(7);
+        assertThat(encodeSentValue(tariff, Tariff.class)).isNotEmpty();
         tariff.calculator = null;
 
-        assertThat(StoredJson.encodeVerified(tariff, Tariff.class)).isNotEmpty();
-        assertThat(StoredJson.encodeCallInput(tariff, Tariff.class)).isNotEmpty();
+        assertThatThrownBy(() -> encodeSentValue(tariff, Tariff.class)).hasMessageContaining("Tariff.calculator");
     }
 
     @Test
-    @ExpectedFailure(message = "(?s).*Expecting code to raise a throwable.*")
     void refusesANullWhoseInitializerDoesNotDefineEquals() {
         Tariff tariff = new Tariff(7);
         tariff.discount = null;
 
-        assertThatThrownBy(() -> StoredJson.encodeVerified(tariff, Tariff.class))
-                .hasMessageContaining("Tariff.discount");
+        assertThatThrownBy(() -> encodeSentValue(tariff, Tariff.class)).hasMessageContaining("Tariff.discount");
     }
 
     @Test
     void doesNotEncodeTheParentForEachBackReference() {
         Order order = new Order();
-        order.lines = Stream.generate(Line::new).limit(100).toList();
+        order.setLines(Stream.generate(Line::new).limit(100).toList());
         Order.ENCODING_COUNT.set(0);
 
-        assertThat(StoredJson.encodeVerified(order, Order.class)).isNotEmpty();
+        assertThat(encodeSentValue(order, Order.class)).isNotEmpty();
         assertThat(Order.ENCODING_COUNT).hasValueLessThan(10);
     }
 
     @Test
-    @ExpectedFailure(message = "(?s).*Expecting code to raise a throwable.*")
     void refusesANullWithASetterButNoGetter() {
         Search search = new Search();
         search.setLimit(null);
 
-        assertThatThrownBy(() -> StoredJson.encodeVerified(search, Search.class))
-                .hasMessageContaining("Search.limit");
+        assertThatThrownBy(() -> encodeSentValue(search, Search.class)).hasMessageContaining("Search.limit");
     }
 
     @Test
-    void acceptsANullWithASetterButNoGetterThatMeansTheDefault() {
+    void refusesANullWithASetterButNoGetterThatMeansTheDefault() {
         Search search = new Search();
         search.setPageSize(null);
 
-        Search copy = JsonCodec.decode(StoredJson.encodeVerified(search, Search.class), Search.class);
-
-        assertThat(copy.resolvePageSize()).isEqualTo(search.resolvePageSize());
+        assertThatThrownBy(() -> encodeSentValue(search, Search.class)).hasMessageContaining("Search.pageSize");
     }
 
     static final class Search {
@@ -154,10 +157,6 @@ class InitializerCheckTest {
 
         public void setPageSize(Long pageSize) {
             this.pageSize = pageSize;
-        }
-
-        long resolvePageSize() {
-            return pageSize == null ? 20 : pageSize;
         }
     }
 

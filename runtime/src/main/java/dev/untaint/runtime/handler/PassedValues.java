@@ -1,0 +1,38 @@
+package dev.untaint.runtime.handler;
+
+import dev.untaint.core.record.Op;
+import dev.untaint.core.step.StepContext;
+import dev.untaint.runtime.json.StoredJson;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes what a step sends, emits or passes to a callee, and refuses a value that would not read back. A resumed call
+ * does not check its recorded values again, since an earlier release has accepted more.
+ */
+final class PassedValues {
+    private PassedValues() {}
+
+    static byte[] encodeSentValue(StepContext step, @Nullable Object value, Class<?> type) {
+        byte[] json = StoredJson.encode(value, type);
+        List<Op> recordedOps = step.findRemainingOps();
+        if (recordedOps == null || recordedOps.isEmpty() || !hasJson(recordedOps.getFirst(), json)) {
+            StoredJson.verifySentValue(value, json, type);
+        }
+        return json;
+    }
+
+    /** A record has only the digest of its calls, which follow its last op. */
+    static byte[] encodeCallInput(StepContext step, @Nullable Object input, Class<?> type) {
+        List<Op> recordedOps = step.findRemainingOps();
+        return recordedOps != null && recordedOps.isEmpty()
+                ? StoredJson.encode(input, type)
+                : StoredJson.encodeCallInput(input, type);
+    }
+
+    private static boolean hasJson(Op op, byte[] json) {
+        return (op instanceof Op.Send send && Arrays.equals(send.input(), json))
+                || (op instanceof Op.Emit emit && Arrays.equals(emit.payload(), json));
+    }
+}
