@@ -1,4 +1,5 @@
 package dev.untaint.config;
+import tools.jackson.databind.JsonNode;
 
 import static dev.untaint.config.InvalidConfigException.require;
 
@@ -79,6 +80,7 @@ public record ClusterFile(
             root.remove(List.of("format_version", "admin_urls"));
             root.putIfAbsent("application_settings", root.objectNode());
             root.putIfAbsent("added_nodes", root.arrayNode());
+for (JsonNode node : root.path("nodes")) { if (node instanceof ObjectNode object && object.has("replica")) { object.putIfAbsent("incarnation", root.stringNode("")); } }
             return ConfigJson.convert(Settings.addDefaults(root), ClusterFile.class);
         } catch (InvalidConfigException e) {
             throw new InvalidConfigException(file + ": " + e.getMessage(), e);

@@ -10,6 +10,7 @@ import java.util.List;
  *
  * @param replicationPort the first of two consecutive ports for the log group's replication
  * @param metadataPort the first of two consecutive ports for the metadata group's replication; 0 outside group 0
+ * @param incarnation identifies the addition of the group, or is empty. Data of another one is set aside.
  */
 public record LogNodeConfig(
         String name,
@@ -21,8 +22,13 @@ public record LogNodeConfig(
         int replicationPort,
         int metadataPort,
         Path dataDirectory,
-        Path pidFile)
-        implements NodeConfig {
+        Path pidFile, String incarnation) implements NodeConfig {
+/** Creates a node without an incarnation. */
+public LogNodeConfig(String name, int group, int replica, String host, int port, URI adminUrl, int replicationPort, int metadataPort, Path dataDirectory, Path pidFile) {
+this(name, group, replica, host, port, adminUrl, replicationPort, metadataPort, dataDirectory, pidFile, ""); }
+
+public LogNodeConfig withIncarnation(String other) { return new LogNodeConfig(name, group, replica, host, port, adminUrl, replicationPort, metadataPort, dataDirectory, pidFile, other); }
+
     public boolean runsMetadataGroup() {
         return group == NodeIds.METADATA_GROUP;
     }

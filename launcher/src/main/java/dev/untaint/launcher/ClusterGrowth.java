@@ -1,4 +1,5 @@
 package dev.untaint.launcher;
+import java.util.UUID;
 
 import static dev.untaint.config.InvalidConfigException.require;
 
@@ -57,11 +58,8 @@ public final class ClusterGrowth implements AutoCloseable {
     public List<NodeConfig> writeGroup(List<String> hosts) {
         ClusterFile file = directory.readClusterFile();
         NodeAllocator allocator = NodeAllocator.continueFile(file, basePort);
-        return writeNodes(
-                file,
-                IntStream.range(0, NodeIds.REPLICA_COUNT)
-                        .<NodeConfig>mapToObj(replica -> allocator.createLogNode(
-                                file.getLogGroupCount(), replica, hosts.get(replica % hosts.size())))
+        String incarnation = UUID.randomUUID().toString();
+return writeNodes( file, IntStream.range(0, NodeIds.REPLICA_COUNT).<NodeConfig>mapToObj(replica -> allocator.createLogNode(file.getLogGroupCount(), replica, hosts.get(replica % hosts.size())).withIncarnation(incarnation))
                         .toList());
     }
 

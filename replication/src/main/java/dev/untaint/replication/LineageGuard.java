@@ -132,7 +132,7 @@ final class LineageGuard {
             return;
         }
         // In this order, whatever a crash leaves behind loads, and is set aside again for its lack of a lineage.
-        moveAside(LineageFile.FILE_NAME, Quarantine.DIRECTORY_NAME, "log", "checkpoints");
+        SetAside.moveReplica(options.directory());
         file.load();
         file.update(_ -> next);
         hasDiverged = false;
@@ -143,22 +143,10 @@ final class LineageGuard {
         if (own.isCorrupt() || own.hasDivergedFrom(survivor)) {
             replacement = survivor.getLineageOrEmpty();
         } else {
-            moveAside(Quarantine.DIRECTORY_NAME);
+            SetAside.moveFiles(options.directory(), Quarantine.DIRECTORY_NAME);
             file.update(lineage -> lineage.merge(survivor.getLineageOrEmpty()));
         }
         lossEvidence = "";
     }
 
-    private void moveAside(String... names) throws IOException {
-        Path target = options.directory().resolve("set-aside").resolve(Long.toString(System.currentTimeMillis()));
-        for (String name : names) {
-            Path source = options.directory().resolve(name);
-            if (!Files.notExists(source)) {
-                LOG.warn("{} is not part of the group's present history; moving it to {}", source, target);
-                DurableFiles.createDirectories(target);
-                DurableFiles.publishPath(source, target.resolve(name));
-                DurableFiles.syncPath(options.directory());
-            }
-        }
-    }
 }

@@ -18,7 +18,8 @@ public final class LogFormatter {
         }
         node.createDataDirectory();
         try {
-            boolean hasCreatedMetadata = node.runsMetadataGroup()
+            IncarnationFile.claimDirectory(node, getGroupDirectory(node));
+boolean hasCreatedMetadata = node.runsMetadataGroup()
                     && ReplicaFormatter.formatReplica(node.dataDirectory().resolve(NodeReplicas.METADATA_NAME));
             return ReplicaFormatter.formatReplica(getGroupDirectory(node)) || hasCreatedMetadata;
         } catch (IOException error) {
