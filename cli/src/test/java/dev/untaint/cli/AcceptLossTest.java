@@ -1,6 +1,4 @@
 package dev.untaint.cli;
-import dev.untaint.client.ApplyBound;
-import dev.untaint.client.ApplyOption;
 
 import static dev.untaint.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.untaint.client.AdminClient;
+import dev.untaint.client.ApplyBound;
+import dev.untaint.client.ApplyOption;
 import dev.untaint.client.RepairStatus;
 import dev.untaint.client.Selector;
 import dev.untaint.client.ServiceClient;
@@ -76,9 +76,10 @@ class AcceptLossTest {
 
         assertThat(addToBalance("user", 1)).isEqualTo(501);
         String repairId = admin.createRepair(Selector.ofPrincipal("user"), false);
-admin.awaitRepair(repairId, RepairStatus::isPlanned);
-assertThatThrownBy(() -> admin.applyRepair(repairId, ApplyBound.NONE)).hasMessageContaining("allow_history_gaps");
-admin.applyRepair(repairId, ApplyBound.NONE, ApplyOption.ALLOW_HISTORY_GAPS);
+        admin.awaitRepair(repairId, RepairStatus::isPlanned);
+        assertThatThrownBy(() -> admin.applyRepair(repairId, ApplyBound.NONE))
+                .hasMessageContaining("allow_history_gaps");
+        admin.applyRepair(repairId, ApplyBound.NONE, ApplyOption.ALLOW_HISTORY_GAPS);
         admin.awaitRepair(repairId, RepairStatus::isDone);
         String repairPath = "/v1/repairs/" + repairId;
         for (String path : List.of("/effects?limit=10", "/worklist/summary")) {
@@ -98,24 +99,34 @@ admin.applyRepair(repairId, ApplyBound.NONE, ApplyOption.ALLOW_HISTORY_GAPS);
     }
 
     @Test
-void emptyLogAndShardsServeNothingWithoutAWitness() throws Exception {
-cluster.close();
-for (NodeConfig node : cluster.getClusterFile().nodes()) { removeDisk(node.name()); }
+    void emptyLogAndShardsServeNothingWithoutAWitness() throws Exception {
+        cluster.close();
+        for (NodeConfig node : cluster.getClusterFile().nodes()) {
+            removeDisk(node.name());
+        }
 
-startNodesAndAwaitStop();
+        startNodesAndAwaitStop();
 
-awaitPage("log-0-0", "/health/ready", "untaint cluster format");
-}
+        awaitPage("log-0-0", "/health/ready", "untaint cluster format");
+    }
 
-private void resumeFromOneVolume() throws Exception {
+    private void resumeFromOneVolume() throws Exception {
         cluster.close();
         Path volume = removeDisk("log-0-0");
         removeDisk("log-0-1");
         removeDisk("log-0-2");
-runCommand("cluster", "format", "--config", ClusterDirectory.open(directory).getClusterFilePath(), "log-0-0", "log-0-1", "log-0-2").requireSuccess();
-startNodesAndAwaitStop();
+        runCommand(
+                        "cluster",
+                        "format",
+                        "--config",
+                        ClusterDirectory.open(directory).getClusterFilePath(),
+                        "log-0-0",
+                        "log-0-1",
+                        "log-0-2")
+                .requireSuccess();
+        startNodesAndAwaitStop();
 
-cluster.stopNode("log-0-0");
+        cluster.stopNode("log-0-0");
         removeDisk("log-0-0");
         Files.move(volume, getDataDirectory("log-0-0"));
         cluster.startNode("log-0-0");

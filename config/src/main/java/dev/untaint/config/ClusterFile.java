@@ -1,5 +1,4 @@
 package dev.untaint.config;
-import tools.jackson.databind.JsonNode;
 
 import static dev.untaint.config.InvalidConfigException.require;
 
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -80,7 +80,11 @@ public record ClusterFile(
             root.remove(List.of("format_version", "admin_urls"));
             root.putIfAbsent("application_settings", root.objectNode());
             root.putIfAbsent("added_nodes", root.arrayNode());
-for (JsonNode node : root.path("nodes")) { if (node instanceof ObjectNode object && object.has("replica")) { object.putIfAbsent("incarnation", root.stringNode("")); } }
+            for (JsonNode node : root.path("nodes")) {
+                if (node instanceof ObjectNode object && object.has("replica")) {
+                    object.putIfAbsent("incarnation", root.stringNode(""));
+                }
+            }
             return ConfigJson.convert(Settings.addDefaults(root), ClusterFile.class);
         } catch (InvalidConfigException e) {
             throw new InvalidConfigException(file + ": " + e.getMessage(), e);

@@ -22,12 +22,38 @@ public record LogNodeConfig(
         int replicationPort,
         int metadataPort,
         Path dataDirectory,
-        Path pidFile, String incarnation) implements NodeConfig {
-/** Creates a node without an incarnation. */
-public LogNodeConfig(String name, int group, int replica, String host, int port, URI adminUrl, int replicationPort, int metadataPort, Path dataDirectory, Path pidFile) {
-this(name, group, replica, host, port, adminUrl, replicationPort, metadataPort, dataDirectory, pidFile, ""); }
+        Path pidFile,
+        String incarnation)
+        implements NodeConfig {
+    /** Creates a node without an incarnation. */
+    public LogNodeConfig(
+            String name,
+            int group,
+            int replica,
+            String host,
+            int port,
+            URI adminUrl,
+            int replicationPort,
+            int metadataPort,
+            Path dataDirectory,
+            Path pidFile) {
+        this(name, group, replica, host, port, adminUrl, replicationPort, metadataPort, dataDirectory, pidFile, "");
+    }
 
-public LogNodeConfig withIncarnation(String other) { return new LogNodeConfig(name, group, replica, host, port, adminUrl, replicationPort, metadataPort, dataDirectory, pidFile, other); }
+    public LogNodeConfig withIncarnation(String other) {
+        return new LogNodeConfig(
+                name,
+                group,
+                replica,
+                host,
+                port,
+                adminUrl,
+                replicationPort,
+                metadataPort,
+                dataDirectory,
+                pidFile,
+                other);
+    }
 
     public boolean runsMetadataGroup() {
         return group == NodeIds.METADATA_GROUP;

@@ -1,5 +1,4 @@
 package dev.untaint.launcher;
-import java.util.UUID;
 
 import static dev.untaint.config.InvalidConfigException.require;
 
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -59,7 +59,12 @@ public final class ClusterGrowth implements AutoCloseable {
         ClusterFile file = directory.readClusterFile();
         NodeAllocator allocator = NodeAllocator.continueFile(file, basePort);
         String incarnation = UUID.randomUUID().toString();
-return writeNodes( file, IntStream.range(0, NodeIds.REPLICA_COUNT).<NodeConfig>mapToObj(replica -> allocator.createLogNode(file.getLogGroupCount(), replica, hosts.get(replica % hosts.size())).withIncarnation(incarnation))
+        return writeNodes(
+                file,
+                IntStream.range(0, NodeIds.REPLICA_COUNT)
+                        .<NodeConfig>mapToObj(replica -> allocator
+                                .createLogNode(file.getLogGroupCount(), replica, hosts.get(replica % hosts.size()))
+                                .withIncarnation(incarnation))
                         .toList());
     }
 

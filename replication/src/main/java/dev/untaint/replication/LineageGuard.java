@@ -2,8 +2,6 @@ package dev.untaint.replication;
 
 import dev.untaint.core.lineage.LossAcceptance;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -148,5 +146,4 @@ final class LineageGuard {
         }
         lossEvidence = "";
     }
-
 }

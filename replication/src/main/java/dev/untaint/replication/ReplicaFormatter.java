@@ -28,9 +28,13 @@ public final class ReplicaFormatter {
     }
 
     /** Leaves {@code directory} unformatted and without data. Throws if the replica is running. */
-public static void setReplicaAside(Path directory) throws IOException { try (FileChannel _ = DurableFiles.lockDirectory(directory)) { SetAside.moveReplica(directory); } }
+    public static void setReplicaAside(Path directory) throws IOException {
+        try (FileChannel _ = DurableFiles.lockDirectory(directory)) {
+            SetAside.moveReplica(directory);
+        }
+    }
 
-/** Returns whether {@code directory} has a Raft log or a checkpoint. */
+    /** Returns whether {@code directory} has a Raft log or a checkpoint. */
     public static boolean hasData(Path directory) throws IOException {
         return !DurableFiles.listChildren(directory.resolve("log")).isEmpty()
                 || !DurableFiles.listChildren(directory.resolve("checkpoints")).isEmpty();

@@ -43,13 +43,13 @@ record EarlierRepairs(Map<Long, Repair> repairs, Collection<Pin> servicePins, Po
 
     /** {@code repair} is null for a containment. */
     EngineSetup createEngineSetup(@Nullable Repair repair) {
-        if (repair == null || !repair.kind().replays()) {
-            return new EngineSetup(RepairKind.REMOVE, 0, List.of());
-        }
-        List<Long> revertedIds = Stream.concat(streamCommitted(), Stream.of(repair))
+        List<Long> revertedIds = Stream.concat(streamCommitted(), Stream.ofNullable(repair))
                 .filter(reverting -> reverting.kind() == RepairKind.REVERT)
                 .map(Repair::targetRepairId)
                 .toList();
+        if (repair == null) {
+            return new EngineSetup(RepairKind.REMOVE, 0, revertedIds);
+        }
         Repair target = repairs.get(repair.targetRepairId());
         Repair.Committed commit = target == null ? null : target.findCommit();
         return new EngineSetup(repair.kind(), commit == null ? 0 : commit.epoch(), revertedIds);

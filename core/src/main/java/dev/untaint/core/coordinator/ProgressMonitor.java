@@ -77,9 +77,16 @@ final class ProgressMonitor {
     private long measureProgress(Repair repair) {
         RunControl run = scheduler.findRun(repair.id());
         if (repair.state() instanceof Repair.Committed commit) {
-            return streamFinishReports(commit)
-                    .mapToLong(report -> 1 + report.activity().progress())
-                    .sum();
+            RepairProgress progress = getProgress(progressByRepair, repair, node.getMonotonicMillis());
+            long sum = 0;
+            for (int group = 0; group < groups.getGroupCount(); group++) {
+                ControlMessage.GroupReport report = groups.findReport(group);
+                if (report != null && report.finish().epoch() == commit.epoch()) {
+                    sum += progress.subtractFirstReport(
+                            group, report.finish().activity().progress());
+                }
+            }
+            return sum;
         }
         return run == null ? 0 : run.getProgress();
     }

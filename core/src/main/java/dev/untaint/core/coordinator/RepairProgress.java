@@ -19,6 +19,9 @@ final class RepairProgress {
     /** By the name of the group. */
     private final Map<String, Leadership> leaderships = new TreeMap<>();
 
+    /** By group: the work in its first report of the commit. */
+    private final Map<Integer, Long> firstReportedWork = new TreeMap<>();
+
     private long leaderChangeMillis;
     private long progressMillis;
     private long activity;
@@ -58,6 +61,11 @@ final class RepairProgress {
         }
         activity = nextActivity;
         sweptFields = Math.max(sweptFields, nextSweptFields);
+    }
+
+    /** Returns the work of {@code group} since its first report of the commit, which is no progress by itself. */
+    long subtractFirstReport(int group, long work) {
+        return work - firstReportedWork.computeIfAbsent(group, _ -> work);
     }
 
     boolean isBlocked(long nowMillis) {

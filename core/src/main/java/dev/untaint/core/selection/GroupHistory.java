@@ -152,7 +152,7 @@ public final class GroupHistory {
         });
         fromMillisByPrincipal.forEach((principal, fromMillis) ->
                 forEachMatch(new Selector(principal, fromMillis, Long.MAX_VALUE, null, null), (found, repairId) -> {
-                    if (found.request().rerun() != null && selector.matches(found.request())) {
+                    if (found.request().findResubmission() != null && selector.matches(found.request())) {
                         visitor.visit(found, repairId);
                     }
                 }));

@@ -165,7 +165,7 @@ public final class JournalLayout {
         if (run != null) {
             addEffects(step, run, sink);
         }
-        if (step.request().rerun() != null) {
+        if (step.request().findResubmission() != null) {
             addPairings(
                     step, KeyedRun.create(step.request().id()), step.request().id(), sink);
         }
@@ -217,7 +217,7 @@ public final class JournalLayout {
             }
         }
         // The partners of a resubmitted child belong to its own run, whose entries must stay.
-        long runId = step.request().rerun() == null
+        long runId = step.request().findResubmission() == null
                 ? run.requestId()
                 : step.request().id();
         addPairings(step, new KeyedRun(run.firstRequestId(), runId), run.requestId(), sink);
@@ -230,7 +230,7 @@ public final class JournalLayout {
 
     private static void addPairings(StreamRecord.Step step, KeyedRun run, long consumerRunId, Consumer<Mutation> sink) {
         // A deferred emit of a resubmitted request replaces its partner, which is cancelled.
-        Set<Integer> replacingIndexes = step.request().rerun() == null
+        Set<Integer> replacingIndexes = step.request().findResubmission() == null
                 ? Set.of()
                 : step.details().deferredOps().stream()
                         .map(StepDetails.DeferredOp::pairedIndex)

@@ -19,7 +19,7 @@ public final class LogFormatter {
         node.createDataDirectory();
         try {
             IncarnationFile.claimDirectory(node, getGroupDirectory(node));
-boolean hasCreatedMetadata = node.runsMetadataGroup()
+            boolean hasCreatedMetadata = node.runsMetadataGroup()
                     && ReplicaFormatter.formatReplica(node.dataDirectory().resolve(NodeReplicas.METADATA_NAME));
             return ReplicaFormatter.formatReplica(getGroupDirectory(node)) || hasCreatedMetadata;
         } catch (IOException error) {

@@ -122,7 +122,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
     }
 
     public void start() throws IOException {
-IncarnationFile.claimDirectory(config, config.dataDirectory().resolve(getGroupName(config.group())));
+        IncarnationFile.claimDirectory(config, config.dataDirectory().resolve(getGroupName(config.group())));
         if (!clusterFile.settings().abandonOldResubmission()) {
             String name = getGroupName(config.group());
             OldResubmissionCheck.requireFinished(new ReplicaOptions(

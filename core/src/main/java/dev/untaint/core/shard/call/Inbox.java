@@ -6,6 +6,7 @@ import dev.untaint.core.record.CallOwner;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.Rerun;
 import dev.untaint.core.shard.outbox.ChildMarkers;
 import dev.untaint.core.shard.outbox.Outbox;
 import dev.untaint.core.shard.stream.SessionScope;
@@ -138,8 +139,9 @@ public final class Inbox {
     private void startChild(CallMessage.Deliver delivery, boolean repeated) {
         session.clock.observeTimestamp(delivery.timestamp());
         RequestInfo request = delivery.request();
-        if (request.rerun() != null
-                && request.rerun().isRestoredTimer(delivery.dueMillis() - Ids.getTimeMillis(request.id()))) {
+        Rerun resubmission = request.findResubmission();
+        if (resubmission != null
+                && resubmission.isRestoredTimer(delivery.dueMillis() - Ids.getTimeMillis(request.id()))) {
             request = new RequestInfo(request.id(), request.parentId(), request.principal(), request.traceId());
         }
         Call call = new Call(

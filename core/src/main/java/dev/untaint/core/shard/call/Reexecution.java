@@ -101,7 +101,7 @@ final class Reexecution {
         StreamRecord.Step last = readRecord(recordCount - 1);
         if (last != null) {
             call.transcript.stepIndex = last.details().stepIndex();
-            if (call.request.rerun() != null) {
+            if (call.request.findResubmission() != null) {
                 stop(Resumption.OLD_RESUBMISSION_REASON);
                 return;
             }

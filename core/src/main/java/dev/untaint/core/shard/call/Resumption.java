@@ -121,7 +121,7 @@ public final class Resumption {
                     Outcome.OUTCOME_UNKNOWN,
                     "it has started, and has no record to resume from."
                             + " If an earlier attempt has stopped it, that process has logged why");
-        } else if (call.request.rerun() != null) {
+        } else if (call.request.findResubmission() != null) {
             attempt.stopped = true;
             call.execution = new StoppedExecution(Outcome.OUTCOME_UNKNOWN, "it " + OLD_RESUBMISSION_REASON);
         } else if (error != null && call.isInChildRequest()) {
