@@ -37,6 +37,30 @@ class ServiceTest {
     }
 
     @Test
+    void rejectsASecondPinOfAField() {
+        Service.Builder builder = Service.named("ledger").pin(Field.int64("next_number"));
+
+        assertThat(builder.build().pinnedFields()).containsExactly("next_number");
+        assertThatThrownBy(() -> builder.pin(Field.string("next_number")))
+                .hasMessage("pinned field 'next_number' is registered twice in service 'ledger'");
+    }
+
+    @Test
+    void rejectsEarlierVersionsThatTheHistoryCannotDistinguish() {
+        Service first = Service.named("ledger").version("v1").build();
+
+        assertThatThrownBy(() -> Service.named("ledger").earlierVersion(first).earlierVersion(first))
+                .hasMessage("earlier version 'v1' is registered twice in service 'ledger'");
+        assertThatThrownBy(() -> Service.named("ledger")
+                        .version("v1")
+                        .earlierVersion(first)
+                        .build())
+                .hasMessageContaining("version 'v1' of service 'ledger' is also an earlier one");
+        assertThatThrownBy(() -> Service.named("seller").earlierVersion(first))
+                .hasMessageContaining("must have that name");
+    }
+
+    @Test
     void comparesByteValuesByContent() {
         assertThat(Value.of("a")).isEqualTo(Value.of("a")).hasSameHashCodeAs(Value.of("a"));
         assertThat(Value.of("a")).isNotEqualTo(Value.of("b"));

@@ -61,6 +61,7 @@ final class FakeGroup {
     private StreamMessage.@Nullable OpenStream owner;
     private @Nullable Stamp fence;
     private @Nullable Feed feed;
+    private StreamMessage.ReplayDirective replay = StreamMessage.ReplayDirective.NONE;
     private long chunkCount;
     private Lineage lineage = Lineage.INITIAL;
     private long writerEpoch;
@@ -165,6 +166,11 @@ final class FakeGroup {
         sendDirective();
     }
 
+    void directReplay(StreamMessage.ReplayDirective next) {
+        replay = next;
+        sendDirective();
+    }
+
     void commit() {
         commit(false);
     }
@@ -195,7 +201,7 @@ final class FakeGroup {
                 0,
                 List.of(),
                 expiredEpoch,
-                StreamMessage.ReplayDirective.NONE);
+                replay);
     }
 
     void expireClosures(int lastEpoch) {

@@ -184,11 +184,7 @@ public final class Call {
 
     /** Returns null if the service has the handler, and of the expected kind. */
     @Nullable String findHandlerError(ShardContext context) {
-        HandlerInfo info = context.code.findHandler(handler);
-        return info != null && info.query() == queryHandler
-                ? null
-                : "service " + context.info.service() + " has no " + (info == null ? "handler " : "query handler ")
-                        + handler;
+        return HandlerInfo.findError(context.code.findHandler(handler), context.info.service(), handler, queryHandler);
     }
 
     boolean isRoot() {
@@ -241,13 +237,5 @@ public final class Call {
 
     boolean hasEnded() {
         return state == State.ENDED;
-    }
-
-    int getDepth() {
-        int depth = isRoot() ? 0 : 1;
-        for (int offset = 0; offset < path.length(); offset++) {
-            depth += path.charAt(offset) == '.' ? 1 : 0;
-        }
-        return depth;
     }
 }

@@ -14,6 +14,7 @@ import dev.untaint.core.step.Execution;
 import dev.untaint.core.step.HandlerInfo;
 import dev.untaint.core.step.Invocation;
 import dev.untaint.core.step.Limits;
+import dev.untaint.core.step.StepEnds;
 import dev.untaint.core.step.StepException;
 import dev.untaint.core.step.StepResult;
 import java.util.ArrayList;
@@ -218,38 +219,18 @@ public final class CallRunner {
 
     /** Returns null if the call goes on. */
     private static @Nullable CallOutput getOutput(Call call, StepResult result) {
-        try {
-            if (call.attempt != null && !call.executionEnded) {
+        if (call.attempt != null && !call.executionEnded) {
+            try {
                 Limits.check(
                         "step count",
                         call.transcript.recordCount + 2L,
                         "max_resumable_steps",
                         ResumePoint.MAX_RECORD_COUNT);
+            } catch (StepException error) {
+                return error.toOutput();
             }
-            return switch (result) {
-                case StepResult.Return(byte[] output) -> {
-                    Limits.check("output", output.length, "max_step_bytes", Limits.MAX_STEP_BYTES);
-                    yield new CallOutput(Outcome.OK, output);
-                }
-                case StepResult.Fail(Outcome outcome, String message) -> {
-                    // The other outcomes have a meaning in the protocol, so a handler cannot claim them.
-                    Outcome allowed = switch (outcome) {
-                        case INVALID_REQUEST -> outcome;
-                        case UNAVAILABLE -> Outcome.ofInterruption(call.mayHaveOutputs());
-                        case OUTCOME_UNKNOWN -> Outcome.ofInterruption(call.mayHaveOutputs() || call.attempt != null);
-                        default -> Outcome.HANDLER_FAILED;
-                    };
-                    yield CallOutput.createFailure(allowed, message);
-                }
-                case StepResult.Sleep(long millis) -> {
-                    Limits.check("sleep", millis, "max_sleep_millis", Limits.MAX_SLEEP_MILLIS);
-                    yield null;
-                }
-                case StepResult.Call _, StepResult.Await _, StepResult.AwaitConfirmations _, StepResult.Defer _ -> null;
-            };
-        } catch (StepException error) {
-            return error.toOutput();
         }
+        return StepEnds.findOutput(result, call.mayHaveOutputs(), call.attempt != null);
     }
 
     void suspend(Call call, StepResult result) {

@@ -214,16 +214,7 @@ public final class OutgoingCalls {
         Call caller = join.caller;
         Limits limits = context.options.limits();
         int callBudget = caller.callBudget - caller.callCount;
-        Limits.check(
-                "call count",
-                (long) limits.maxCallsPerRequest() - callBudget,
-                "max_calls_per_request",
-                limits.maxCallsPerRequest());
-        Limits.check("call depth", caller.getDepth() + 1L, "max_call_depth", limits.maxCallDepth());
-        if (caller.queryHandler && !target.queryHandler()) {
-            throw new StepException(
-                    Outcome.INVALID_REQUEST, "a query cannot call the command handler " + target.handler());
-        }
+        limits.checkCall(caller.path, caller.queryHandler, target, (long) limits.maxCallsPerRequest() - callBudget);
         // The callee of a repeated call may have run before the retirement, so a refusal would deny its writes.
         ShardInfo owner = caller.attempt != null && caller.attempt.resumedRecordCount == caller.transcript.recordCount
                 ? findOwnerEvenIfRetired(context, target.service(), target.key(), target.handler(), target.input())
