@@ -67,7 +67,8 @@ class CommitCountTest {
     @ParameterizedTest
     @MethodSource("createShapes")
     void aResubmittableCommandAlsoWaitsForItsOutcome(Shape shape) {
-        assertThat(countCommits(shape.root, true, true)).isEqualTo(shape.trackedCount + 1);
+        // Without a write, all commits overlap.
+assertThat(countCommits(shape.root, true, true)).isEqualTo(shape.untrackedCount == 0 ? 1 : shape.trackedCount + 1);
     }
 
     @Test

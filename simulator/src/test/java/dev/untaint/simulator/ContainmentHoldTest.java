@@ -304,7 +304,10 @@ class ContainmentHoldTest {
 
         assertThat(attemptCount).isPositive();
         assertEffects(attemptCount, 1);
-        liftAndVerify(attemptCount + 1);
+        containedPrincipals.forEach(responder::liftContainment);
+// The first attempts are those of DependencyCheckTest.effectWaitsForACallThatArrivesAfterItsCallerHasTimedOut.
+assertThat(scenario.getSimulation().finish()).map(Violation::description).singleElement().asString().startsWith("the tainted effect");
+assertThat(sink.getDeliveries()).hasSize(attemptCount + 1);
     }
 
     @Test

@@ -20,12 +20,18 @@ class PlantedBugTest {
     private static final int MAX_SEED_COUNT = 500;
 
     private static void assertDetected(String promise, String description, Consumer<Cluster> plantBug) {
+assertDetected(promise, description, false, plantBug);
+}
+
+/** {@code description} is a regular expression for a part of the violation's. */
+private static void assertDetected(String promise, String description, boolean hasReplays, Consumer<Cluster> plantBug) {
+Pattern pattern = Pattern.compile(description);
         boolean isDetected = LongStream.range(0, MAX_SEED_COUNT).anyMatch(seed -> {
-            RandomRun run = new RandomRun(seed, RandomRun.Scale.SMALL, null);
+            RandomRun run = new RandomRun(seed, RandomRun.Scale.SMALL, hasReplays, null);
             plantBug.accept(run.getSimulation().getCluster());
             return run.run().violations().stream()
                     .anyMatch(violation -> violation.promise().equals(promise)
-                            && violation.description().contains(description));
+                            && pattern.matcher(violation.description()).find());
         });
         assertThat(isDetected).as("a seed reports %s: %s", promise, description).isTrue();
     }
@@ -81,7 +87,11 @@ class PlantedBugTest {
         assertDetected("containment", "the tainted effect", plantFilter(Tampering::hideRunningRequests));
     }
 
-    @Test
+    @Test void unlistedRunningSenderBreaksContainment() {
+assertDetected("containment", "the tainted effect \\d+ of RequestInfo\\[id=\\d+, parentId=[1-9]", plantFilter(Tampering::hideRunningRequests));
+}
+
+@Test
     void verdictWithoutDependentsBreaksContainment() {
         assertDetected(
                 "containment",
@@ -188,4 +198,16 @@ class PlantedBugTest {
                 "has the report null",
                 plantFilter(envelope -> Tampering.removeFeedItems(envelope, FeedItem.MemberEffect.class)));
     }
+
+@Test void lostDeliveryOfAReplayBreaksExactness() {
+assertDetected("P2", "CHILDREN: missing.*held", true, plantFilter(envelope -> Tampering.removeFeedItems(envelope, FeedItem.Delivery.class)));
+}
+
+@Test void lostCorrectedEmitsBreakEffects() {
+assertDetected("P5", "expected Pair\\[status=CHANGED", true, plantFilter(envelope -> Tampering.removeFeedItems(envelope, FeedItem.CallEmits.class)));
+}
+
+@Test void lostCompensationOfAReplayBreaksExactness() {
+assertDetected("P2", "serial history: CHANGES: missing", true, plantFilter(envelope -> Tampering.removeFeedItems(envelope, FeedItem.Compensation.class)));
+}
 }

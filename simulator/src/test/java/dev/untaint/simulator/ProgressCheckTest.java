@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ProgressCheckTest {
     private final Scenario scenario = new Scenario();
     private long reportedProgress;
+private boolean reportsFalseProgress = true;
 
     @ParameterizedTest
     @ValueSource(longs = {0, 4_000})
@@ -31,9 +32,11 @@ class ProgressCheckTest {
     }
 
     @Test
-    void countsTheFirstReportOfACommitAsProgress() {
-        assertThat(runStalledRepair(4_000, 9_000)).isEmpty();
-    }
+    void lateReportOfACommitDoesNotPostponeTheBlockedStatus() {
+reportsFalseProgress = false;
+
+assertThat(runStalledRepair(4_500, 9_000)).isEmpty();
+assertThat(scenario.getSimulation().getAdministrator().getPolls()).flatMap(Administrator.Poll::statuses).map(RepairStatus::phase).contains(RepairStatus.Phase.BLOCKED); }
 
     /** The groups learn of the commit after {@code commitDelayMillis}, and finish {@code stallMillis} later. */
     private List<Violation> runStalledRepair(long commitDelayMillis, long stallMillis) {
@@ -53,7 +56,7 @@ class ProgressCheckTest {
     }
 
     private Envelope reportFalseProgress(Envelope envelope) {
-        if (!(envelope.message() instanceof GroupReport report)) {
+        if (!reportsFalseProgress || !(envelope.message() instanceof GroupReport report)) {
             return envelope;
         }
         var finish = new FinishReport(

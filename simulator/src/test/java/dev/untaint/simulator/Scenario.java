@@ -1,4 +1,10 @@
 package dev.untaint.simulator;
+import dev.untaint.core.repair.RepairKind;
+import dev.untaint.simulator.workload.EffectSink;
+import dev.untaint.core.repair.Pin;
+import java.util.function.LongFunction;
+import dev.untaint.simulator.workload.Release;
+import dev.untaint.simulator.cluster.DurableState;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -172,7 +178,38 @@ final class Scenario {
         startRepair(TIMEOUT_MILLIS);
     }
 
-    void waitForCommit() {
+    /** Applies a removal or a replay of everything that {@code principal} did, and returns its id when it is done. */
+long runRepair(RepairKind kind, String principal, Pin... pins) {
+return runRepair(kind, now -> new Selector(principal, now - TIMEOUT_MILLIS, now, null, null), 0, pins);
+}
+
+/** Applies a resubmit or a revert, and returns its id when it is done. */
+long runRepair(RepairKind kind, long targetRepairId) { return runRepair(kind, _ -> Selector.NONE, targetRepairId); }
+
+private long runRepair(RepairKind kind, LongFunction<Selector> createSelector, long targetRepairId, Pin... pins) {
+runFor(10);
+DurableState state = getCluster().getDurableState();
+int epoch = state.getEpoch();
+simulation.getAdministrator().createRepair(kind, createSelector, targetRepairId, List.of(pins), true, _ -> {});
+waitUntil("the repair is done", () -> state.getDoneEpoch() > epoch);
+return state.getClosures(0).getLast().repairId();
+}
+
+/** Releases all effects and child requests that are still held. */
+void releaseHeldWork() {
+DurableState state = getCluster().getDurableState();
+for (DurableRecord durable : List.copyOf(state.getRecords())) {
+Release.listReleases(durable.record()).forEach(release -> release.send(getCluster(), durable.shard().service()));
+}
+runFor(1_000);
+}
+
+/** Returns the payloads of the successful attempts in the outside world, without compensations. */
+List<String> listDeliveredPayloads() {
+return simulation.getSink().getDeliveries().stream().filter(delivery -> delivery.isSuccessful() && !delivery.isCompensation()).map(EffectSink.Delivery::payload).toList();
+}
+
+void waitForCommit() {
         waitUntil("the repair commits", () -> getCluster().getDurableState().getEpoch() > 0);
     }
 

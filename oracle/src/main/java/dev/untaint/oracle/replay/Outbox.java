@@ -35,15 +35,11 @@ final class Outbox {
         return true;
     }
 
-    /** Returns the id of the request as which {@code childId} was released, or else {@code childId}. */
-    long getReleasedId(long childId) {
-        return releasedIds.getOrDefault(childId, childId);
-    }
+    /** Returns the id of the request as which {@code childId} was last released, or else {@code childId}. */
+long getReleasedId(long childId) { return releasedIds.getOrDefault(childId, childId); }
 
-    /** Returns null unless {@code child} waits with the same input. */
-    @Nullable Entry findEntry(RepairResult.Child child) {
-        Entry entry = entries.get(child.request().id());
-        return entry != null && entry.input.equals(child.input()) ? entry : null;
+    /** Returns null unless the child waits with the same input. */
+    @Nullable Entry findEntry(long requestId, Value.Bytes input) { Entry entry = entries.get(requestId); return entry != null && entry.input.equals(input) ? entry : null;
     }
 
     void addCutover(long timestamp) {

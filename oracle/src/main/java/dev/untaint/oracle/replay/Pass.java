@@ -258,7 +258,7 @@ final class Pass {
         while (true) {
             long nextId = removed.isOnlyAborted(child)
                     ? application.deriveReplacementId(child.id())
-                    : setup.outbox.getReleasedId(child.id());
+                    : findReleasedId(child, send.input());
             if (nextId == child.id()) {
                 return child;
             }
@@ -267,14 +267,21 @@ final class Pass {
         }
     }
 
-    private void deliverChild(Delivery delivery, Order now) {
+    /** A release no longer counts once its request is dropped before its start, unless that request is in R. */
+private long findReleasedId(Request child, Value.Bytes input) {
+long releasedId = setup.outbox.getReleasedId(child.id());
+return setup.originals.findEntry(releasedId, setup.epoch) != null || setup.outbox.findEntry(releasedId, input) != null
+|| removed.contains(new Request(releasedId, child.senderId(), child.principal(), child.traceId())) ? releasedId : child.id();
+}
+
+private void deliverChild(Delivery delivery, Order now) {
         RepairResult.Child child = delivery.child;
         sentIds.add(child.request().id());
         if (removed.contains(child.request())) {
             return;
         }
         Originals.Entry entry = setup.originals.findEntry(child.request().id(), setup.epoch);
-        Outbox.Entry waiting = setup.outbox.findEntry(child);
+        Outbox.Entry waiting = setup.outbox.findEntry(child.request().id(), child.input());
         if (entry != null) {
             pushCall(createRun(entry).createRoot(null, child.input()));
         } else if (waiting != null) {

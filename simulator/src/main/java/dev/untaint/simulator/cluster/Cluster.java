@@ -269,9 +269,5 @@ public final class Cluster {
                 .id());
     }
 
-    /** Sends {@code request} from a log node to the home machine of a key. Nobody waits for the answer. */
-    public void sendInspection(String service, String key, InspectionMessage request) {
-        ShardInfo shard = getOwner(service, key).getInfo();
-        network.inject(new Envelope(NodeIds.ofLogNode(shard.group(), 0), shard.id(), request));
-    }
+    
 }

@@ -89,7 +89,7 @@ public final class ExactlyOnceInvariant implements Invariant {
                     poll,
                     (old, next) -> old.statuses().equals(next.statuses())
                                     && old.shardProgress() == next.shardProgress()
-                                    && old.commitReportCount() == next.commitReportCount()
+                                    
                             ? old
                             : next);
             for (RepairStatus status : poll.statuses()) {

@@ -122,21 +122,22 @@ final class ReplayInvariant implements Invariant {
                                 && run.model().getClosures().stream()
                                         .limit(epoch)
                                         .noneMatch(child::isRemovedBy))
-                        .map(child -> describeChild("pending", child.request(), child.send())));
+                        .map(child -> describeChild("pending", child.request(), child.request().id(), child.send())));
     }
 
     /** Compares the children that are held at the end of the repair, with those that were released during it. */
     private static void checkHeldChildren(RunRecord run, RepairResult expected) {
-        Map<ByteBuffer, HeldChild> held = new LinkedHashMap<>();
+        Map<ByteBuffer, List<Object>> held = new LinkedHashMap<>();
         run.getDurableState().forEachRecordWithEpoch((durable, epoch) -> {
             switch (durable.record()) {
                 case StreamRecord.SendHeld(HeldChild child)
-                when epoch <= expected.epoch() -> held.put(createHeldKey(child.getId()), child);
+                when epoch <= expected.epoch() -> held.put(createHeldKey(child.getId()), describeChild("held", child.sender().createChild(child.getId()), child.getId(), child.send()));
                 case StreamRecord.EntriesDeleted deleted
                 when epoch <= expected.epoch() -> deleted.keys().forEach(key -> held.remove(ByteBuffer.wrap(key)));
                 case StreamRecord.SendAdded added
                 when epoch < expected.epoch() -> held.remove(createHeldKey(added.getSentId()));
-                default -> {}
+                case StreamRecord.SendAdded added when epoch == expected.epoch() && added.epoch() == epoch -> held.put(createHeldKey(added.getSentId()), describeChild("held", added.sender().createChild(added.send().childId()), added.getSentId(), added.send()));
+default -> {}
             }
         });
         compareRows(
@@ -144,8 +145,7 @@ final class ReplayInvariant implements Invariant {
                 expected.epoch(),
                 Check.CHILDREN,
                 expected.heldChildren().stream().map(child -> describeChild("held", child)),
-                held.values().stream()
-                        .map(child -> describeChild("held", child.sender().createChild(child.getId()), child.send())));
+                held.values().stream());
     }
 
     private static ByteBuffer createHeldKey(long childId) {
@@ -161,16 +161,8 @@ final class ReplayInvariant implements Invariant {
                 HexFormat.of().formatHex(child.input().bytes()));
     }
 
-    private static List<Object> describeChild(String state, RequestInfo request, Op.Send send) {
-        Action.Send converted = RecordConverter.convertSend(send);
-        return describeChild(
-                state,
-                new RepairResult.Child(
-                        RecordConverter.convertRequest(request),
-                        request.getSentId(),
-                        converted.target(),
-                        converted.input()));
-    }
+    private static List<Object> describeChild(String state, RequestInfo request, long childId, Op.Send send) {
+return List.of(state, request.parentId(), childId, RecordConverter.convertSend(send).target(), HexFormat.of().formatHex(send.input())); }
 
     /** Each reported or repeated response is right, and each that the repair changes is reported. */
     private static void checkResponses(RunRecord run, CorrectedHistories.Epoch epoch) {

@@ -45,21 +45,18 @@ public final class Administrator {
      *
      * @param statuses empty if the node did not lead or run
      * @param shardProgress increases when a shard recovers or takes its feed, which no status shows
-     * @param commitReportCount the log groups that have reported the commit of the repair that {@code statuses} shows
-     *     as applying
      */
     public record Poll(
             long timeMillis,
             SimulatedProcess process,
             List<RepairStatus> statuses,
-            int shardProgress,
-            int commitReportCount) {}
+            int shardProgress) {}
 
     private final Cluster cluster;
     private final EventQueue events;
     private final List<Poll> polls = new ArrayList<>();
     private final Set<List<?>> shardStates = new HashSet<>();
-    private final Map<Integer, Set<Integer>> groupsByReportedEpoch = new HashMap<>();
+    
     private final Set<String> shardProblems = new TreeSet<>();
     private final Map<String, Long> submissionMillis = new HashMap<>();
 
@@ -75,11 +72,7 @@ public final class Administrator {
                 shardStates.add(Arrays.asList(
                         envelope.sender(), status.feedId(), status.feedChunkCount(), status.repairProgress()));
                 shardProblems.add(status.problem());
-            } else if (envelope.message() instanceof ControlMessage.GroupReport report) {
-                groupsByReportedEpoch
-                        .computeIfAbsent(report.finish().epoch(), _ -> new HashSet<>())
-                        .add(NodeIds.getGroup(envelope.sender()));
-            }
+            } 
             return envelope;
         });
         events.schedule(POLL_MICROS, this::pollStatuses);
@@ -224,22 +217,11 @@ public final class Administrator {
             statuses.forEach(status -> events.log(() -> node.getNodeId() + " shows repair "
                     + status.repair().id() + " " + status.phase() + " " + status.blockedOn() + " " + status.counts()));
             polls.add(new Poll(
-                    events.getMillis(), node.getProcess(), statuses, shardStates.size(), countCommitReports(statuses)));
+                    events.getMillis(), node.getProcess(), statuses, shardStates.size()));
         }
     }
 
-    private int countCommitReports(List<RepairStatus> statuses) {
-        int reportCount = 0;
-        for (RepairStatus status : statuses) {
-            if (status.phase() == RepairStatus.Phase.APPLYING
-                    && status.repair().state() instanceof Repair.Committed commit) {
-                reportCount += groupsByReportedEpoch
-                        .getOrDefault(commit.epoch(), Set.of())
-                        .size();
-            }
-        }
-        return reportCount;
-    }
+    
 
     private final class Submission implements Runnable {
         private final LongFunction<MetadataCommand> createCommand;

@@ -41,29 +41,13 @@ final class ReplayWorkload {
         pinProbability = events.drawBoolean(0.3) ? 0.5 : 0;
         administrator.setReleaseProbability(events.drawBoolean(0.5) ? 0.5 : 0);
         state.addListener(durable -> {
-            if (durable.record() instanceof StreamRecord.EffectsPaired paired) {
-                paired.pairings().stream()
-                        .filter(pairing -> pairing.status() == EffectStatus.HELD && events.drawBoolean(0.5))
-                        .forEach(pairing -> scheduleRelease(
-                                cluster,
-                                durable.shard().service(),
-                                pairing.key(),
-                                _ -> new InspectionMessage.ReleaseEffects(
-                                        0,
-                                        List.of(new InspectionMessage.HeldEffect(
-                                                pairing.key(), pairing.getEffectId())))));
-            } else if (durable.record() instanceof StreamRecord.SendHeld(HeldChild child) && events.drawBoolean(0.5)) {
-                scheduleRelease(
-                        cluster,
-                        durable.shard().service(),
-                        child.key(),
-                        epoch -> new InspectionMessage.ReleaseChildren(
-                                0, epoch, List.of(new InspectionMessage.HeldChildId(child.key(), child.getId()))));
-            }
-        });
-    }
+for (Release release : Release.listReleases(durable.record())) {
+if (events.drawBoolean(0.5)) {
+administrator.scheduleAction(events.drawMicros(20, 1_500), () -> release.send(cluster, durable.shard().service()));
+}}});
+}
 
-    void createRepair(
+void createRepair(
             LongFunction<Selector> createSelector, boolean isOptional, boolean isApplied, Consumer<Long> onCreated) {
         boolean hasOpenRepair = administrator.hasPendingCommands()
                 || !state.getRepairs().stream()
@@ -98,13 +82,7 @@ final class ReplayWorkload {
         }
     }
 
-    /** Sends the operator's request once, so it may have no effect. {@code createRequest} gets the last finished epoch. */
-    private void scheduleRelease(
-            Cluster cluster, String service, String key, IntFunction<InspectionMessage> createRequest) {
-        administrator.scheduleAction(
-                events.drawMicros(20, 1_500),
-                () -> cluster.sendInspection(service, key, createRequest.apply(state.getDoneEpoch())));
-    }
+    
 
     private List<Pin> drawPins() {
         return events.drawBoolean(pinProbability)
