@@ -68,7 +68,8 @@ class CommitCountTest {
     @MethodSource("createShapes")
     void aResubmittableCommandAlsoWaitsForItsOutcome(Shape shape) {
         // Without a write, all commits overlap.
-assertThat(countCommits(shape.root, true, true)).isEqualTo(shape.untrackedCount == 0 ? 1 : shape.trackedCount + 1);
+        assertThat(countCommits(shape.root, true, true))
+                .isEqualTo(shape.untrackedCount == 0 ? 1 : shape.trackedCount + 1);
     }
 
     @Test

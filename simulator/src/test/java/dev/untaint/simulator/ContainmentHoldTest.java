@@ -24,6 +24,7 @@ import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.cluster.DurableState;
 import dev.untaint.simulator.cluster.Node;
 import dev.untaint.simulator.environment.SimulatedStore;
+import dev.untaint.simulator.invariant.Violation;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.EffectSink;
 import dev.untaint.simulator.workload.EffectType;
@@ -305,9 +306,13 @@ class ContainmentHoldTest {
         assertThat(attemptCount).isPositive();
         assertEffects(attemptCount, 1);
         containedPrincipals.forEach(responder::liftContainment);
-// The first attempts are those of DependencyCheckTest.effectWaitsForACallThatArrivesAfterItsCallerHasTimedOut.
-assertThat(scenario.getSimulation().finish()).map(Violation::description).singleElement().asString().startsWith("the tainted effect");
-assertThat(sink.getDeliveries()).hasSize(attemptCount + 1);
+        // The first attempts are those of DependencyCheckTest.effectWaitsForACallThatArrivesAfterItsCallerHasTimedOut.
+        assertThat(scenario.getSimulation().finish())
+                .map(Violation::description)
+                .singleElement()
+                .asString()
+                .startsWith("the tainted effect");
+        assertThat(sink.getDeliveries()).hasSize(attemptCount + 1);
     }
 
     @Test

@@ -11,6 +11,7 @@ import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.environment.SimulatedNetwork;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -20,12 +21,13 @@ class PlantedBugTest {
     private static final int MAX_SEED_COUNT = 500;
 
     private static void assertDetected(String promise, String description, Consumer<Cluster> plantBug) {
-assertDetected(promise, description, false, plantBug);
-}
+        assertDetected(promise, description, false, plantBug);
+    }
 
-/** {@code description} is a regular expression for a part of the violation's. */
-private static void assertDetected(String promise, String description, boolean hasReplays, Consumer<Cluster> plantBug) {
-Pattern pattern = Pattern.compile(description);
+    /** {@code description} is a regular expression for a part of the violation's. */
+    private static void assertDetected(
+            String promise, String description, boolean hasReplays, Consumer<Cluster> plantBug) {
+        Pattern pattern = Pattern.compile(description);
         boolean isDetected = LongStream.range(0, MAX_SEED_COUNT).anyMatch(seed -> {
             RandomRun run = new RandomRun(seed, RandomRun.Scale.SMALL, hasReplays, null);
             plantBug.accept(run.getSimulation().getCluster());
@@ -87,11 +89,15 @@ Pattern pattern = Pattern.compile(description);
         assertDetected("containment", "the tainted effect", plantFilter(Tampering::hideRunningRequests));
     }
 
-    @Test void unlistedRunningSenderBreaksContainment() {
-assertDetected("containment", "the tainted effect \\d+ of RequestInfo\\[id=\\d+, parentId=[1-9]", plantFilter(Tampering::hideRunningRequests));
-}
+    @Test
+    void unlistedRunningSenderBreaksContainment() {
+        assertDetected(
+                "containment",
+                "the tainted effect \\d+ of RequestInfo\\[id=\\d+, parentId=[1-9]",
+                plantFilter(Tampering::hideRunningRequests));
+    }
 
-@Test
+    @Test
     void verdictWithoutDependentsBreaksContainment() {
         assertDetected(
                 "containment",
@@ -199,15 +205,30 @@ assertDetected("containment", "the tainted effect \\d+ of RequestInfo\\[id=\\d+,
                 plantFilter(envelope -> Tampering.removeFeedItems(envelope, FeedItem.MemberEffect.class)));
     }
 
-@Test void lostDeliveryOfAReplayBreaksExactness() {
-assertDetected("P2", "CHILDREN: missing.*held", true, plantFilter(envelope -> Tampering.removeFeedItems(envelope, FeedItem.Delivery.class)));
-}
+    @Test
+    void lostDeliveryOfAReplayBreaksExactness() {
+        assertDetected(
+                "P2",
+                "CHILDREN: missing.*held",
+                true,
+                plantFilter(envelope -> Tampering.removeFeedItems(envelope, FeedItem.Delivery.class)));
+    }
 
-@Test void lostCorrectedEmitsBreakEffects() {
-assertDetected("P5", "expected Pair\\[status=CHANGED", true, plantFilter(envelope -> Tampering.removeFeedItems(envelope, FeedItem.CallEmits.class)));
-}
+    @Test
+    void lostCorrectedEmitsBreakEffects() {
+        assertDetected(
+                "P5",
+                "expected Pair\\[status=CHANGED",
+                true,
+                plantFilter(envelope -> Tampering.removeFeedItems(envelope, FeedItem.CallEmits.class)));
+    }
 
-@Test void lostCompensationOfAReplayBreaksExactness() {
-assertDetected("P2", "serial history: CHANGES: missing", true, plantFilter(envelope -> Tampering.removeFeedItems(envelope, FeedItem.Compensation.class)));
-}
+    @Test
+    void lostCompensationOfAReplayBreaksExactness() {
+        assertDetected(
+                "P2",
+                "serial history: CHANGES: missing",
+                true,
+                plantFilter(envelope -> Tampering.removeFeedItems(envelope, FeedItem.Compensation.class)));
+    }
 }

@@ -5,12 +5,14 @@ import static dev.untaint.simulator.Scenario.FORGER;
 import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.message.ControlMessage.Activity;
 import dev.untaint.core.message.ControlMessage.FinishReport;
 import dev.untaint.core.message.ControlMessage.GroupReport;
 import dev.untaint.simulator.environment.Envelope;
 import dev.untaint.simulator.invariant.Violation;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,7 +21,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ProgressCheckTest {
     private final Scenario scenario = new Scenario();
     private long reportedProgress;
-private boolean reportsFalseProgress = true;
 
     @ParameterizedTest
     @ValueSource(longs = {0, 4_000})
@@ -32,11 +33,25 @@ private boolean reportsFalseProgress = true;
     }
 
     @Test
-    void lateReportOfACommitDoesNotPostponeTheBlockedStatus() {
-reportsFalseProgress = false;
+    void lateReportsOfACommitDoNotPostponeTheBlockedStatus() {
+        scenario.runCommand(FORGER, B, set(99));
+        List<Scenario.Hold> decisions = Stream.of(0, 1)
+                .map(group -> scenario.holdMessages(envelope ->
+                        Scenario.isCommitDecision(envelope) && NodeIds.getGroup(envelope.receiver()) == group))
+                .toList();
+        scenario.startRepair();
+        scenario.waitForCommit();
+        scenario.getCluster().getShardNodes().forEach(node -> node.getProcess().pause());
 
-assertThat(runStalledRepair(4_500, 9_000)).isEmpty();
-assertThat(scenario.getSimulation().getAdministrator().getPolls()).flatMap(Administrator.Poll::statuses).map(RepairStatus::phase).contains(RepairStatus.Phase.BLOCKED); }
+        for (Scenario.Hold decision : decisions) {
+            scenario.runFor(4_000);
+            decision.release();
+        }
+        scenario.runFor(6_000);
+        scenario.getCluster().getShardNodes().forEach(node -> node.getProcess().resume());
+
+        scenario.assertPromisesHold();
+    }
 
     /** The groups learn of the commit after {@code commitDelayMillis}, and finish {@code stallMillis} later. */
     private List<Violation> runStalledRepair(long commitDelayMillis, long stallMillis) {
@@ -56,7 +71,7 @@ assertThat(scenario.getSimulation().getAdministrator().getPolls()).flatMap(Admin
     }
 
     private Envelope reportFalseProgress(Envelope envelope) {
-        if (!reportsFalseProgress || !(envelope.message() instanceof GroupReport report)) {
+        if (!(envelope.message() instanceof GroupReport report)) {
             return envelope;
         }
         var finish = new FinishReport(

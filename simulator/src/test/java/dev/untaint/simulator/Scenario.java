@@ -1,10 +1,4 @@
 package dev.untaint.simulator;
-import dev.untaint.core.repair.RepairKind;
-import dev.untaint.simulator.workload.EffectSink;
-import dev.untaint.core.repair.Pin;
-import java.util.function.LongFunction;
-import dev.untaint.simulator.workload.Release;
-import dev.untaint.simulator.cluster.DurableState;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,22 +8,28 @@ import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.EffectBatch;
+import dev.untaint.core.repair.Pin;
+import dev.untaint.core.repair.RepairKind;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.shard.stream.ShardOptions;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.cluster.DurableRecord;
+import dev.untaint.simulator.cluster.DurableState;
 import dev.untaint.simulator.cluster.GroupBackup;
 import dev.untaint.simulator.cluster.ShardNode;
 import dev.untaint.simulator.environment.Envelope;
 import dev.untaint.simulator.environment.EventQueue;
 import dev.untaint.simulator.workload.ClientRequest;
+import dev.untaint.simulator.workload.EffectSink;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
+import dev.untaint.simulator.workload.Release;
 import dev.untaint.simulator.workload.ServiceKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 
 /**
@@ -179,37 +179,44 @@ final class Scenario {
     }
 
     /** Applies a removal or a replay of everything that {@code principal} did, and returns its id when it is done. */
-long runRepair(RepairKind kind, String principal, Pin... pins) {
-return runRepair(kind, now -> new Selector(principal, now - TIMEOUT_MILLIS, now, null, null), 0, pins);
-}
+    long runRepair(RepairKind kind, String principal, Pin... pins) {
+        return runRepair(kind, now -> new Selector(principal, now - TIMEOUT_MILLIS, now, null, null), 0, pins);
+    }
 
-/** Applies a resubmit or a revert, and returns its id when it is done. */
-long runRepair(RepairKind kind, long targetRepairId) { return runRepair(kind, _ -> Selector.NONE, targetRepairId); }
+    /** Applies a resubmit or a revert, and returns its id when it is done. */
+    long runRepair(RepairKind kind, long targetRepairId) {
+        return runRepair(kind, _ -> Selector.NONE, targetRepairId);
+    }
 
-private long runRepair(RepairKind kind, LongFunction<Selector> createSelector, long targetRepairId, Pin... pins) {
-runFor(10);
-DurableState state = getCluster().getDurableState();
-int epoch = state.getEpoch();
-simulation.getAdministrator().createRepair(kind, createSelector, targetRepairId, List.of(pins), true, _ -> {});
-waitUntil("the repair is done", () -> state.getDoneEpoch() > epoch);
-return state.getClosures(0).getLast().repairId();
-}
+    private long runRepair(RepairKind kind, LongFunction<Selector> createSelector, long targetRepairId, Pin... pins) {
+        runFor(10);
+        DurableState state = getCluster().getDurableState();
+        int epoch = state.getEpoch();
+        simulation.getAdministrator().createRepair(kind, createSelector, targetRepairId, List.of(pins), true, _ -> {});
+        waitUntil("the repair is done", () -> state.getDoneEpoch() > epoch);
+        return state.getClosures(0).getLast().repairId();
+    }
 
-/** Releases all effects and child requests that are still held. */
-void releaseHeldWork() {
-DurableState state = getCluster().getDurableState();
-for (DurableRecord durable : List.copyOf(state.getRecords())) {
-Release.listReleases(durable.record()).forEach(release -> release.send(getCluster(), durable.shard().service()));
-}
-runFor(1_000);
-}
+    /** Releases all effects and child requests that are still held. */
+    void releaseHeldWork() {
+        DurableState state = getCluster().getDurableState();
+        for (DurableRecord durable : List.copyOf(state.getRecords())) {
+            Release.listReleases(durable.record())
+                    .forEach(release ->
+                            release.send(getCluster(), durable.shard().service()));
+        }
+        runFor(1_000);
+    }
 
-/** Returns the payloads of the successful attempts in the outside world, without compensations. */
-List<String> listDeliveredPayloads() {
-return simulation.getSink().getDeliveries().stream().filter(delivery -> delivery.isSuccessful() && !delivery.isCompensation()).map(EffectSink.Delivery::payload).toList();
-}
+    /** Returns the payloads of the successful attempts in the outside world, without compensations. */
+    List<String> listDeliveredPayloads() {
+        return simulation.getSink().getDeliveries().stream()
+                .filter(delivery -> delivery.isSuccessful() && !delivery.isCompensation())
+                .map(EffectSink.Delivery::payload)
+                .toList();
+    }
 
-void waitForCommit() {
+    void waitForCommit() {
         waitUntil("the repair commits", () -> getCluster().getDurableState().getEpoch() > 0);
     }
 

@@ -34,7 +34,7 @@ final class HandlerRun implements AutoCloseable {
 
     /**
      * Runs the steps of {@code trace} on the fields before them, and returns whether the handler gives the same writes,
-     * calls, sends, emits and output, whatever else it reads in a recorded step. That completes the targets and inputs
+     * calls, sends, emits and output, whatever else it reads, if the call has a record. That completes the targets and inputs
      * of callees without a record, and takes the timestamp from a step that has a record only by chance.
      */
     boolean reproduceSteps(CallTrace trace) {
@@ -59,7 +59,9 @@ final class HandlerRun implements AutoCloseable {
                 return true;
             } else if (!hasSameEnd
                     || !listOutputs(result.actions()).equals(listOutputs(step.actions()))
-                    || (step.order() == null && !result.actions().isEmpty())) {
+                    || (!trace.hasRecord
+                            && trace.original == trace
+                            && !result.actions().isEmpty())) {
                 return false;
             } else if (step.actions().isEmpty()
                     && !result.hasOperation()

@@ -36,10 +36,14 @@ final class Outbox {
     }
 
     /** Returns the id of the request as which {@code childId} was last released, or else {@code childId}. */
-long getReleasedId(long childId) { return releasedIds.getOrDefault(childId, childId); }
+    long getReleasedId(long childId) {
+        return releasedIds.getOrDefault(childId, childId);
+    }
 
     /** Returns null unless the child waits with the same input. */
-    @Nullable Entry findEntry(long requestId, Value.Bytes input) { Entry entry = entries.get(requestId); return entry != null && entry.input.equals(input) ? entry : null;
+    @Nullable Entry findEntry(long requestId, Value.Bytes input) {
+        Entry entry = entries.get(requestId);
+        return entry != null && entry.input.equals(input) ? entry : null;
     }
 
     void addCutover(long timestamp) {

@@ -268,13 +268,17 @@ final class Pass {
     }
 
     /** A release no longer counts once its request is dropped before its start, unless that request is in R. */
-private long findReleasedId(Request child, Value.Bytes input) {
-long releasedId = setup.outbox.getReleasedId(child.id());
-return setup.originals.findEntry(releasedId, setup.epoch) != null || setup.outbox.findEntry(releasedId, input) != null
-|| removed.contains(new Request(releasedId, child.senderId(), child.principal(), child.traceId())) ? releasedId : child.id();
-}
+    private long findReleasedId(Request child, Value.Bytes input) {
+        long releasedId = setup.outbox.getReleasedId(child.id());
+        return setup.originals.findEntry(releasedId, setup.epoch) != null
+                        || setup.outbox.findEntry(releasedId, input) != null
+                        || removed.contains(
+                                new Request(releasedId, child.senderId(), child.principal(), child.traceId()))
+                ? releasedId
+                : child.id();
+    }
 
-private void deliverChild(Delivery delivery, Order now) {
+    private void deliverChild(Delivery delivery, Order now) {
         RepairResult.Child child = delivery.child;
         sentIds.add(child.request().id());
         if (removed.contains(child.request())) {

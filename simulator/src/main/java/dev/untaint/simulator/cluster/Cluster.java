@@ -15,7 +15,6 @@ import dev.untaint.core.coordinator.MetadataSnapshot;
 import dev.untaint.core.group.GroupSnapshot;
 import dev.untaint.core.group.LogGroup;
 import dev.untaint.core.history.MemoryHistory;
-import dev.untaint.core.message.InspectionMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.shard.Shard;
 import dev.untaint.core.step.ServiceCode;
@@ -268,6 +267,4 @@ public final class Cluster {
         return shardNodes.get(Objects.requireNonNull(durableState.getTopology().findOwner(service, key))
                 .id());
     }
-
-    
 }

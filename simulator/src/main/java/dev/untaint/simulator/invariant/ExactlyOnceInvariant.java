@@ -87,9 +87,7 @@ public final class ExactlyOnceInvariant implements Invariant {
             Administrator.Poll first = firstEqualPolls.merge(
                     poll.process(),
                     poll,
-                    (old, next) -> old.statuses().equals(next.statuses())
-                                    && old.shardProgress() == next.shardProgress()
-                                    
+                    (old, next) -> old.statuses().equals(next.statuses()) && old.shardProgress() == next.shardProgress()
                             ? old
                             : next);
             for (RepairStatus status : poll.statuses()) {

@@ -14,7 +14,6 @@ import dev.untaint.core.replay.model.Removal;
 import dev.untaint.core.shard.IngressResponse;
 import dev.untaint.core.store.Table;
 import dev.untaint.oracle.Check;
-import dev.untaint.oracle.replay.Action;
 import dev.untaint.oracle.replay.Key;
 import dev.untaint.oracle.replay.RepairResult;
 import dev.untaint.oracle.replay.ReplayOracle;
@@ -122,7 +121,8 @@ final class ReplayInvariant implements Invariant {
                                 && run.model().getClosures().stream()
                                         .limit(epoch)
                                         .noneMatch(child::isRemovedBy))
-                        .map(child -> describeChild("pending", child.request(), child.request().id(), child.send())));
+                        .map(child -> describeChild(
+                                "pending", child.request(), child.request().id(), child.send())));
     }
 
     /** Compares the children that are held at the end of the repair, with those that were released during it. */
@@ -131,13 +131,25 @@ final class ReplayInvariant implements Invariant {
         run.getDurableState().forEachRecordWithEpoch((durable, epoch) -> {
             switch (durable.record()) {
                 case StreamRecord.SendHeld(HeldChild child)
-                when epoch <= expected.epoch() -> held.put(createHeldKey(child.getId()), describeChild("held", child.sender().createChild(child.getId()), child.getId(), child.send()));
+                when epoch <= expected.epoch() ->
+                    held.put(
+                            createHeldKey(child.getId()),
+                            describeChild(
+                                    "held", child.sender().createChild(child.getId()), child.getId(), child.send()));
                 case StreamRecord.EntriesDeleted deleted
                 when epoch <= expected.epoch() -> deleted.keys().forEach(key -> held.remove(ByteBuffer.wrap(key)));
                 case StreamRecord.SendAdded added
                 when epoch < expected.epoch() -> held.remove(createHeldKey(added.getSentId()));
-                case StreamRecord.SendAdded added when epoch == expected.epoch() && added.epoch() == epoch -> held.put(createHeldKey(added.getSentId()), describeChild("held", added.sender().createChild(added.send().childId()), added.getSentId(), added.send()));
-default -> {}
+                case StreamRecord.SendAdded added
+                when epoch == expected.epoch() && added.epoch() == epoch ->
+                    held.put(
+                            createHeldKey(added.getSentId()),
+                            describeChild(
+                                    "held",
+                                    added.sender().createChild(added.send().childId()),
+                                    added.getSentId(),
+                                    added.send()));
+                default -> {}
             }
         });
         compareRows(
@@ -162,7 +174,13 @@ default -> {}
     }
 
     private static List<Object> describeChild(String state, RequestInfo request, long childId, Op.Send send) {
-return List.of(state, request.parentId(), childId, RecordConverter.convertSend(send).target(), HexFormat.of().formatHex(send.input())); }
+        return List.of(
+                state,
+                request.parentId(),
+                childId,
+                RecordConverter.convertSend(send).target(),
+                HexFormat.of().formatHex(send.input()));
+    }
 
     /** Each reported or repeated response is right, and each that the repair changes is reported. */
     private static void checkResponses(RunRecord run, CorrectedHistories.Epoch epoch) {

@@ -16,6 +16,7 @@ import dev.untaint.simulator.workload.EffectType;
 import dev.untaint.simulator.workload.ProgramInterpreter;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** One version of the simulated services' code, for the oracle. */
 record SimulatedApplication(
@@ -42,12 +43,17 @@ record SimulatedApplication(
 
     @Override
     public List<Application> listVersions(CallSite call) {
-        return records.hasWithheldEmit(call.request().id(), createPath(call)) ? List.of() : List.of(this);
+        if (records.hasWithheldEmit(call.request().id(), createPath(call))) {
+            return List.of();
+        }
+        return Stream.concat(Stream.of(version), deployment.listEarlierVersions(version).reversed().stream())
+                .<Application>map(other -> new SimulatedApplication(registry, deployment, other, limits, records))
+                .toList();
     }
 
     @Override
     public long deriveReplacementId(long abortedId) {
-        return DerivedIds.deriveChildId(abortedId, "", "", "", "", 0, 0);
+        return DerivedIds.deriveReplacementId(abortedId);
     }
 
     @Override

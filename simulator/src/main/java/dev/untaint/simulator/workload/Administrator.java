@@ -1,13 +1,11 @@
 package dev.untaint.simulator.workload;
 
 import dev.untaint.core.cluster.ClusterClock;
-import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.coordinator.CommandResult;
 import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.coordinator.RepairStatus;
 import dev.untaint.core.group.LogGroup;
-import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.repair.Confirmation;
 import dev.untaint.core.repair.Pin;
@@ -46,17 +44,13 @@ public final class Administrator {
      * @param statuses empty if the node did not lead or run
      * @param shardProgress increases when a shard recovers or takes its feed, which no status shows
      */
-    public record Poll(
-            long timeMillis,
-            SimulatedProcess process,
-            List<RepairStatus> statuses,
-            int shardProgress) {}
+    public record Poll(long timeMillis, SimulatedProcess process, List<RepairStatus> statuses, int shardProgress) {}
 
     private final Cluster cluster;
     private final EventQueue events;
     private final List<Poll> polls = new ArrayList<>();
     private final Set<List<?>> shardStates = new HashSet<>();
-    
+
     private final Set<String> shardProblems = new TreeSet<>();
     private final Map<String, Long> submissionMillis = new HashMap<>();
 
@@ -72,7 +66,7 @@ public final class Administrator {
                 shardStates.add(Arrays.asList(
                         envelope.sender(), status.feedId(), status.feedChunkCount(), status.repairProgress()));
                 shardProblems.add(status.problem());
-            } 
+            }
             return envelope;
         });
         events.schedule(POLL_MICROS, this::pollStatuses);
@@ -216,12 +210,9 @@ public final class Administrator {
                     isLeading(node) ? node.getCoordinator().listStatuses() : List.of();
             statuses.forEach(status -> events.log(() -> node.getNodeId() + " shows repair "
                     + status.repair().id() + " " + status.phase() + " " + status.blockedOn() + " " + status.counts()));
-            polls.add(new Poll(
-                    events.getMillis(), node.getProcess(), statuses, shardStates.size()));
+            polls.add(new Poll(events.getMillis(), node.getProcess(), statuses, shardStates.size()));
         }
     }
-
-    
 
     private final class Submission implements Runnable {
         private final LongFunction<MetadataCommand> createCommand;

@@ -10,6 +10,7 @@ public final class Deployment {
 
     private List<String> pinnedFields = List.of();
 
+    private boolean keepsFirstVersion;
     private boolean allowsReplay = true;
     private boolean mayLackHandler = true;
 
@@ -27,6 +28,16 @@ public final class Deployment {
         return (int) upgradeEpochs.stream()
                 .filter(upgradeEpoch -> upgradeEpoch < epoch)
                 .count();
+    }
+
+    /** Lets each upgraded version register the handlers of the first. */
+    public void keepFirstVersion() {
+        keepsFirstVersion = true;
+    }
+
+    /** Returns the earlier versions that {@code version} registers. */
+    public List<Integer> listEarlierVersions(int version) {
+        return keepsFirstVersion && version > 0 ? List.of(0) : List.of();
     }
 
     /** Removes the declaration that the command handler is resubmittable. */

@@ -2,6 +2,7 @@ package dev.untaint.simulator.workload;
 
 import dev.untaint.core.record.Value;
 import dev.untaint.core.step.Execution;
+import dev.untaint.core.step.HandlerCode;
 import dev.untaint.core.step.HandlerInfo;
 import dev.untaint.core.step.Invocation;
 import dev.untaint.core.step.ServiceCode;
@@ -21,6 +22,30 @@ public record ProgramService(
         Set<ServiceOperation> operations,
         Deployment deployment)
         implements ServiceCode {
+    private record EarlierCode(ProgramService service, int version) implements HandlerCode {
+        @Override
+        public String getVersion() {
+            return "v" + version;
+        }
+
+        @Override
+        public @Nullable HandlerInfo findHandler(String name) {
+            return service.findHandler(name);
+        }
+
+        @Override
+        public void runHandler(Invocation invocation, StepDriver driver) {
+            driver.runExecution(new ProgramInterpreter(service.registry, version, invocation));
+        }
+    }
+
+    @Override
+    public List<HandlerCode> listEarlierVersions() {
+        return deployment.listEarlierVersions(deployment.getVersion()).stream()
+                .<HandlerCode>map(version -> new EarlierCode(this, version))
+                .toList();
+    }
+
     @Override
     public @Nullable HandlerInfo findHandler(String name) {
         if (process.isOutdated() && deployment.mayLackHandler() && name.equals(Program.COMMAND_HANDLER)) {

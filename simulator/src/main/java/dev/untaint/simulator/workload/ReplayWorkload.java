@@ -1,10 +1,6 @@
 package dev.untaint.simulator.workload;
 
 import dev.untaint.core.coordinator.Repair;
-import dev.untaint.core.message.InspectionMessage;
-import dev.untaint.core.record.EffectStatus;
-import dev.untaint.core.record.HeldChild;
-import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Pin;
 import dev.untaint.core.repair.RepairKind;
 import dev.untaint.core.repair.Selector;
@@ -13,7 +9,6 @@ import dev.untaint.simulator.cluster.DurableState;
 import dev.untaint.simulator.environment.EventQueue;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 
 /** Draws the kinds, targets and pins of repairs, upgrades the code between them, and releases what they hold. */
@@ -37,17 +32,24 @@ final class ReplayWorkload {
         this.deployment = deployment;
         this.keys = keys;
         deployment.requireHandler();
+        if (events.drawBoolean(0.5)) {
+            deployment.keepFirstVersion();
+        }
         serviceField = events.drawElement(ProgramGenerator.FIELDS);
         pinProbability = events.drawBoolean(0.3) ? 0.5 : 0;
         administrator.setReleaseProbability(events.drawBoolean(0.5) ? 0.5 : 0);
         state.addListener(durable -> {
-for (Release release : Release.listReleases(durable.record())) {
-if (events.drawBoolean(0.5)) {
-administrator.scheduleAction(events.drawMicros(20, 1_500), () -> release.send(cluster, durable.shard().service()));
-}}});
-}
+            for (Release release : Release.listReleases(durable.record())) {
+                if (events.drawBoolean(0.5)) {
+                    administrator.scheduleAction(
+                            events.drawMicros(20, 1_500),
+                            () -> release.send(cluster, durable.shard().service()));
+                }
+            }
+        });
+    }
 
-void createRepair(
+    void createRepair(
             LongFunction<Selector> createSelector, boolean isOptional, boolean isApplied, Consumer<Long> onCreated) {
         boolean hasOpenRepair = administrator.hasPendingCommands()
                 || !state.getRepairs().stream()
@@ -81,8 +83,6 @@ void createRepair(
             administrator.scheduleAction(POLL_MICROS, () -> createUndo(isApplied, onCreated, remainingPollCount - 1));
         }
     }
-
-    
 
     private List<Pin> drawPins() {
         return events.drawBoolean(pinProbability)
