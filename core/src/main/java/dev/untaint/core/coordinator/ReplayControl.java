@@ -34,6 +34,7 @@ final class ReplayControl {
     private final int liveEpoch;
     private PassDecision decision = PassDecision.NONE;
     private long cutTimestamp;
+    private long cutoverRound;
     private int throttleLevel;
     private long slowMillis;
 
@@ -52,13 +53,28 @@ final class ReplayControl {
     /** A shard's timestamps are ahead of the time after a restart, so the cut also follows {@code reports}. */
     void moveCut(long clusterMillis, List<RunReport> reports) {
         cutTimestamp = streamEngineReports(reports)
-                .mapToLong(EngineReport::maxTimestamp)
+                .mapToLong(report -> report.maxTimestamp() + 1)
                 .reduce(Math.max(cutTimestamp + 1, Timestamps.createFirst(clusterMillis + 1)), Math::max);
     }
 
     /**
-     * Returns whether all engines are idle in {@code round}, and no batch is in transit. Only a batch, a decision or a
-     * round makes an idle engine work again, so the reports need not be simultaneous.
+     * Moves the cut past all steps, once in the fenced {@code round}, so that it is the cutover's timestamp. Returns
+     * whether it has.
+     *
+     * @param reports quiescent ones
+     */
+    boolean tryMoveCutToCutover(long clusterMillis, List<RunReport> reports, long round) {
+        if (cutoverRound == round) {
+            return false;
+        }
+        cutoverRound = round;
+        moveCut(clusterMillis, reports);
+        return true;
+    }
+
+    /**
+     * Returns whether all engines are idle in {@code round}, and no batch is in transit. Only a batch, a decision, a
+     * cut or a round makes an idle engine work again, so the reports need not be simultaneous.
      *
      * @param reports of all groups, in their order
      */
@@ -66,7 +82,9 @@ final class ReplayControl {
         List<EngineReport> engines = streamEngineReports(reports).toList();
         for (int sender = 0; sender < engines.size(); sender++) {
             EngineReport report = engines.get(sender);
-            if (report.idleRound() != round || report.decisionSequence() != decision.sequence()) {
+            if (report.idleRound() != round
+                    || report.decisionSequence() != decision.sequence()
+                    || report.cutTimestamp() != cutTimestamp) {
                 return false;
             }
             for (int receiver = 0; receiver < engines.size(); receiver++) {

@@ -261,6 +261,9 @@ final class RunControl {
         if (phase != RunPhase.PREPARE
                 && reports.size() == setup.leaders().size()
                 && control.isQuiescent(reports, round)) {
+            if (attempt != null && control.tryMoveCutToCutover(clusterMillis.getAsLong(), reports, round)) {
+                return true;
+            }
             if (attempt != null
                     && !drainComplete
                     && drainRetryCount < MAX_DRAIN_RETRIES

@@ -6,6 +6,7 @@ import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.message.ControlMessage.RunSetup;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.WorkShare;
+import dev.untaint.core.replay.job.EncodedRevision;
 import dev.untaint.core.replay.job.ExecutorPayload;
 import dev.untaint.core.replay.job.PassDecision;
 import dev.untaint.core.replay.job.PeerBatch;
@@ -22,8 +23,8 @@ import java.util.function.Consumer;
  */
 final class ReplayDriver implements RunDriver {
     /** What the engine works on. {@code round} is 0, and {@code endOffset} negative, before the first round. */
-    record Window(long round, long endOffset, PassDecision decision) {
-        static final Window NONE = new Window(0, -1, PassDecision.NONE);
+    record Window(long round, long endOffset, long cutTimestamp, PassDecision decision) {
+        static final Window NONE = new Window(0, -1, 0, PassDecision.NONE);
     }
 
     final BatchExchange exchange;
@@ -45,6 +46,7 @@ final class ReplayDriver implements RunDriver {
     private long callCount;
     private long callMillis;
     private boolean running;
+    private boolean hasNewChildren;
     private boolean released;
 
     ReplayDriver(
@@ -144,6 +146,10 @@ final class ReplayDriver implements RunDriver {
         return !running && !released && output.idle() && window.equals(processedWindow);
     }
 
+    boolean hasNewChildren() {
+        return hasNewChildren;
+    }
+
     boolean hasUnsentRevisions() {
         return !shardIds.isEmpty() && !output.unsentShards().isEmpty();
     }
@@ -176,6 +182,7 @@ final class ReplayDriver implements RunDriver {
         Window started = window;
         var input = new ReplayInput(
                 started.endOffset,
+                started.cutTimestamp,
                 started.decision,
                 batches,
                 results,
@@ -204,6 +211,7 @@ final class ReplayDriver implements RunDriver {
         }
         output.batches().forEach(batch -> exchange.addBatch(batch, processed.round, processed.decision.sequence()));
         result.revisionChunks().forEach(chunk -> revisions.addChunk(chunk.shardId(), chunk.items()));
+        hasNewChildren |= output.revisions().stream().anyMatch(EncodedRevision::hasNewChild);
         output.tasks().forEach(executors::addTask);
         output.memberChanges().forEach(onMemberChange);
         term.loop.requestRun();

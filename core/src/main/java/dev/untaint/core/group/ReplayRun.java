@@ -183,7 +183,9 @@ final class ReplayRun extends TraceRun {
             return !session.isDrained(Objects.requireNonNull(getDirective().attempt()));
         }
         return isRoundStarted()
-                ? !driver.revisions.isDurable(session.getId()) || driver.executors.hasSentTasks(session.getId())
+                ? !session.hasCut(getEngineDirective().cutTimestamp())
+                        || !driver.revisions.isDurable(session.getId())
+                        || driver.executors.hasSentTasks(session.getId())
                 : !isReadyForRound(session);
     }
 
@@ -191,14 +193,19 @@ final class ReplayRun extends TraceRun {
     void reconcile(Collection<ShardSession> sessions) {
         ReplayDriver.Window window = driver.getWindow();
         PassDecision decision = getEngineDirective().decision();
+        long cutTimestamp = getEngineDirective().cutTimestamp();
         if (!isRoundStarted() && tryStartRound(sessions)) {
             roundOwnerDigest = digestOwners();
             throttles.startRound(
                     getEngineDirective().throttleLevel(), driver.getShare(), term.node.getMonotonicMillis());
             driver.setWindow(new ReplayDriver.Window(
-                    getDirective().round(), term.state.getHistory().getEndOffset(), decision));
-        } else if (decision.sequence() != window.decision().sequence()) {
-            driver.setWindow(new ReplayDriver.Window(window.round(), window.endOffset(), decision));
+                    getDirective().round(), term.state.getHistory().getEndOffset(), cutTimestamp, decision));
+        } else {
+            // A fenced round raises the cut to the cutover's timestamp, which all shards must observe before the
+            // commit.
+            boolean takesCut = isRoundStarted() && sessions.stream().allMatch(session -> session.hasCut(cutTimestamp));
+            driver.setWindow(new ReplayDriver.Window(
+                    window.round(), window.endOffset(), takesCut ? cutTimestamp : window.cutTimestamp(), decision));
         }
         throttles.recordProgress(driver.getCallCount(), term.node.getMonotonicMillis());
         driver.exchange.sendMessages();
@@ -226,7 +233,13 @@ final class ReplayRun extends TraceRun {
                 .orElse(0);
         return super.createClosure(batches)
                 .withEngineRun(new EngineRun(
-                        getFirstRunId(), engineSetup.kind(), targetRepairId, idLimitMillis, revisionEndOffset));
+                        getFirstRunId(),
+                        engineSetup.kind(),
+                        targetRepairId,
+                        idLimitMillis,
+                        revisionEndOffset,
+                        driver.getWindow().cutTimestamp(),
+                        driver.hasNewChildren()));
     }
 
     @Override
@@ -234,6 +247,7 @@ final class ReplayRun extends TraceRun {
         return new ControlMessage.EngineReport(
                 driver.isIdle() ? driver.getWindow().round() : 0,
                 driver.getWindow().decision().sequence(),
+                driver.getWindow().cutTimestamp(),
                 driver.exchange.listSentCounts(),
                 driver.exchange.listTakenCounts(),
                 driver.getOutput().pass(),

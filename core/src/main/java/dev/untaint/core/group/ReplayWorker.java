@@ -97,7 +97,12 @@ final class ReplayWorker {
             recordsByShard
                     .computeIfAbsent(revision.shardId(), _ -> new ArrayList<>())
                     .add(new StreamRecord.Revised(
-                            job.epoch(), runId, revision.shardId(), revision.key(), revision.content()));
+                            job.epoch(),
+                            runId,
+                            revision.shardId(),
+                            revision.key(),
+                            revision.content(),
+                            revision.hasNewChild()));
         }
         List<TraceOutput.Chunk> chunks = new ArrayList<>();
         recordsByShard.forEach((shardId, records) -> {

@@ -56,8 +56,12 @@ public final class RecordIndexer {
             addTerm(Index.REPAIR, Terms.ofRepair(record.getEpoch()));
         } else if (record.isReplayRecord()) {
             addTerm(Index.REPAIR, Terms.ofKeyRevisions(Terms.ofKey(getServiceHash(shardId), record.getKey())));
-            if (record.decode() instanceof StreamRecord.Revised revised) {
+            StreamRecord decoded = record.decode();
+            if (decoded instanceof StreamRecord.Revised revised) {
                 addTerm(Index.REPAIR, Terms.ofRunRevisions(revised.runId(), revised.shardId()));
+            }
+            if (!(decoded instanceof StreamRecord.Revised revised) || revised.hasNewChild()) {
+                addTerm(Index.REPAIR, Terms.ofNewChildren());
             }
         }
         if (record.isStep() || record.isCompensated()) {

@@ -43,6 +43,20 @@ public final class RevisionLog {
                 });
     }
 
+    /** Like {@link #visitKey}, for the records of all keys that concern child requests without an original. */
+    public static void visitNewChildren(
+            HistoryReader reader, List<Closure> closures, long endOffset, Consumer<StreamRecord.ReplayRecord> visitor) {
+        reader.visitOffsets(Index.REPAIR, Terms.ofNewChildren(), false, 0, endOffset, offset -> {
+            RecordView view = reader.read(offset);
+            if (view != null
+                    && view.decode() instanceof StreamRecord.ReplayRecord record
+                    && belongsTo(closures, record)) {
+                visitor.accept(record);
+            }
+            return true;
+        });
+    }
+
     /** Visits all revisions of a run that the group holds. Those of one key are in order, but not adjacent. */
     public static void visitRun(HistoryReader reader, Topology topology, Stamp runId, long endOffset, Visitor visitor) {
         for (ShardInfo shard : topology.getShards()) {

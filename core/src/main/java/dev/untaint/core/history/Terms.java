@@ -87,6 +87,11 @@ public final class Terms {
                         HashCommon.murmurHash3(HashCommon.murmurHash3(runId.term()) + runId.sequence()) + shardId);
     }
 
+    /** Like {@link #ofKeyRevisions}, for all revisions and releases of child requests without an original. */
+    public static long ofNewChildren() {
+        return 3L << HASH_BITS;
+    }
+
     /** Repair terms never collide. */
     public static long ofRepair(int epoch) {
         return epoch;

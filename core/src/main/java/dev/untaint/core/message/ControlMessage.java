@@ -165,6 +165,7 @@ public sealed interface ControlMessage extends Message {
      *
      * @param idleRound the round that the engine has processed with all its received batches, or 0
      * @param decisionSequence that of the last {@link PassDecision} that the engine has
+     * @param cutTimestamp the last that the engine has, and that all shards have observed
      * @param sentCounts the batches that the engine has created, by receiving group
      * @param receivedCounts the batches that it has taken, by sending group
      * @param maxTimestamp the latest that a shard has reported
@@ -173,6 +174,7 @@ public sealed interface ControlMessage extends Message {
     record EngineReport(
             long idleRound,
             int decisionSequence,
+            long cutTimestamp,
             long[] sentCounts,
             long[] receivedCounts,
             PassState pass,

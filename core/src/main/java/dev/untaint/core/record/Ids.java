@@ -18,6 +18,8 @@ public final class Ids {
 
     private static final int TIME_SHIFT = 23;
     private static final int SHARD_SHIFT = 10;
+    private static final int DERIVED_PREFIX_SHIFT = 59;
+    private static final long DERIVED_PREFIX = 15;
     private static final HexFormat HEX = HexFormat.of();
 
     private Ids() {}
@@ -27,6 +29,16 @@ public final class Ids {
                 | (long) shardId << SHARD_SHIFT
                 | (query ? SEQUENCE_COUNT : 0)
                 | sequence;
+    }
+
+    /** Returns the id of a child request or an effect that only a replay has. No live id before 2058 is such an id. */
+    public static long createDerived(long hash) {
+        return (DERIVED_PREFIX << DERIVED_PREFIX_SHIFT | hash >>> (Long.SIZE - DERIVED_PREFIX_SHIFT)) & ~SEQUENCE_COUNT;
+    }
+
+    /** Returns whether {@code id} is a result of {@link #createDerived}, whose time and shard id mean nothing. */
+    public static boolean isDerived(long id) {
+        return id >>> DERIVED_PREFIX_SHIFT == DERIVED_PREFIX;
     }
 
     public static long getTimeMillis(long id) {

@@ -102,7 +102,9 @@ public sealed interface StreamRecord {
 
         /** Schema version 6 has not recorded where the deferred emits were, so they follow the ops. */
         private List<StepDetails.DeferredOp> listDeferredOps() {
-            if (!details.deferredOps().isEmpty() || details.pairedEmits().isEmpty() || request.rerun() != null) {
+            if (!details.deferredOps().isEmpty()
+                    || details.pairedEmits().isEmpty()
+                    || request.findResubmission() != null) {
                 return details.deferredOps();
             }
             List<StepDetails.DeferredOp> deferredOps = new ArrayList<>();
@@ -289,9 +291,11 @@ public sealed interface StreamRecord {
      *
      * @param shardId the shard that has appended the record
      * @param revision an encoded {@code KeyRevision}
+     * @param hasNewChild it revises the root of a child request without an original
      */
     @Tag(70)
-    record Revised(int epoch, Stamp runId, int shardId, String key, byte[] revision) implements ReplayRecord {
+    record Revised(int epoch, Stamp runId, int shardId, String key, byte[] revision, boolean hasNewChild)
+            implements ReplayRecord {
         public static final Codec<List<Revised>> CHUNK_CODEC = Codecs.createListCodec(Codecs.get(Revised.class));
     }
 

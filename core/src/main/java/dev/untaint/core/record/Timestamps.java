@@ -30,6 +30,11 @@ public final class Timestamps {
         return (timestamp | (NodeIds.MAX_SHARDS - 1)) + 1 + shardId;
     }
 
+    /** Returns the timestamp that is {@code millis} later, or about the greatest one if that overflows. */
+    public static long addMillis(long timestamp, long millis) {
+        return timestamp + (Math.min(millis, (Long.MAX_VALUE - timestamp) >>> TIME_SHIFT) << TIME_SHIFT);
+    }
+
     public static long getTimeMillis(long timestamp) {
         return (timestamp >>> TIME_SHIFT) + Ids.START_MILLIS;
     }

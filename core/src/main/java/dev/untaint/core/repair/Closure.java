@@ -2,6 +2,7 @@ package dev.untaint.core.repair;
 
 import dev.untaint.core.codec.Since;
 import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Timestamps;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +88,11 @@ public record Closure(
                         endOffset);
     }
 
+    /** The tracer's repairs have no timestamp, so the time of this group's commit stands for it. */
+    public long getCutoverTimestamp() {
+        return engineRun != null ? engineRun.cutoverTimestamp() : Timestamps.createFirst(cutoverMillis);
+    }
+
     public boolean isReplay() {
         return engineRun != null && engineRun.kind().replays();
     }
@@ -134,7 +140,7 @@ public record Closure(
                 newest = closure;
             }
         }
-        return newest != null && newest.contains(requestId) ? newest : null;
+        return newest != null && !MemberBatch.isKept(newest.findCause(requestId)) ? newest : null;
     }
 
     /**

@@ -1,6 +1,7 @@
 package dev.untaint.core.repair;
 
 import dev.untaint.core.cluster.Stamp;
+import dev.untaint.core.codec.Evolvable;
 
 /**
  * The run of the replay engine that computed a {@link Closure}.
@@ -9,11 +10,22 @@ import dev.untaint.core.cluster.Stamp;
  * @param targetRepairId the repair that is resubmitted or reverted, else 0
  * @param idLimitMillis no request that a stream of this group had created at the commit has a later id
  * @param revisionEndOffset a plan's later revisions belong to an incomplete round; else {@link Long#MAX_VALUE}
+ * @param cutoverTimestamp the new children that are due before it have run; in a plan, the end of its last window
+ * @param hasNewChildren this group may have revisions of child requests without an original
  */
-public record EngineRun(Stamp id, RepairKind kind, long targetRepairId, long idLimitMillis, long revisionEndOffset) {
+@Evolvable
+public record EngineRun(
+        Stamp id,
+        RepairKind kind,
+        long targetRepairId,
+        long idLimitMillis,
+        long revisionEndOffset,
+        long cutoverTimestamp,
+        boolean hasNewChildren) {
     /** Returns the value for a group that has lost a part of its history, so that the run's revisions do not fit it. */
     public EngineRun withoutRevisions() {
-        return new EngineRun(Stamp.ZERO, kind, targetRepairId, idLimitMillis, revisionEndOffset);
+        return new EngineRun(
+                Stamp.ZERO, kind, targetRepairId, idLimitMillis, revisionEndOffset, cutoverTimestamp, false);
     }
 
     public boolean hasRevisions() {

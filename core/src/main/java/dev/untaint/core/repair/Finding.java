@@ -34,8 +34,12 @@ public record Finding(Kind kind, String subject, long count) {
         LOST_REPLAYS,
         /** Keys, by service and field, with a repeated JSON operation of an earlier release. Others have no subject. */
         LEGACY_OPERATIONS,
-        /** By service and effect type: attempted effects that earlier repairs left without an emit. Only in a preview. */
-        UNPAIRED_EFFECTS
+        /**
+         * By service and effect type: attempted effects that earlier repairs left without an emit. Only in a preview.
+         */
+        UNPAIRED_EFFECTS,
+        /** By service and field: the moved requests that set the field, and now get another value of it. */
+        PIN_CANDIDATES
     }
 
     /** Returns one finding for each kind and subject whose sum is not 0, in a canonical order. */

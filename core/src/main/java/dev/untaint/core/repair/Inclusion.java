@@ -28,7 +28,7 @@ public record Inclusion(long[] requestIds, List<TraceId> traceIds, long toMillis
     }
 
     boolean namesId(long requestId) {
-        return Arrays.binarySearch(requestIds, requestId) >= 0 && isInRange(requestId, 0);
+        return Arrays.binarySearch(requestIds, requestId) >= 0 && (Ids.isDerived(requestId) || isInRange(requestId, 0));
     }
 
     private boolean isInRange(long requestId, long fromMillis) {

@@ -57,6 +57,12 @@ public final class MemberBatch {
     /** The cause of all requests in a batch that takes earlier members of its run back. No closure has such a batch. */
     private static final long WITHDRAWN = 6;
 
+    /**
+     * The request is no member, but its pending or held delivery is dropped: the corrected history has a new child
+     * request with its id.
+     */
+    public static final long DROPPED = 7;
+
     /** Bounds the time that the owner thread of a log group spends on one batch. */
     public static final int MAX_SIZE = 16_384;
 
@@ -135,7 +141,12 @@ public final class MemberBatch {
 
     /** Returns whether {@code cause} is the id of a request, and none of the constants. */
     public static boolean isRequestId(long cause) {
-        return cause > WITHDRAWN;
+        return cause > DROPPED;
+    }
+
+    /** Returns whether a request with {@code cause} belongs to the corrected history. */
+    public static boolean isKept(long cause) {
+        return cause == RESTORED || cause == DROPPED;
     }
 
     /** Returns the change that takes {@code sortedIds} out of the members of a run. */

@@ -33,7 +33,7 @@ public final class RestoredRequests {
             boolean isCandidate = closure.epoch() == setup.targetEpoch()
                     ? reverts || cause != MemberBatch.MARKED
                     : (replays && cause == MemberBatch.STOPPED) || (reverts && cause == MemberBatch.RETAINED);
-            if (cause == MemberBatch.ABORTED || cause == MemberBatch.RESTORED) {
+            if (cause == MemberBatch.ABORTED || MemberBatch.isKept(cause)) {
                 ids.remove(batch.getId(index));
             } else if (isCandidate) {
                 ids.add(batch.getId(index));

@@ -212,6 +212,9 @@ public record Selector(
     }
 
     private boolean matchesId(long requestId, long startMillis) {
+        if (Ids.isDerived(requestId)) {
+            return requestIds != null && Arrays.binarySearch(requestIds, requestId) >= 0;
+        }
         long timeMillis = Ids.getTimeMillis(requestId);
         return timeMillis >= startMillis
                 && timeMillis <= toMillis

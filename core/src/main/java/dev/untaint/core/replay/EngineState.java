@@ -15,7 +15,6 @@ import dev.untaint.core.replay.job.ReplayInput;
 import dev.untaint.core.replay.job.ReplayOutput;
 import dev.untaint.core.replay.message.EngineMessage;
 import dev.untaint.core.replay.model.CallAddress;
-import dev.untaint.core.replay.model.Removal;
 import dev.untaint.core.replay.read.ReplayContext;
 import dev.untaint.core.replay.read.ReplayRefusedException;
 import dev.untaint.core.replay.request.MemberChanges;
@@ -24,7 +23,9 @@ import dev.untaint.core.trace.closure.Refusals;
 import dev.untaint.core.trace.closure.Workers;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The state of a {@link ReplayEngine}, and the rounds that advance it. One thread uses it at a time. */
@@ -34,6 +35,8 @@ final class EngineState {
 
     /** Beyond this fraction of the budget, further encoded calls go to disk. The fields cannot. */
     private static final int SPILL_THRESHOLD_DIVISOR = 3;
+
+    private static final int MAX_PIN_CANDIDATES = 8;
 
     final RequestTable requests;
     final ReplayContext context;
@@ -70,7 +73,15 @@ final class EngineState {
         refuseUnlessEmpty(context.job.setup().kind().hasTarget() ? "" : Refusals.checkSelector(context.job.trace()));
         passes.applyDecision(input.decision(), this::broadcast, this::onRequestChanged);
         targetOffset = input.endOffset();
-        context.endOffset = context.endOffset < 0 ? targetOffset : context.endOffset;
+        if (context.endOffset < 0 && targetOffset >= 0) {
+            context.endOffset = targetOffset;
+            loader.loadNewChildren(this::broadcast);
+            deliverMessages();
+        }
+        if (input.cutTimestamp() > context.cutTimestamp) {
+            context.cutTimestamp = input.cutTimestamp();
+            partitions.all.forEach(partition -> partition.calls.onCutMoved());
+        }
         input.batches()
                 .forEach(batch ->
                         PeerLinks.splitBatch(batch, partitions, message -> onBroadcast(batch.group(), message)));
@@ -98,9 +109,9 @@ final class EngineState {
 
     private long runPhase() {
         if (loader.isSearchingMarked()) {
-            return loader.searchMarked(this::mark);
+            return loader.searchMarked(this::broadcast);
         } else if (context.endOffset < targetOffset) {
-            long work = loader.scanTail(targetOffset, this::mark);
+            long work = loader.scanTail(targetOffset, this::broadcast);
             if (context.endOffset == targetOffset && context.replays) {
                 broadcast(new EngineMessage.HistoryExtended());
             }
@@ -193,10 +204,6 @@ final class EngineState {
         }
     }
 
-    private void mark(long requestId) {
-        broadcast(new EngineMessage.Join(requestId, Removal.MARKED));
-    }
-
     private void broadcast(EngineMessage.Broadcast message) {
         peers.broadcast(message);
         onBroadcast(context.job.group(), message);
@@ -244,6 +251,10 @@ final class EngineState {
                     + members.getMemberCount() + " removed requests and " + getExecutionCount() + " replayed calls"
                     + Refusals.describeRemedy(byteCount, otherBytes, memory.getMaxBytes()));
         }
+        if (requests.getDueChildCount() > limits.maxNewChildren()) {
+            refuseUnlessEmpty("the corrected history would run more than " + limits.maxNewChildren()
+                    + " new child requests before the cutover; use the mode `remove`");
+        }
         refuseUnlessEmpty(Refusals.checkClosureSize(context.job.trace(), members.getMemberCount()));
     }
 
@@ -277,7 +288,7 @@ final class EngineState {
                 findFirstOffset(),
                 idle ? listBases() : null,
                 idle ? passes.createState() : PassState.NO_STOPS,
-                createCounts(),
+                createCounts(idle),
                 "",
                 Refusals.checkRetention(context.job.trace(), loader.retention));
     }
@@ -296,8 +307,22 @@ final class EngineState {
                 : Math.min(offset, context.history.findFirstOffset(Timestamps.getTimeMillis(timestamp)));
     }
 
+    /** Field names can be unique to a request, so only the most frequent candidates for a pin are reported. */
+    private List<Finding> listFindings() {
+        List<Finding> sums = Finding.sumCounts(partitions.all.stream()
+                .flatMap(partition -> partition.queue.findingCounts.entrySet().stream())
+                .map(entry -> new Finding(entry.getKey().kind(), entry.getKey().subject(), entry.getValue())));
+        return Stream.concat(
+                        sums.stream().filter(finding -> finding.kind() != Finding.Kind.PIN_CANDIDATES),
+                        sums.stream()
+                                .filter(finding -> finding.kind() == Finding.Kind.PIN_CANDIDATES)
+                                .sorted(Comparator.comparingLong(Finding::count).reversed())
+                                .limit(MAX_PIN_CANDIDATES))
+                .toList();
+    }
+
     /** Every engine knows all members, so only the first group's counts them in the sums. */
-    private TraceCounts createCounts() {
+    private TraceCounts createCounts(boolean isIdle) {
         int weight = context.job.group() == 0 ? 1 : 0;
         return new TraceCounts(
                         members.getMarkedCount(),
@@ -310,7 +335,8 @@ final class EngineState {
                                 weight * members.getStoppedCount(),
                                 weight * members.getRestoredCount(),
                                 weight * members.getUnsentCount(),
-                                partitions.sum(partition -> partition.queue.deliveryCount)))
+                                partitions.sum(partition -> partition.queue.newChildCount)))
+                .plusFindings(isIdle ? listFindings() : List.of())
                 .plusFindings(
                         Finding.Kind.MARKED_PINNED_WRITES,
                         partitions.sum(partition -> partition.queue.markedPinnedWrites))

@@ -3,17 +3,20 @@ package dev.untaint.core.replay;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RecordView;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Timestamps;
-import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.replay.call.CallScope;
 import dev.untaint.core.replay.message.EngineMessage;
 import dev.untaint.core.replay.model.CallAddress;
 import dev.untaint.core.replay.model.Removal;
 import dev.untaint.core.replay.read.LoadedRecord;
+import dev.untaint.core.replay.read.NewChildIndex;
 import dev.untaint.core.replay.read.RecordReader;
 import dev.untaint.core.replay.read.ReplayContext;
 import dev.untaint.core.replay.read.RequestIndex;
 import dev.untaint.core.replay.request.RequestTable;
+import dev.untaint.core.replay.state.KeyState;
 import dev.untaint.core.trace.closure.Candidates;
 import dev.untaint.core.trace.closure.RetentionCheck;
 import dev.untaint.core.trace.closure.TraceContext;
@@ -24,6 +27,7 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
@@ -83,18 +87,45 @@ final class RequestLoader {
     }
 
     /** Returns the work done. */
-    long searchMarked(LongConsumer onMarked) {
+    long searchMarked(Consumer<EngineMessage.Broadcast> broadcast) {
         markedContext.endOffset = context.endOffset;
         long work = markedSearch.searchPage();
-        drainMarked(onMarked);
+        drainMarked(broadcast);
         return work;
     }
 
-    private void drainMarked(LongConsumer onMarked) {
+    private void drainMarked(Consumer<EngineMessage.Broadcast> broadcast) {
         markedContext
                 .members
                 .drainFound()
-                .forEach(batch -> Arrays.stream(batch.ids()).forEach(onMarked));
+                .forEach(batch -> Arrays.stream(batch.ids())
+                        .forEach(id -> broadcast.accept(new EngineMessage.Join(id, Removal.MARKED))));
+    }
+
+    /** Finds the marked ones among the new children of earlier replays. The outboxes must be delivered next. */
+    void loadNewChildren(Consumer<EngineMessage.Broadcast> broadcast) {
+        context.newChildren.load(records).forEach(child -> markRelease(child, broadcast));
+        Partition partition = partitions.all.getFirst();
+        for (NewChildIndex.Entry entry : context.newChildren.getEntries()) {
+            long id = entry.request().id();
+            if (marks
+                    && (context.job.trace().marks(entry.request())
+                            || context.job.trace().marks(entry.selectable()))) {
+                broadcast.accept(
+                        entry.hasRun() ? new EngineMessage.Join(id, Removal.MARKED) : new EngineMessage.LoadSender(id));
+            }
+            // Whether a selector matches an aborted child decides on its replacement, and no index leads there.
+            if (entry.isReplacement()) {
+                partition.scope.outbox.add(new EngineMessage.Load(entry.sender(), 0));
+            }
+        }
+        partition.routeOutbox();
+    }
+
+    private void markRelease(RequestInfo child, Consumer<EngineMessage.Broadcast> broadcast) {
+        if (marks && context.job.trace().marks(child)) {
+            broadcast.accept(new EngineMessage.Join(child.id(), Removal.MARKED));
+        }
     }
 
     /** Returns a timestamp that no step of the next candidate precedes, or {@link Long#MAX_VALUE}. */
@@ -102,7 +133,9 @@ final class RequestLoader {
         long[] ids = requests.getCandidateIds();
         return candidateCount == ids.length
                 ? Long.MAX_VALUE
-                : Timestamps.createFirst(Ids.getTimeMillis(ids[candidateCount]));
+                : Ids.isDerived(ids[candidateCount])
+                        ? 1
+                        : Timestamps.createFirst(Ids.getTimeMillis(ids[candidateCount]));
     }
 
     void takeCandidates(long maxTimestamp, LongConsumer action) {
@@ -112,22 +145,28 @@ final class RequestLoader {
     }
 
     /** Moves the end offset towards {@code toOffset}. The partitions must run next. Returns the work done. */
-    long scanTail(long toOffset, LongConsumer onMarked) {
+    long scanTail(long toOffset, Consumer<EngineMessage.Broadcast> broadcast) {
         LongArrayList offsets = new LongArrayList();
         records.reader.findRecords(context.endOffset, toOffset, MAX_TAIL_RECORDS + 1, offsets);
         context.endOffset = offsets.size() > MAX_TAIL_RECORDS ? offsets.popLong() : toOffset;
-        offsets.forEach(this::scanRecord);
+        offsets.forEach((long offset) -> scanRecord(offset, broadcast));
         records.reader.clearCache();
         records.clearLargeRecords();
         markedSearch.addMembers();
-        drainMarked(onMarked);
+        drainMarked(broadcast);
         return offsets.size() + 1L;
     }
 
-    private void scanRecord(long offset) {
+    private void scanRecord(long offset, Consumer<EngineMessage.Broadcast> broadcast) {
         RecordView view = records.reader.read(offset);
         ShardInfo shard = view == null ? null : context.topology.findShard(records.reader.getShardId());
-        if (view == null || shard == null || !(view.isStep() || view.isCompensated())) {
+        if (view != null
+                && shard != null
+                && view.isReplayRecord()
+                && view.decode() instanceof StreamRecord.SendAdded added) {
+            addRelease(shard.service(), added, broadcast);
+            return;
+        } else if (view == null || shard == null || !(view.isStep() || view.isCompensated())) {
             return;
         }
         String key = view.getKey().toString();
@@ -144,6 +183,16 @@ final class RequestLoader {
             retention.collectStartTime(view, startTimes);
             retention.addFound(startTimes);
             passes.checkRecord(records.getRecord(offset));
+        }
+    }
+
+    /** Has the sender of a held child bind the request as which an operator has just released it. */
+    private void addRelease(String service, StreamRecord.SendAdded added, Consumer<EngineMessage.Broadcast> broadcast) {
+        KeyState key = partitions.getByKey(service, added.key()).scope.store.findKey(service, added.key());
+        markRelease(context.newChildren.addRelease(added), broadcast);
+        if (key != null) {
+            key.addRelease(added);
+            broadcast.accept(new EngineMessage.LoadSender(added.getSentId()));
         }
     }
 
@@ -199,9 +248,18 @@ final class RequestLoader {
                 retention.collectStartTime(view, startTimes);
             }
         }
-        Removal removal = requests.findRemoval(requestId);
-        if (index.hasSender()
-                && (requests.isCandidate(requestId) || (removal != null && removal.cause() == MemberBatch.ABORTED))) {
+        boolean needsSender = requests.isCandidate(requestId) || requests.isAborted(requestId);
+        long heldId = context.newChildren.findHeldId(requestId);
+        NewChildIndex.Entry entry = context.newChildren.findEntry(requestId);
+        if (entry != null) {
+            scope.outbox.add(new EngineMessage.Load(entry.root(), 0));
+            if (requests.needsSender(requestId)) {
+                scope.outbox.add(new EngineMessage.Load(entry.sender(), 0));
+            }
+        }
+        if (heldId != Ids.NONE && needsSender) {
+            scope.outbox.add(new EngineMessage.LoadSender(heldId));
+        } else if (index.hasSender() && needsSender) {
             LoadedRecord sender = reader.getRecord(index.senderOffset());
             scope.outbox.add(new EngineMessage.Load(sender.getCallAddress(), sender.order.epoch()));
         }

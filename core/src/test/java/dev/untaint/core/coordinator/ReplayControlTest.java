@@ -52,6 +52,8 @@ class ReplayControlTest {
         assertThat(control.findNextDecision(reports, false)).isNull();
         assertThat(control.findNextDecision(reports, true)).isNotNull();
         control.moveCut(NOW_MILLIS + 200, reports);
+        reports = List.of(
+                createReport(1, new long[1], new long[1], new PassState(stop, StepOrder.MAX, Integer.MAX_VALUE)));
         control.setDecision(Objects.requireNonNull(control.findNextDecision(reports, false)));
         assertThat(control.isQuiescent(reports, 1))
                 .as("a report from before the decision")
@@ -87,7 +89,19 @@ class ReplayControlTest {
         assertThat(control.createDirective(0).throttleLevel()).isEqualTo(1);
     }
 
-    private static RunReport createReport(long idleRound, long[] sentCounts, long[] receivedCounts, PassState pass) {
+    @Test
+    void fencedRoundIsQuiescentOnlyWithTheCutoverTimestamp() {
+        List<RunReport> reports = List.of(createReport(1, new long[1], new long[1], PassState.NO_STOPS));
+
+        assertThat(control.tryMoveCutToCutover(NOW_MILLIS + 200, reports, 1)).isTrue();
+        assertThat(control.createDirective(0).cutTimestamp()).isGreaterThan(Timestamps.createFirst(NOW_MILLIS + 200));
+        assertThat(control.isQuiescent(reports, 1)).isFalse();
+        reports = List.of(createReport(1, new long[1], new long[1], PassState.NO_STOPS));
+        assertThat(control.tryMoveCutToCutover(NOW_MILLIS + 300, reports, 1)).isFalse();
+        assertThat(control.isQuiescent(reports, 1)).isTrue();
+    }
+
+    private RunReport createReport(long idleRound, long[] sentCounts, long[] receivedCounts, PassState pass) {
         return new RunReport(
                 Stamp.ZERO,
                 1,
@@ -98,6 +112,14 @@ class ReplayControlTest {
                 "",
                 0,
                 new ControlMessage.Activity(0, List.of()),
-                new ControlMessage.EngineReport(idleRound, 0, sentCounts, receivedCounts, pass, 0, false));
+                new ControlMessage.EngineReport(
+                        idleRound,
+                        0,
+                        control.createDirective(0).cutTimestamp(),
+                        sentCounts,
+                        receivedCounts,
+                        pass,
+                        0,
+                        false));
     }
 }

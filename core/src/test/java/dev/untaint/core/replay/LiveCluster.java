@@ -4,6 +4,7 @@ import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.history.MemoryHistory;
+import dev.untaint.core.record.HeldChild;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
@@ -31,7 +32,9 @@ import dev.untaint.core.step.StepResult;
 import dev.untaint.core.step.StepSink;
 import dev.untaint.core.store.StoredField;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -66,6 +69,7 @@ final class LiveCluster {
         int stepIndex;
         boolean hasRecord;
         long timestamp;
+        final long randomSeed = random.nextLong() | 1;
 
         Call(RequestInfo request, String path, CallTarget target, @Nullable Call caller, long timestamp) {
             this.request = request;
@@ -74,13 +78,8 @@ final class LiveCluster {
             this.caller = caller;
             this.timestamp = timestamp;
             shard = getOwner(target.service(), target.key());
-            steps = code.createSteps(new Invocation(
-                    request,
-                    path,
-                    target.key(),
-                    target.handler(),
-                    target.input(),
-                    Digests.deriveSeed(request.id(), path)));
+            steps = code.createSteps(
+                    new Invocation(request, path, target.key(), target.handler(), target.input(), randomSeed));
         }
 
         @Override
@@ -117,6 +116,8 @@ final class LiveCluster {
         }
     }
 
+    record HeldEntry(ShardInfo shard, HeldChild child) {}
+
     final TestCode code = new TestCode();
     final Topology topology;
     final List<MemoryHistory> histories;
@@ -127,6 +128,9 @@ final class LiveCluster {
 
     /** Replaces a step before it is appended, or loses it by returning null. */
     Function<StreamRecord.Step, StreamRecord.@Nullable Step> recordFilter = step -> step;
+
+    /** By the id under which a repair holds them. */
+    final Map<Long, HeldEntry> heldChildren = new LinkedHashMap<>();
 
     int epoch;
     long nowMillis = Ids.START_MILLIS + 100_000;
@@ -169,6 +173,24 @@ final class LiveCluster {
         return StepOrder.create(epoch, Timestamps.createFirst(nowMillis));
     }
 
+    /** Returns a timestamp that follows all steps so far, and precedes all further ones. */
+    long createCutoverTimestamp() {
+        nowMillis = Math.max(
+                        nowMillis,
+                        Timestamps.getTimeMillis(Arrays.stream(timestamps).max().orElseThrow()))
+                + 1;
+        return Timestamps.createFirst(nowMillis);
+    }
+
+    /** Delivers a held child, and returns its new id. */
+    long releaseChild(long heldId) {
+        HeldEntry entry = Objects.requireNonNull(heldChildren.remove(heldId));
+        StreamRecord.SendAdded added = entry.child.createRelease(createId());
+        append(entry.shard, added);
+        sendChild(added.sender(), added.send(), 0);
+        return added.send().childId();
+    }
+
     /** Runs the first step of a client's request, and returns its id. */
     long startRequest(String principal, CallTarget target) {
         RequestInfo request = new RequestInfo(createId(), Ids.NONE, principal, TraceId.NONE);
@@ -206,16 +228,16 @@ final class LiveCluster {
                 .toList();
     }
 
-    /** Returns the input of each child request that has not started, by the id that its sender got. */
+    /** Returns the input of each child request that has not started, by its id. */
     Map<Long, Value> listPendingChildren() {
         return runnable.stream()
                 .filter(call -> call.caller == null && !call.hasRecord)
-                .collect(Collectors.toMap(
-                        call -> call.request.getSentId(), call -> new Value.Bytes(call.target.input())));
+                .collect(Collectors.toMap(call -> call.request.id(), call -> new Value.Bytes(call.target.input())));
     }
 
     void abortRequests(LongPredicate isRemoved) {
         runnable.removeIf(call -> isRemoved.test(call.request.id()));
+        heldChildren.keySet().removeIf(isRemoved::test);
     }
 
     long append(ShardInfo shard, StreamRecord record) {
@@ -260,8 +282,11 @@ final class LiveCluster {
         CallOutput output = StepEnds.findOutput(result, true, false);
         List<Op> ops =
                 output != null && output.outcome() != Outcome.OK ? executor.getObservations() : executor.getOps();
-        if (!ops.isEmpty() || executor.hasReadTime() || (call.stepIndex == 0 ? call.caller == null : output != null)) {
-            recordStep(call, ops, output);
+        if (!ops.isEmpty()
+                || executor.hasReadTime()
+                || executor.hasUsedRandom()
+                || (call.stepIndex == 0 ? call.caller == null : output != null)) {
+            recordStep(call, ops, output, executor.hasUsedRandom());
         }
         call.stepIndex++;
         if (output != null) {
@@ -291,7 +316,7 @@ final class LiveCluster {
         }
     }
 
-    private void recordStep(Call call, List<Op> ops, @Nullable CallOutput output) {
+    private void recordStep(Call call, List<Op> ops, @Nullable CallOutput output, boolean usesRandom) {
         int shardId = call.shard.id();
         long skewedTimestamp = Timestamps.createFirst(nowMillis + 60L * shardId);
         call.timestamp = Timestamps.createNext(
@@ -321,7 +346,10 @@ final class LiveCluster {
                         isRoot && output != null ? output.body() : null,
                         List.of(),
                         null,
-                        null));
+                        null,
+                        false,
+                        List.of(),
+                        usesRandom ? call.randomSeed : 0));
         call.hasRecord = true;
         call.suspensions.clear();
         StreamRecord.Step filtered = recordFilter.apply(step);

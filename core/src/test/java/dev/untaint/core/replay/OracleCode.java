@@ -52,7 +52,7 @@ record OracleCode(TestCode code) implements Application, OperationEvaluator {
                 new Order(step.epoch(), step.timestamp()),
                 step.timeMillis(),
                 input == null ? null : new Bytes(input),
-                null,
+                details.randomSeed() == 0 ? null : details.randomSeed(),
                 details.suspensions().stream()
                         .map(wait -> wait.replies().stream()
                                 .map(reply -> convert(reply.outcome(), reply.body()))
@@ -138,7 +138,7 @@ record OracleCode(TestCode code) implements Application, OperationEvaluator {
                 call.target().key().name(),
                 call.target().handler(),
                 input.bytes(),
-                Digests.deriveSeed(request.id(), getPath(call))));
+                Objects.requireNonNullElse(call.originalSeed(), Digests.deriveSeed(request.id(), getPath(call)))));
         return step -> switch (steps.runStep(new Context(step))) {
             case StepResult.Return(byte[] output) -> convert(Outcome.OK, output);
             case StepResult.Fail(Outcome outcome, String message) ->
@@ -153,6 +153,9 @@ record OracleCode(TestCode code) implements Application, OperationEvaluator {
     }
 
     private static String getPath(CallSite call) {
+        if (call.caller() == null) {
+            return "";
+        }
         Target target = call.target();
         return call.originalPath() != null
                 ? call.originalPath()

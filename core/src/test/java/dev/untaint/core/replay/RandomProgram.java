@@ -18,6 +18,8 @@ final class RandomProgram implements TestCode.Steps {
     /** The shares are in percent. */
     record Shape(int keyCount, int fieldCount, int dependentShare, int fixedShare, int scanShare, int failureShare) {}
 
+    private static final long[] DELAYS_MILLIS = {0, 0, 1, 60, 2_000};
+
     private final Shape shape;
     private final SplittableRandom instructions;
     private final int depth;
@@ -86,7 +88,7 @@ final class RandomProgram implements TestCode.Steps {
                 observe(
                         random.nextInt(100) < shape.scanShare
                                 ? step.getAll().toString().hashCode()
-                                : randomSeed);
+                                : readSeed(step));
             case 4 -> {
                 if (choose(random, 100) < shape.failureShare) {
                     return new StepResult.Fail(Outcome.HANDLER_FAILED, "failure " + choose(random, 2));
@@ -129,7 +131,12 @@ final class RandomProgram implements TestCode.Steps {
                 CallTarget child = chooseTarget(random, false);
                 createdIds += (depth >= 3
                         ? 0
-                        : step.send(child.service(), child.key(), child.handler(), child.input(), choose(random, 2)));
+                        : step.send(
+                                child.service(),
+                                child.key(),
+                                child.handler(),
+                                child.input(),
+                                DELAYS_MILLIS[choose(random, DELAYS_MILLIS.length)]));
             }
         }
     }
@@ -141,6 +148,11 @@ final class RandomProgram implements TestCode.Steps {
     private int choose(SplittableRandom random, int bound) {
         return Math.floorMod(
                 random.nextInt(bound) + (random.nextInt(100) < shape.dependentShare ? register : 0), bound);
+    }
+
+    private long readSeed(StepContext step) {
+        step.markRandomUse();
+        return randomSeed;
     }
 
     private void observe(long value) {

@@ -231,7 +231,7 @@ class ReplayEngineTest {
     }
 
     @Test
-    void replaysDeliveredChildThatStartsDuringTheNextRepair() {
+    void replaysReleasedChildThatStartsDuringTheNextRepair() {
         cluster.code.handlers.put("child", invocation -> step -> {
             step.put("sentId", new Value.Int(invocation.request().getSentId()));
             step.put("balance", new Value.Int(invocation.input()[0]));
@@ -240,13 +240,14 @@ class ReplayEngineTest {
         define("pay", step -> {
             step.put(
                     "childId",
-                    new Value.Int(step.send("s0", "k", "child", new byte[] {(byte) getNumber(step, "rate")}, 0)));
+                    new Value.Int(step.send("s0", "k", "child", new byte[] {(byte) getNumber(step, "rate")}, 60_000)));
             return DONE;
         });
         run("ada", "pay");
         replay();
         TestRepair revert = createRepair(cluster, RepairKind.REVERT);
         revert.runRound(cluster.getKnownOrder());
+        cluster.releaseChild(cluster.heldChildren.keySet().iterator().next());
         cluster.runSteps(1);
         assertEquals(new Value.Int(80), getValue("balance"));
         revert.commit();
@@ -433,7 +434,7 @@ class ReplayEngineTest {
         return new TestRepair(
                 target,
                 random,
-                new EngineSetup(kind, kind.hasTarget() ? 1 : 0, List.of()),
+                new EngineSetup(kind, kind.hasTarget() ? 1 : 0, kind == RepairKind.REVERT ? List.of(1L) : List.of()),
                 kind.hasTarget() ? Selector.NONE : new Selector("mallory", 0, target.nowMillis, null, null),
                 List.of(),
                 EngineLimits.create(budget.getMaxBytes()),

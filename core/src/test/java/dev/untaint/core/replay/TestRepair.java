@@ -58,6 +58,7 @@ final class TestRepair {
         final List<MemberBatch> members = new ArrayList<>();
         ReplayOutput output = ReplayOutput.NONE;
         long endOffset = -1;
+        long cutTimestamp;
         boolean hasInput;
 
         Group(ReplayEngine engine) {
@@ -70,9 +71,6 @@ final class TestRepair {
 
     final Map<Long, FeedItem.Delivery> deliveries = new LinkedHashMap<>();
     final Map<CallId, FeedItem.CallEmits> emits = new HashMap<>();
-
-    /** The new id of each delivered child, by the id that its sender got. */
-    final Map<Long, Long> deliveredIds = new HashMap<>();
 
     String refusal = "";
     long taskCount;
@@ -89,6 +87,7 @@ final class TestRepair {
     private final List<Group> groups = new ArrayList<>();
     private final Map<List<String>, FeedItem.Compensation> compensations = new LinkedHashMap<>();
     private final Map<Long, ShardInfo> senders = new HashMap<>();
+    private long cutTimestamp;
     private PassDecision decision = PassDecision.NONE;
 
     TestRepair(
@@ -120,6 +119,7 @@ final class TestRepair {
 
     /** Runs passes over the present history, until no further one is due. */
     void runRound(StepOrder knownUntil) {
+        cutTimestamp = knownUntil.equals(StepOrder.MAX) ? cluster.createCutoverTimestamp() : knownUntil.timestamp();
         for (PassDecision next = decision; next != null && refusal.isEmpty(); ) {
             decision = next;
             groups.forEach(group -> group.hasInput = true);
@@ -146,11 +146,13 @@ final class TestRepair {
         // A group may get batches of a round before its own end offset.
         if (random.nextInt(3) == 0) {
             group.endOffset = group.hasInput ? cluster.histories.get(index).getEndOffset() : group.endOffset;
+            group.cutTimestamp = cutTimestamp;
             group.hasInput = false;
         }
         Collections.shuffle(group.results, random);
         group.output = group.engine.advance(new ReplayInput(
                 group.endOffset,
+                group.cutTimestamp,
                 decision,
                 takeSome(group.batches),
                 takeSome(group.results),
@@ -181,7 +183,8 @@ final class TestRepair {
         ShardInfo shard = cluster.topology.getShard(encoded.shardId());
         cluster.append(
                 shard,
-                new StreamRecord.Revised(cluster.epoch + 1, runId, shard.id(), encoded.key(), encoded.content()));
+                new StreamRecord.Revised(
+                        cluster.epoch + 1, runId, shard.id(), encoded.key(), encoded.content(), encoded.hasNewChild()));
         KeyRevision revision = KeyRevision.decode(encoded.content());
         revision.calls()
                 .forEach(call -> revisions.compute(
@@ -194,7 +197,7 @@ final class TestRepair {
                 case FeedItem.Withdrawal(String key, String field) ->
                     compensations.remove(List.of(shard.service(), key, field));
                 case FeedItem.Delivery delivery -> {
-                    deliveries.put(delivery.getItemId(), delivery);
+                    deliveries.put(delivery.send().childId(), delivery);
                     senders.put(delivery.send().childId(), shard);
                 }
                 case FeedItem.DeliveryWithdrawal(long childId) -> deliveries.remove(childId);
@@ -241,7 +244,10 @@ final class TestRepair {
                             : new FoldBases(true, List.of(0, 1, 2), Objects.requireNonNull(group.output.bases())),
                     cluster.nowMillis,
                     pins,
-                    commitsAsTracer ? null : new EngineRun(runId, setup.kind(), 0, cluster.nowMillis, Long.MAX_VALUE)));
+                    commitsAsTracer
+                            ? null
+                            : new EngineRun(
+                                    runId, setup.kind(), 0, cluster.nowMillis, Long.MAX_VALUE, cutTimestamp, true)));
         }
         cluster.abortRequests(cluster.closures[0].getLast()::contains);
         compensations.forEach((name, change) -> {
@@ -257,12 +263,9 @@ final class TestRepair {
                             0));
             cluster.write(name.getFirst(), change.key(), change.field(), position, change.base());
         });
-        deliveries.forEach((sentId, delivery) -> {
-            StreamRecord.SendAdded added = delivery.createHeldChild(epoch).createRelease(cluster.createId());
-            cluster.append(Objects.requireNonNull(senders.get(sentId)), added);
-            cluster.sendChild(added.sender(), added.send(), 0);
-            deliveredIds.put(sentId, added.send().childId());
-        });
+        deliveries.forEach((id, delivery) -> assertNull(cluster.heldChildren.put(
+                id,
+                new LiveCluster.HeldEntry(Objects.requireNonNull(senders.get(id)), delivery.createHeldChild(epoch)))));
         cluster.nowMillis += 200;
     }
 

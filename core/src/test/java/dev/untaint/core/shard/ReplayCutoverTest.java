@@ -105,7 +105,7 @@ class ReplayCutoverTest extends ShardFixture {
     }
 
     private void sendRevision(long writerEpoch, int index, int acknowledgedCount) {
-        var record = new StreamRecord.Revised(1, RUN_ID, 0, "k" + index, NO_INPUT);
+        var record = new StreamRecord.Revised(1, RUN_ID, 0, "k" + index, NO_INPUT, false);
         group.send(new StreamMessage.RevisionChunk(
                 RUN_ID,
                 writerEpoch,

@@ -28,6 +28,7 @@ final class CallEvaluator {
     private final ReplayContext context;
     private final Callees callees;
     private final Children children;
+    private final ChildRoots childRoots;
     private final Executions executions;
 
     CallEvaluator(CallScope scope, Callees callees, Children children, Executions executions) {
@@ -36,6 +37,7 @@ final class CallEvaluator {
         this.children = children;
         this.executions = executions;
         context = scope.context;
+        childRoots = new ChildRoots(scope);
     }
 
     void evaluate(CallData data) {
@@ -48,11 +50,14 @@ final class CallEvaluator {
         data.invalid = false;
         data.awaitedCount = 0;
         if (data.isChildRoot()) {
-            children.updateRoot(data);
+            childRoots.updateRoot(data);
         }
         if (scope.requests.isRemoved(id)) {
             removeCall(data);
-        } else if (data.hasCaller() || !data.original.records.isEmpty()) {
+        } else if (data.call.path.isEmpty() && data.original.records.isEmpty() && !ChildRoots.isDue(data)) {
+            checkRestored(data);
+            retractRoot(data);
+        } else {
             checkRestored(data);
             data.active |= data.speculative && !data.hasCaller();
             if (!data.active || (data.hasCaller() && data.links.binding == null)) {
@@ -62,12 +67,21 @@ final class CallEvaluator {
                 evaluateActive(data);
             }
         }
-        if (scope.requests.isRemoved(id) || scope.requests.loadsAllCalls(id)) {
+        if (scope.requests.isRemoved(id)) {
             callees.loadRevisedCallees(data);
         }
         if (data.settled) {
             children.bindChildren(data);
         }
+    }
+
+    /** Takes back what a child request that does not run has done as a new child, in this repair or an earlier one. */
+    private void retractRoot(CallData data) {
+        data.active |= !data.placed.isEmpty();
+        data.truncateSteps(0, false);
+        data.chosen = null;
+        data.speculative = false;
+        callees.bindCallees(data, List.of(), 0, true);
     }
 
     private void removeCall(CallData data) {
@@ -85,7 +99,7 @@ final class CallEvaluator {
 
     /** A request stays removed if another repair's selector matches it, or if it has not run to its end. */
     private void checkRestored(CallData data) {
-        if (data.wasRemoved && context.isRetained(data.origin.request())) {
+        if (data.wasRemoved && data.isSelectedBy(context::isRetained)) {
             scope.outbox.add(new EngineMessage.Join(data.call.requestId, new Removal(MemberBatch.RETAINED, null, 0)));
         } else if (data.wasRemoved && data.call.path.isEmpty() && !data.original.hasEnded()) {
             scope.outbox.add(new EngineMessage.Join(
@@ -144,6 +158,8 @@ final class CallEvaluator {
     private static boolean hasChangedSend(CallData data) {
         if (!data.isChildRoot() || data.findChildBinding() == null) {
             return false;
+        } else if (data.original.records.isEmpty()) {
+            return data.findBaseExecution() == null || ChildRoots.hasChangedBinding(data, data.findChildBinding());
         }
         return !Arrays.equals(data.findChangedInput(), data.chosen == null ? null : data.chosen.input())
                 || data.original.records.getFirst().order.isBefore(data.getStart())

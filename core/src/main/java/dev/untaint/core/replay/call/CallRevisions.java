@@ -1,29 +1,27 @@
 package dev.untaint.core.replay.call;
 
-import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.RecordedOutput;
-import dev.untaint.core.record.Timestamps;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.replay.field.PlacedStep;
 import dev.untaint.core.replay.message.CallBinding;
+import dev.untaint.core.replay.message.ChildStatus;
+import dev.untaint.core.replay.message.EngineMessage;
 import dev.untaint.core.replay.model.CallChanges;
 import dev.untaint.core.replay.model.CallExecution;
 import dev.untaint.core.replay.model.CallRevision;
 import dev.untaint.core.replay.model.ChildBinding;
-import dev.untaint.core.replay.model.DerivedIds;
 import dev.untaint.core.replay.model.ExecutedStep;
 import dev.untaint.core.replay.model.Removal;
 import dev.untaint.core.replay.model.StepOrder;
+import dev.untaint.core.replay.read.ReplayRefusedException;
 import dev.untaint.core.replay.state.CallData;
-import dev.untaint.core.replay.state.CallLinks;
 import dev.untaint.core.step.OpComparison;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -60,18 +58,12 @@ final class CallRevisions {
         boolean isRequestRemoved = scope.requests.isRemoved(id);
         boolean isRemoved = data.committedCount == 0;
         Removal removal = scope.requests.findRemoval(id);
-        List<FeedItem.Delivery> deliveries =
-                children.needsSelfDelivery(data) ? List.of(createSelfDelivery(data)) : listDeliveries(data);
-        if (data.stopped
-                || (!data.hasCaller() && data.original.records.isEmpty())
-                || !(isRemoved
-                        ? isRemovalRecorded(data, isRequestRemoved, removal)
-                        : !deliveries.isEmpty()
-                                || hasChangedSteps(data)
-                                || needsPairing(data)
-                                || (!data.hasCaller() && Callees.hasChangedCallee(data)))) {
+        List<FeedItem.Delivery> deliveries = children.listDeliveries(data);
+        if (data.stopped || (deliveries.isEmpty() && !hasChanges(data))) {
             return null;
         }
+        CallChanges.NewChild newChild = describeNewChild(data);
+        Map<String, Integer> keptWriteCounts = new LinkedHashMap<>();
         List<StepOrder> orders = new ArrayList<>(data.committedCount);
         data.placed.forEach(step ->
                 orders.add(step.getOps().isEmpty() ? StepOrder.MIN : step.site().order()));
@@ -81,6 +73,7 @@ final class CallRevisions {
                 ? originalOutputs
                 : listOutputs(data.getBaseSteps(), ExecutedStep::ops);
         boolean isRoot = data.call.path.isEmpty();
+        countKeptWrites(data, originalOutputs, outputs, keptWriteCounts);
         var changes = new CallChanges(
                 removal,
                 data.wasRemoved && !isRequestRemoved,
@@ -88,11 +81,14 @@ final class CallRevisions {
                 !OpComparison.areSameActions(baseOutputs, outputs),
                 isRoot ? findOutput(data, data.findBaseExecution()) : null,
                 isRoot && !isRemoved ? findOutput(data, data.chosen) : null,
-                hasEmit(outputs) || hasEmit(originalOutputs) || hasEmit(baseOutputs) || hasAbortedEmit(data)
+                hasEmit(outputs) || hasEmit(originalOutputs) || hasEmit(baseOutputs)
                         ? createEmits(data, originalOutputs, isRequestRemoved)
                         : null,
                 deliveries,
-                listPinnedFields(data, originalOutputs, outputs));
+                List.copyOf(keptWriteCounts.keySet()),
+                keptWriteCounts.values().stream().mapToInt(Integer::intValue).sum(),
+                newChild,
+                isRoot && !isRemoved && data.active ? MovedRequests.findMove(data) : null);
         CallRevision.Kind kind = isRemoved
                 ? CallRevision.Kind.REMOVED
                 : data.chosen == null ? CallRevision.Kind.ORIGINAL : CallRevision.Kind.RERUN;
@@ -107,6 +103,59 @@ final class CallRevisions {
                 findBinding(data),
                 data.original.records.isEmpty() ? data.origin.keyedRun() : null,
                 changes);
+    }
+
+    private boolean hasChanges(CallData data) {
+        long id = data.call.requestId;
+        if (data.call.path.isEmpty() && data.original.records.isEmpty() && !isNewChild(data)) {
+            return false;
+        } else if (isNewChild(data) && (data.revision == null || hasChangedStatus(data))) {
+            return true;
+        }
+        return data.committedCount == 0
+                ? isRemovalRecorded(data, scope.requests.isRemoved(id), scope.requests.findRemoval(id))
+                : hasChangedSteps(data) || needsPairing(data) || (!data.hasCaller() && Callees.hasChangedCallee(data));
+    }
+
+    /**
+     * Returns whether {@code data} is the root of a child without an original that this repair or an earlier one has
+     * sent.
+     */
+    private boolean isNewChild(CallData data) {
+        EngineMessage.Sent sent = data.links.announced;
+        Removal join = scope.requests.findJoin(data.call.requestId);
+        return data.isChildRoot()
+                && data.original.records.isEmpty()
+                && (data.revision != null
+                        ? data.revision.isNewChildRoot()
+                        : sent != null && (sent.isNew() || (join != null && join.pass() > 0)));
+    }
+
+    private static boolean hasChangedStatus(CallData root) {
+        EngineMessage.Sent sent = root.links.announced;
+        return (sent != null && sent.status() == ChildStatus.HELD)
+                || ChildRoots.hasChangedBinding(root, root.findChildBinding());
+    }
+
+    private CallChanges.@Nullable NewChild describeNewChild(CallData data) {
+        ChildBinding binding = isNewChild(data) ? data.findChildBinding() : null;
+        if (binding == null) {
+            return null;
+        }
+        EngineMessage.Sent sent = data.links.announced;
+        boolean isKept = !scope.requests.isRemoved(data.call.requestId);
+        boolean isNewlyHeld = sent != null && sent.status() == ChildStatus.HELD;
+        CallChanges.NewChild base =
+                data.revision == null ? null : data.revision.changes().newChild();
+        if (base != null
+                && data.findBaseExecution() != null
+                && base.dueMillis() < scope.context.job.trace().coveredFromMillis()) {
+            throw ReplayRefusedException.createForExpiredRecord(scope.context);
+        }
+        return new CallChanges.NewChild(
+                binding.input() == null && base != null ? base.dueMillis() : binding.getDueMillis(),
+                isKept && data.committedCount == 0,
+                isKept && (isNewlyHeld || (data.committedCount > 0 && data.findBaseExecution() == null)));
     }
 
     static CallRevision createWithdrawal(CallData data) {
@@ -136,9 +185,6 @@ final class CallRevisions {
         if (!isRequestRemoved) {
             // A restored request's call would otherwise count as its original.
             return data.getBaseKind() != CallRevision.Kind.REMOVED || (data.wasRemoved && data.original.exists);
-        } else if (hasAbortedEmit(data)) {
-            // The new run of an aborted ancestor needs the effects of callees that an earlier repair has removed.
-            return true;
         } else if (removal == null) {
             return data.links.sendBinding != null;
         }
@@ -149,10 +195,14 @@ final class CallRevisions {
     }
 
     /** A callee without a record keeps its caller's address, since no index leads there. */
-    private static @Nullable ChildBinding findBinding(CallData data) {
+    private @Nullable ChildBinding findBinding(CallData data) {
         CallBinding binding = data.links.binding;
         if (binding != null && data.original.records.isEmpty()) {
-            return new ChildBinding(binding.caller(), null, StepOrder.MIN);
+            return ChildBinding.createUnsent(binding.caller());
+        }
+        ChildBinding abortedSend = children.findAbortedSend(data);
+        if (abortedSend != null) {
+            return abortedSend;
         }
         return data.hasCaller() && data.revision != null ? data.revision.binding() : data.findChildBinding();
     }
@@ -171,10 +221,6 @@ final class CallRevisions {
             }
         }
         return outputs;
-    }
-
-    private boolean hasAbortedEmit(CallData data) {
-        return hasEmit(listOutputs(children.listAbortedSteps(data), ExecutedStep::ops));
     }
 
     private static boolean hasEmit(List<Op> outputs) {
@@ -226,52 +272,12 @@ final class CallRevisions {
         return bytes.array();
     }
 
-    /** Rebuilds the send of an aborted child from the child's first record. */
-    private FeedItem.Delivery createSelfDelivery(CallData data) {
-        byte[] changedInput = data.findChangedInput();
-        var send = new Op.Send(
-                data.origin.request().getSentId(),
-                data.fields.name.service(),
-                data.fields.name.key(),
-                data.origin.handler(),
-                changedInput != null ? changedInput : Objects.requireNonNull(data.original.findInput()),
-                0);
-        return new FeedItem.Delivery(
-                send.key(),
-                data.origin.request(),
-                send,
-                data.original.records.getFirst().getStep().childDueMillis(),
-                data.origin.keyedRun());
-    }
-
-    private static List<FeedItem.Delivery> listDeliveries(CallData data) {
-        List<FeedItem.Delivery> deliveries = new ArrayList<>(0);
-        Children.listPlacedSends(data).forEach((id, placed) -> {
-            CallLinks.Child link = data.links.children.get(id);
-            if (link == null ? data.call.key.findRequestId(id) == Ids.NONE : link.needsDelivery()) {
-                long sentMillis = DerivedIds.isDerived(id)
-                        ? Timestamps.getTimeMillis(placed.order().timestamp())
-                        : Ids.getTimeMillis(id);
-                deliveries.add(new FeedItem.Delivery(
-                        data.fields.name.key(),
-                        data.origin.request(),
-                        placed.send(),
-                        sentMillis + placed.send().delayMillis(),
-                        data.origin.keyedRun()));
-            }
-        });
-        return deliveries;
-    }
-
-    private List<String> listPinnedFields(CallData data, List<Op> originalOutputs, List<Op> outputs) {
-        if (scope.context.job.pins().isEmpty()) {
-            return List.of();
-        }
-        Map<String, Integer> missingCounts = new LinkedHashMap<>();
-        countPinnedWrites(data, originalOutputs, 1, missingCounts);
-        countPinnedWrites(data, outputs, -1, missingCounts);
-        missingCounts.values().removeIf(count -> count == 0);
-        return List.copyOf(missingCounts.keySet());
+    /** Adds to {@code counts}, by pinned field, the original's writes that the call no longer makes. */
+    private void countKeptWrites(
+            CallData data, List<Op> originalOutputs, List<Op> outputs, Map<String, Integer> counts) {
+        countPinnedWrites(data, originalOutputs, 1, counts);
+        countPinnedWrites(data, outputs, -1, counts);
+        counts.values().removeIf(count -> count == 0);
     }
 
     private void countPinnedWrites(CallData data, List<Op> ops, int sign, Map<String, Integer> counts) {

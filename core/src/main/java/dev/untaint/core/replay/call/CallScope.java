@@ -48,6 +48,9 @@ public final class CallScope {
     public final List<PendingItem> items = new ArrayList<>();
     public final Map<CallState, Stop> stops = new LinkedHashMap<>();
 
+    /** The roots of the new children that are not due yet, with their due timestamps. */
+    final Map<CallState, Long> heldRoots = new LinkedHashMap<>();
+
     /** Of the calls among {@link #items}. */
     public long oldestItemTimestamp = Long.MAX_VALUE;
 

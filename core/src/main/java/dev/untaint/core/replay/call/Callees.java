@@ -28,11 +28,9 @@ import org.jspecify.annotations.Nullable;
 /** Exchanges bindings and reports between the calls of a request. */
 final class Callees {
     private final CallScope scope;
-    private final Children children;
 
-    Callees(CallScope scope, Children children) {
+    Callees(CallScope scope) {
         this.scope = scope;
-        this.children = children;
     }
 
     /** Returns the calls of a step, with the known callees that the original's records do not reach. */
@@ -41,7 +39,7 @@ final class Callees {
             return data.getSteps(execution).get(stepIndex).calls();
         }
         return data.links.callees.keySet().stream()
-                .filter(id -> data.original.findReply(id) == null)
+                .filter(id -> id >= 0 && data.original.findReply(id) == null)
                 .sorted()
                 .map(id -> new OutgoingCall(id, null, false))
                 .toList();
@@ -146,8 +144,7 @@ final class Callees {
     /** Reaches the callees that have only a revision, and so are in no index of their request. */
     void loadRevisedCallees(CallData data) {
         CallExecution base = data.findBaseExecution();
-        List<ExecutedStep> abortedSteps = children.listAbortedSteps(data);
-        for (ExecutedStep step : base != null && abortedSteps.isEmpty() ? base.steps() : abortedSteps) {
+        for (ExecutedStep step : base == null ? List.<ExecutedStep>of() : base.steps()) {
             for (OutgoingCall outgoing : step.calls()) {
                 CallTarget target = outgoing.target();
                 if (target != null && !outgoing.rejected()) {
@@ -228,12 +225,14 @@ final class Callees {
                 StepOrder.create(last.epoch(), last.timestamp()),
                 data.originalOutputDigest,
                 (int) Math.min(callCount, Integer.MAX_VALUE),
-                replies && (CallRevisions.hasChangedSteps(data) || hasChangedCallee(data)));
-        long flags =
-                HashCommon.murmurHash3(callCount << Integer.SIZE | Integer.toUnsignedLong(data.originalOutputDigest))
-                        + state.ordinal()
-                        + (report.changed() ? 4 : 0)
-                        + (output == null ? 0 : 8L * output.outcome().ordinal());
+                replies && (CallRevisions.hasChangedSteps(data) || hasChangedCallee(data)),
+                MovedRequests.summarize(data));
+        long flags = HashCommon.murmurHash3(HashCommon.murmurHash3(
+                                callCount << Integer.SIZE | Integer.toUnsignedLong(data.originalOutputDigest))
+                        + report.targets().hashCode())
+                + state.ordinal()
+                + (report.changed() ? 4 : 0)
+                + (output == null ? 0 : 8L * output.outcome().ordinal());
         long hash = CallScope.hashMessage(flags, report.end(), output == null ? null : output.body());
         if (hash != data.links.reportHash) {
             data.links.reportHash = hash;

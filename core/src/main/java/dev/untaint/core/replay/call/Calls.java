@@ -4,6 +4,7 @@ import dev.untaint.core.replay.field.Suspect;
 import dev.untaint.core.replay.message.CallBinding;
 import dev.untaint.core.replay.message.CallOrigin;
 import dev.untaint.core.replay.message.EngineMessage;
+import dev.untaint.core.replay.message.SendBinding;
 import dev.untaint.core.replay.model.CallAddress;
 import dev.untaint.core.replay.model.CallRevision;
 import dev.untaint.core.replay.model.DerivedIds;
@@ -32,7 +33,7 @@ public final class Calls {
         this.scope = scope;
         this.queue = queue;
         Children children = new Children(scope);
-        callees = new Callees(scope, children);
+        callees = new Callees(scope);
         executions = new Executions(scope);
         evaluator = new CallEvaluator(scope, callees, children, executions);
         revisions = new CallRevisions(scope, children);
@@ -86,18 +87,25 @@ public final class Calls {
                         report.calleeId(),
                         (id, link) ->
                                 new CallLinks.Callee(id, link.service(), link.key(), link.bindHash(), report.report()));
-            case EngineMessage.BindChild bind -> links.sendBinding = bind.binding();
+            case EngineMessage.BindChild(CallAddress _, CallOrigin _, SendBinding sent) -> {
+                links.sendBinding = sent;
+                if (sent != null && data.original.records.isEmpty()) {
+                    data.call.timestamp = sent.binding().getDueOrder().timestamp();
+                }
+            }
             case EngineMessage.ChildReport report ->
                 links.children.computeIfPresent(
                         report.childId(),
-                        (id, link) -> new CallLinks.Child(
-                                id,
-                                link.service(),
-                                link.key(),
-                                link.handler(),
-                                link.bindHash(),
-                                report.needsDelivery(),
-                                report.abortedRunId()));
+                        (id, link) -> link.requestId() != report.requestId()
+                                ? link
+                                : new CallLinks.Child(
+                                        id,
+                                        link.requestId(),
+                                        link.service(),
+                                        link.key(),
+                                        link.handler(),
+                                        link.bindHash(),
+                                        report.held()));
             case EngineMessage.Load _ -> {}
         }
     }
@@ -110,6 +118,15 @@ public final class Calls {
     /** A call that has not found its caller keeps its steps, so no fold notices when it ceases to see a difference. */
     public void evaluateOrphans() {
         List.copyOf(scope.unbound).forEach(this::evaluate);
+    }
+
+    /** Evaluates the held children that are due before the new cut. */
+    public void onCutMoved() {
+        scope.heldRoots.forEach((call, dueTimestamp) -> {
+            if (dueTimestamp < scope.context.cutTimestamp) {
+                scope.schedule(call);
+            }
+        });
     }
 
     /** Some group has further records. */

@@ -1,23 +1,22 @@
 package dev.untaint.core.replay.call;
 
-import dev.untaint.core.record.CallId;
 import dev.untaint.core.record.Ids;
-import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.Rerun;
+import dev.untaint.core.record.Timestamps;
+import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.replay.message.CallOrigin;
 import dev.untaint.core.replay.message.EngineMessage;
 import dev.untaint.core.replay.message.SendBinding;
 import dev.untaint.core.replay.model.CallAddress;
 import dev.untaint.core.replay.model.ChildBinding;
+import dev.untaint.core.replay.model.DerivedIds;
 import dev.untaint.core.replay.model.ExecutedStep;
-import dev.untaint.core.replay.model.Removal;
 import dev.untaint.core.replay.model.StepOrder;
-import dev.untaint.core.replay.model.StopReason;
 import dev.untaint.core.replay.state.CallData;
 import dev.untaint.core.replay.state.CallLinks;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -26,24 +25,21 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Exchanges bindings and reports between senders and their child requests. */
+/**
+ * The sender's side of a child request: tells each child whether it is sent, with which input, and when it is due. The
+ * root of an aborted child is the sender of the new child that replaces it. {@link ChildRoots} is the other side.
+ */
 final class Children {
-    /** In a tie path, this follows all steps of a request, and precedes the position of a send within it. */
-    private static final long AFTER_REQUEST = 1 << 30;
-
-    /** In a tie path, this and the index of the send end the position of a child request. */
-    private static final long SEND = -1;
-
-    /** A send, and where it is in its call. */
-    record PlacedSend(Op.Send send, StepOrder order, int stepIndex, int opIndex) {}
-
     private final CallScope scope;
+
+    /** A send, and its position in its call. */
+    private record PlacedSend(Op.Send send, StepOrder order, int stepIndex, int opIndex) {}
 
     Children(CallScope scope) {
         this.scope = scope;
     }
 
-    static Map<Long, PlacedSend> listPlacedSends(CallData data) {
+    private static Map<Long, PlacedSend> listPlacedSends(CallData data) {
         return listSends(
                 data.committedCount,
                 index -> data.placed.get(index).getOps(),
@@ -74,178 +70,166 @@ final class Children {
         for (Map<Long, PlacedSend> sends : List.of(earlier, current)) {
             sends.forEach((id, placed) -> {
                 if (!data.links.children.containsKey(id) && needsBinding(data, id, earlier.get(id), current.get(id))) {
-                    linkChild(data, placed.send);
+                    linkChild(data, id, placed.send.service(), placed.send.key(), placed.send.handler());
                 }
             });
         }
-        for (ExecutedStep step : listAbortedSteps(data)) {
-            for (Op op : step.ops()) {
-                if (op instanceof Op.Send send && data.call.key.findRequestId(send.childId()) != Ids.NONE) {
-                    linkChild(data, send);
-                }
+        long replacementId = data.isChildRoot() ? DerivedIds.deriveReplacementId(data.call.requestId) : Ids.NONE;
+        if (replacementId != Ids.NONE && scope.requests.isAborted(data.call.requestId)) {
+            linkChild(data, replacementId, data.fields.name.service(), data.fields.name.key(), data.origin.handler());
+        }
+        data.links.children.replaceAll((id, link) -> {
+            if (id == replacementId) {
+                return bindReplacement(data, link);
             }
-        }
-        data.links.children.replaceAll(
-                (id, link) -> bindChild(data, link, data.wasRemoved ? null : earlier.get(id), current.get(id)));
+            PlacedSend before = data.wasRemoved ? null : earlier.get(id);
+            return bindChild(data, link, before == null ? null : before.send.input(), bindSend(data, current.get(id)));
+        });
     }
 
-    private static void linkChild(CallData data, Op.Send send) {
+    private static void linkChild(CallData data, long childId, String service, String key, String handler) {
         data.links.children.putIfAbsent(
-                send.childId(),
-                new CallLinks.Child(send.childId(), send.service(), send.key(), send.handler(), 0, false, Ids.NONE));
-    }
-
-    /**
-     * Returns the steps of the original and of all earlier reruns of a call with an {@code abortedRunId}, else none.
-     * Any of them may have caused an effect that the new run must not repeat.
-     */
-    List<ExecutedStep> listAbortedSteps(CallData data) {
-        if (findAbortedRunId(data) == Ids.NONE) {
-            return List.of();
-        }
-        List<ExecutedStep> steps = new ArrayList<>(data.original.steps);
-        steps.addAll(data.call.key.listRerunSteps(new CallId(data.call.requestId, data.call.path)));
-        return steps;
+                childId, new CallLinks.Child(childId, Ids.NONE, service, key, handler, 0, false));
     }
 
     private boolean needsBinding(CallData data, long childId, @Nullable PlacedSend before, @Nullable PlacedSend after) {
-        long requestId = data.call.key.findRequestId(childId);
-        return requestId != Ids.NONE
-                && (before == null
-                        || after == null
-                        || data.wasRemoved
-                        || !before.order.equals(after.order)
-                        || !Arrays.equals(before.send.input(), after.send.input())
-                        || (data.active && data.revision != null)
-                        || scope.requests.isCandidate(requestId)
-                        || isAborted(requestId));
+        return before == null
+                || after == null
+                || data.wasRemoved
+                || !before.order.equals(after.order)
+                || !Arrays.equals(before.send.input(), after.send.input())
+                || (data.active && data.revision != null)
+                || scope.requests.needsSender(data.call.key.resolveChildId(childId));
     }
 
-    private boolean isAborted(long requestId) {
-        Removal removal = scope.requests.findRemoval(requestId);
-        return removal != null && removal.cause() == MemberBatch.ABORTED;
+    private ChildBinding bindSend(CallData data, @Nullable PlacedSend placed) {
+        if (placed == null) {
+            return ChildBinding.createUnsent(data.call.getAddress());
+        }
+        StepOrder start = ChildOrders.computeStart(placed.order, data.position, placed.stepIndex, placed.opIndex);
+        long delayMillis = placed.send.delayMillis();
+        return new ChildBinding(
+                data.call.getAddress(),
+                placed.send.input(),
+                start,
+                delayMillis == 0
+                        ? null
+                        : ChildOrders.computeDue(scope.context, data.call.requestId, start, delayMillis));
     }
 
+    private CallLinks.Child bindReplacement(CallData data, CallLinks.Child link) {
+        boolean wasAborted = scope.context.earlier.findCause(data.call.requestId) == MemberBatch.ABORTED;
+        ChildBinding before = wasAborted && data.revision != null ? data.revision.binding() : null;
+        ChildBinding sent = findAbortedSend(data);
+        boolean isReplaced = sent != null
+                && !data.isSelectedBy(scope.context.job.trace()::marks)
+                && !data.isSelectedBy(scope.context::isRetained);
+        return bindChild(
+                data,
+                link,
+                before == null ? null : before.input(),
+                isReplaced
+                        ? new ChildBinding(data.call.getAddress(), sent.input(), sent.start(), sent.due())
+                        : ChildBinding.createUnsent(data.call.getAddress()));
+    }
+
+    /**
+     * Returns the send of {@code data}, or null unless that is the root of an aborted child request. A sender whose
+     * record has expired never binds its child, so the send then takes the order of the child's first step.
+     */
+    @Nullable ChildBinding findAbortedSend(CallData data) {
+        if (!data.isChildRoot() || !scope.requests.isAborted(data.call.requestId)) {
+            return null;
+        }
+        ChildBinding binding = data.findChildBinding();
+        if (binding != null
+                || data.original.records.isEmpty()
+                || scope.requests.isRemoved(data.origin.request().parentId())) {
+            return binding;
+        }
+        StepOrder start = ChildOrders.computeStart(data.original.records.getFirst().order, new long[0], 0, 0);
+        return new ChildBinding(data.call.getAddress(), data.original.findInput(), start, null);
+    }
+
+    /** {@code baseInput} is the child's input before this repair, or null if it was not sent. */
     private CallLinks.Child bindChild(
-            CallData data, CallLinks.Child link, @Nullable PlacedSend before, @Nullable PlacedSend after) {
-        byte[] input = after == null ? null : after.send.input();
-        StepOrder start = after == null
-                ? StepOrder.MIN
-                : StepWalk.inherit(after.order, insertRequestEnd(data.position), after.stepIndex, SEND, after.opIndex);
-        long abortedRunId = after == null ? findAbortedRunId(data) : Ids.NONE;
-        long hash = CallScope.hashMessage(abortedRunId, start, input);
+            CallData data, CallLinks.Child link, byte @Nullable [] baseInput, ChildBinding binding) {
+        long requestId = data.call.key.resolveChildId(link.childId());
+        long hash = CallScope.hashMessage(requestId, binding.getDueOrder(), binding.input());
         if (hash == link.bindHash()) {
             return link;
         }
-        long requestId = data.call.key.findRequestId(link.childId());
-        scope.outbox.add(new EngineMessage.BindChild(
-                new CallAddress(link.service(), link.key(), requestId, ""),
-                new CallOrigin(data.origin.request().createChild(requestId), link.handler(), null, Integer.MAX_VALUE),
+        boolean isReleased = link.requestId() != Ids.NONE && link.requestId() != requestId;
+        if (isReleased) {
+            sendBinding(data, link, link.requestId(), null);
+        }
+        sendBinding(
+                data,
+                link,
+                requestId,
                 new SendBinding(
-                        new ChildBinding(data.call.getAddress(), input, start),
-                        link.childId(),
-                        before == null || !Arrays.equals(before.send.input(), input),
-                        abortedRunId)));
+                        binding, link.childId(), baseInput == null || !Arrays.equals(baseInput, binding.input())));
         return new CallLinks.Child(
                 link.childId(),
+                requestId,
                 link.service(),
                 link.key(),
                 link.handler(),
                 hash,
-                link.needsDelivery(),
-                link.abortedRunId());
+                link.held() && !isReleased);
     }
 
-    private static long[] insertRequestEnd(long[] position) {
-        LongArrayList path = new LongArrayList(position);
-        int sendIndex = path.lastIndexOf(SEND);
-        path.add(sendIndex < 0 ? 0 : sendIndex + 2, AFTER_REQUEST);
-        return path.toLongArray();
+    private void sendBinding(CallData data, CallLinks.Child link, long requestId, @Nullable SendBinding binding) {
+        RequestInfo sender = getSender(data, link);
+        Rerun release = requestId == link.childId()
+                ? null
+                : Rerun.createRedelivery(scope.context.job.trace().epoch(), link.childId(), requestId);
+        scope.outbox.add(new EngineMessage.BindChild(
+                new CallAddress(link.service(), link.key(), requestId, ""),
+                new CallOrigin(
+                        new RequestInfo(requestId, sender.id(), sender.principal(), sender.traceId(), release),
+                        link.handler(),
+                        null,
+                        data.revision != null ? 0 : data.origin.firstEpoch()),
+                binding));
     }
 
-    /** See {@link dev.untaint.core.repair.FeedItem.CallEmits#abortedRunId}. */
-    long findAbortedRunId(CallData data) {
-        EngineMessage.Sent sent = scope.requests.findSent(data.call.requestId);
-        if (sent != null && !sent.sent()) {
-            return sent.abortedRunId();
-        } else if (data.origin.request().parentId() == Ids.NONE || !isAborted(data.call.requestId)) {
-            return Ids.NONE;
-        }
-        KeyedRun run = data.origin.keyedRun();
-        return run == null ? data.call.requestId : run.firstRequestId();
+    private static boolean isReplacement(CallData data, CallLinks.Child link) {
+        return link.childId() == DerivedIds.deriveReplacementId(data.call.requestId);
     }
 
-    /**
-     * Announces whether the corrected history has the request of a child's root, and tells the sender whether to
-     * deliver it. A child that has not started keeps its pending delivery only if the repair changes nothing about it.
-     */
-    void updateRoot(CallData data) {
-        long id = data.call.requestId;
-        SendBinding received = data.links.sendBinding;
-        if (received == null && !scope.requests.isCandidate(id) && !isAborted(id)) {
-            return;
-        }
+    /** A replacement has the sender of the aborted child. */
+    private static RequestInfo getSender(CallData data, CallLinks.Child link) {
         RequestInfo request = data.origin.request();
-        if (received == null && request.getSentId() != id && data.links.announced == null) {
-            scope.outbox.add(new EngineMessage.LoadRequest(request.parentId()));
-        }
-        ChildBinding binding = data.findChildBinding();
-        boolean isBound = binding == null || binding.input() != null;
-        boolean hasStarted = !data.original.records.isEmpty()
-                || !scope.fields.records.getIndex(id).offsetsByPath().isEmpty();
-        boolean isReplaced =
-                isBound && !hasStarted && (data.wasRemoved || (received != null && received.inputChanged()));
-        var sent = new EngineMessage.Sent(
-                id,
-                request.parentId(),
-                isBound && !isReplaced,
-                isReplaced,
-                received == null ? Ids.NONE : received.abortedRunId());
-        if (!sent.equals(data.links.announced) && (data.links.announced != null || !sent.sent() || data.wasRemoved)) {
-            scope.outbox.add(sent);
-        }
-        data.links.announced = sent;
-        if (received != null) {
-            reportToSender(data, received, isBound, isReplaced);
-        }
+        return isReplacement(data, link)
+                ? new RequestInfo(request.parentId(), Ids.NONE, request.principal(), request.traceId())
+                : request;
     }
 
-    /**
-     * Returns whether {@code data} is the root of an aborted child that no sender has bound. A sender whose record has
-     * expired never binds it, so the child's own revision must have the delivery.
-     */
-    boolean needsSelfDelivery(CallData data) {
-        if (!scope.context.replays
-                || !data.isChildRoot()
-                || data.links.sendBinding != null
-                || !isAborted(data.call.requestId)) {
-            return false;
+    /** Returns the children of a settled call that this repair holds. */
+    List<FeedItem.Delivery> listDeliveries(CallData data) {
+        List<CallLinks.Child> links = data.links.children.values().stream()
+                .filter(CallLinks.Child::held)
+                .toList();
+        Map<Long, PlacedSend> sends = links.isEmpty() ? Map.of() : listPlacedSends(data);
+        List<FeedItem.Delivery> deliveries = new ArrayList<>(links.size());
+        for (CallLinks.Child link : links) {
+            boolean isReplacement = isReplacement(data, link);
+            ChildBinding binding = isReplacement ? findAbortedSend(data) : bindSend(data, sends.get(link.childId()));
+            if (binding == null || binding.input() == null) {
+                continue;
+            }
+            long dueMillis = binding.getDueMillis();
+            long delayMillis =
+                    dueMillis - Timestamps.getTimeMillis(binding.start().timestamp());
+            deliveries.add(new FeedItem.Delivery(
+                    data.fields.name.key(),
+                    getSender(data, link),
+                    new Op.Send(
+                            link.requestId(), link.service(), link.key(), link.handler(), binding.input(), delayMillis),
+                    dueMillis,
+                    isReplacement ? null : data.origin.keyedRun()));
         }
-        RequestInfo request = data.origin.request();
-        ChildBinding binding = data.findChildBinding();
-        return (binding == null || binding.input() != null)
-                && data.original.findInput() != null
-                && !scope.requests.isRemoved(request.parentId())
-                && !(data.wasRemoved && scope.context.isRetained(request));
-    }
-
-    private void reportToSender(CallData data, SendBinding received, boolean isBound, boolean isReplaced) {
-        long id = data.call.requestId;
-        if (isBound
-                && scope.context.replays
-                && scope.context.earlier.findCause(id) == MemberBatch.ABORTED
-                && !isAborted(id)) {
-            // Its sender was removed with it, so it has not been delivered again.
-            scope.outbox.add(new EngineMessage.Join(id, new Removal(MemberBatch.ABORTED, StopReason.STILL_RUNNING, 0)));
-        }
-        long abortedRunId = isBound && isAborted(id) ? findAbortedRunId(data) : Ids.NONE;
-        boolean needsDelivery = (abortedRunId != Ids.NONE || (isReplaced && !scope.requests.isExcluded(id)))
-                && !(data.wasRemoved && scope.context.isRetained(data.origin.request()));
-        long hash = needsDelivery ? abortedRunId + 1 : 0;
-        if (hash != data.links.reportHash) {
-            data.links.reportHash = hash;
-            scope.outbox.add(new EngineMessage.ChildReport(
-                    received.binding().sender(), received.childId(), needsDelivery, abortedRunId));
-        }
+        return deliveries;
     }
 }

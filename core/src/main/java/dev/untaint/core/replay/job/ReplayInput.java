@@ -7,12 +7,14 @@ import java.util.List;
  *
  * @param endOffset the engine takes the steps before this offset as the whole history. It never decreases, and must not
  *     change between a complete round and the decision about it. While it is negative, the engine only keeps its input.
+ * @param cutTimestamp the cutover's timestamp, or the end of the window until there is one. It never decreases.
  * @param decision the latest; the engine applies it before the other components
  * @param batches none that was sent under a later decision
  * @param readyShards shards that can take about 1 MiB of further revisions
  */
 public record ReplayInput(
         long endOffset,
+        long cutTimestamp,
         PassDecision decision,
         List<PeerBatch> batches,
         List<ExecutorPayload> results,

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param originalOutputDigest of what the present code returns on the original's record, or 0 if it has not run
  * @param callCount the calls below the callee
  * @param changed the repair changes the callee, or a call below it
+ * @param targets of the callee and the calls below it
  */
 public record CallReport(
         State state,
@@ -19,7 +20,8 @@ public record CallReport(
         StepOrder end,
         int originalOutputDigest,
         int callCount,
-        boolean changed) {
+        boolean changed,
+        TargetSummary targets) {
     public enum State {
         REPLIED,
         /** The callee, or a call below it, has stopped. So it does not reply in this pass. */

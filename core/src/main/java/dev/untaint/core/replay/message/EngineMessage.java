@@ -7,6 +7,7 @@ import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.replay.model.CallAddress;
 import dev.untaint.core.replay.model.Removal;
 import dev.untaint.core.replay.model.StopReason;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Messages from one partition to another arrive once, and in order. Each replaces the earlier one about its
@@ -38,12 +39,14 @@ public sealed interface EngineMessage {
     @Tag(2)
     record Register(CallAddress to, CallAddress callee) implements Addressed {}
 
+    /** {@code binding} is null if an operator has released the child under another id. */
     @Tag(3)
-    record BindChild(CallAddress to, CallOrigin origin, SendBinding binding) implements Addressed {}
+    record BindChild(
+            CallAddress to, CallOrigin origin, @Nullable SendBinding binding) implements Addressed {}
 
-    /** Whether the sender must deliver the child after the commit. */
+    /** Whether this repair holds the request {@code requestId}, which its sender knows as {@code childId}. */
     @Tag(4)
-    record ChildReport(CallAddress to, long childId, boolean needsDelivery, long abortedRunId) implements Addressed {}
+    record ChildReport(CallAddress to, long childId, long requestId, boolean held) implements Addressed {}
 
     /** The call must be evaluated. It has a record of {@code epoch} or later, or else may have a revision. */
     @Tag(5)
@@ -78,17 +81,20 @@ public sealed interface EngineMessage {
     /**
      * Whether the corrected history has the child request.
      *
-     * @param replaced it is sent, but is delivered under another id
+     * @param existed the history before this repair has the child, or its delivery, in a form that ends
      */
     @Tag(11)
-    record Sent(long requestId, long senderId, boolean sent, boolean replaced, long abortedRunId)
-            implements RequestUpdate {}
+    record Sent(long requestId, long senderId, ChildStatus status, boolean existed) implements RequestUpdate {
+        public boolean isNew() {
+            return status == ChildStatus.DUE || status == ChildStatus.HELD;
+        }
+    }
 
     /** One call has found a reason why its request cannot run again, or takes it back. */
     @Tag(12)
     record Obstacle(long requestId, StopReason reason, boolean present) implements RequestUpdate {}
 
-    /** All calls of the request must be evaluated, because a child that an earlier replay has sent needs its sender. */
+    /** The sender of a child request must bind it. */
     @Tag(13)
-    record LoadRequest(long requestId) implements RequestUpdate {}
+    record LoadSender(long requestId) implements RequestUpdate {}
 }

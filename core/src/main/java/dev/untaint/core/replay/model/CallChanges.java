@@ -2,6 +2,7 @@ package dev.untaint.core.replay.model;
 
 import dev.untaint.core.record.RecordedOutput;
 import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.repair.Pin;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param outputBefore only for a root call with a recorded output; the original's if the request was removed
  * @param outputAfter only for a root call that is not removed
  * @param pinnedFields the pinned fields that keep a write of the original, which the call no longer makes
+ * @param pinnedWriteCount the number of those writes
+ * @param newChild present for the root of a child request without an original
+ * @param move present for the root of a moved request
  */
 public record CallChanges(
         @Nullable Removal removal,
@@ -26,7 +30,29 @@ public record CallChanges(
         @Nullable RecordedOutput outputAfter,
         FeedItem.@Nullable CallEmits emits,
         List<FeedItem.Delivery> deliveries,
-        List<String> pinnedFields) {
-    public static final CallChanges NONE =
-            new CallChanges(null, false, null, false, null, null, null, List.of(), List.of());
+        List<String> pinnedFields,
+        int pinnedWriteCount,
+        @Nullable NewChild newChild,
+        @Nullable Move move) {
+    public static final CallChanges NONE = createBase(null);
+
+    /** Returns the part of a revision's changes that later repairs need. */
+    public static CallChanges createBase(@Nullable NewChild newChild) {
+        return new CallChanges(null, false, null, false, null, null, null, List.of(), List.of(), 0, newChild, null);
+    }
+
+    /**
+     * A child request without an original. It runs in the corrected history if its root has the kind {@code RERUN}.
+     *
+     * @param held it waits for a release
+     * @param added this repair starts or holds it; else an earlier one has, or this one removes it
+     */
+    public record NewChild(long dueMillis, boolean held, boolean added) {}
+
+    /**
+     * The request's calls and sends to {@code service} and {@code handler} lose a key and gain another.
+     *
+     * @param pinCandidates the fields that the request sets, and now gets with another value
+     */
+    public record Move(String service, String handler, String lostKey, String gainedKey, List<Pin> pinCandidates) {}
 }

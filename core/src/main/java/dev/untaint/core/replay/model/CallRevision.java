@@ -2,6 +2,7 @@ package dev.untaint.core.replay.model;
 
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.RequestInfo;
 import java.util.List;
@@ -32,6 +33,17 @@ public record CallRevision(
         @Nullable KeyedRun keyedRun,
         CallChanges changes) {
     public static final Codec<CallRevision> CODEC = Codecs.get(CallRevision.class);
+
+    /** Returns whether this is the root of a child request without an original, which may be held or removed. */
+    public boolean isNewChildRoot() {
+        return changes.newChild() != null;
+    }
+
+    /** Returns the time of the request's id, or for the root of a new child, when it is or was due. */
+    public long getTimeMillis() {
+        CallChanges.NewChild child = changes.newChild();
+        return child != null ? child.dueMillis() : Ids.getTimeMillis(request.id());
+    }
 
     /** The ordinals are part of the format. */
     public enum Kind {

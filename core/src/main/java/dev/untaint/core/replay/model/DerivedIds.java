@@ -29,27 +29,18 @@ public final class DerivedIds {
     public static long deriveChildId(
             long requestId, String path, String service, String key, String handler, long delayMillis, int ordinal) {
         long seed = HashCommon.murmurHash3(Digests.deriveSeed(requestId, path) + delayMillis) + ordinal;
-        return createId(hashTarget(HashCommon.murmurHash3(seed), service, key, handler));
+        return Ids.createDerived(hashTarget(HashCommon.murmurHash3(seed), service, key, handler));
     }
 
     /** Returns the id of the new child that replaces the child request {@code abortedId}, which a cutover aborted. */
     public static long deriveReplacementId(long abortedId) {
-        return createId(HashCommon.murmurHash3(abortedId));
+        return Ids.createDerived(HashCommon.murmurHash3(abortedId));
     }
 
     /** {@code ordinal} counts the call's earlier emits of {@code type}. */
     public static long deriveEffectId(long requestId, String path, String type, int ordinal) {
-        return createId(
+        return Ids.createDerived(
                 ByteSlice.computeHash(HashCommon.murmurHash3(Digests.deriveSeed(requestId, path) + ordinal), type));
-    }
-
-    /** A derived id has the flag of a query, so it differs from the id of every live child request and effect. */
-    public static boolean isDerived(long childOrEffectId) {
-        return Ids.isQuery(childOrEffectId);
-    }
-
-    private static long createId(long hash) {
-        return hash >>> 1 | Ids.SEQUENCE_COUNT;
     }
 
     private static long hashTarget(long seed, String service, String key, String handler) {

@@ -72,12 +72,26 @@ public final class EarlierRepairs {
         return epoch < lastEngineEpoch;
     }
 
+    /** Returns the epoch of a step at {@code timestamp} that follows one of {@code firstEpoch}. */
+    public int findEpochAt(long timestamp, int firstEpoch) {
+        int epoch = firstEpoch;
+        for (Members repair : repairs.reversed()) {
+            if (repair.closure.epoch() > epoch) {
+                if (repair.closure.getCutoverTimestamp() > timestamp) {
+                    break;
+                }
+                epoch = repair.closure.epoch();
+            }
+        }
+        return epoch;
+    }
+
     /** Returns the cause with which the request is removed, or {@link Closure#NO_CAUSE}. */
     public long findCause(long requestId) {
         for (int index = 0; index < repairs.size(); index++) {
             long cause = repairs.get(index).findCause(requestId);
             if (cause != Closure.NO_CAUSE) {
-                return cause == MemberBatch.RESTORED ? Closure.NO_CAUSE : cause;
+                return MemberBatch.isKept(cause) ? Closure.NO_CAUSE : cause;
             }
         }
         return Closure.NO_CAUSE;

@@ -21,12 +21,16 @@ public final class ReplayContext {
     public final Topology topology;
     public final EarlierRepairs earlier;
     public final PageAllocator allocator;
+    public final NewChildIndex newChildren = new NewChildIndex(this);
 
     /** False in a removal. */
     public final boolean replays;
 
     /** The engine knows the records before this offset. */
     public long endOffset = -1;
+
+    /** The new children that are due before this timestamp run in the pass. It never decreases. */
+    public long cutTimestamp;
 
     final long budgetBytes;
     final RecordCache cache;
@@ -48,7 +52,7 @@ public final class ReplayContext {
         pins = Set.copyOf(job.pins());
         // Only a closure keeps all ids of its selector.
         standingSelectors = job.trace().earlierClosures().stream()
-                .filter(closure -> replays && !job.setup().revertedRepairIds().contains(closure.repairId()))
+                .filter(closure -> !job.setup().revertedRepairIds().contains(closure.repairId()))
                 .filter(closure -> closure.engineRun() == null
                         || !closure.engineRun().kind().hasTarget())
                 .map(Closure::selector)
@@ -78,6 +82,6 @@ public final class ReplayContext {
     }
 
     public long getAllocatedBytes() {
-        return earlier.getAllocatedBytes() + cache.getAllocatedBytes();
+        return earlier.getAllocatedBytes() + newChildren.getAllocatedBytes() + cache.getAllocatedBytes();
     }
 }

@@ -2,7 +2,6 @@ package dev.untaint.core.replay.request;
 
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
-import dev.untaint.core.replay.message.EngineMessage;
 import dev.untaint.core.replay.model.Removal;
 import dev.untaint.core.replay.read.ReplayContext;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -22,7 +21,7 @@ public final class MemberChanges {
         UNSENT,
         TAINTED,
         RESTORED,
-        /** It was removed before, or is only delivered under another id. */
+        /** It was removed before, or only its delivery is dropped. */
         UNCOUNTED
     }
 
@@ -51,15 +50,17 @@ public final class MemberChanges {
 
     private Category categorize(long requestId) {
         Removal removal = table.findRemoval(requestId);
-        EngineMessage.Sent sent = table.findSent(requestId);
+
         boolean wasRemoved = context.earlier.isRemoved(requestId);
-        if (removal == null) {
+        if (removal == null && table.isDropped(requestId)) {
+            return Category.UNCOUNTED;
+        } else if (removal == null) {
             return wasRemoved && !table.isRemoved(requestId) ? Category.RESTORED : Category.NONE;
         } else if (removal.cause() == MemberBatch.MARKED) {
             return Category.MARKED;
         } else if (removal.pass() > 0 || (removal.cause() == MemberBatch.ABORTED && context.replays)) {
             return Category.STOPPED;
-        } else if (wasRemoved || (sent != null && sent.replaced())) {
+        } else if (wasRemoved) {
             return Category.UNCOUNTED;
         }
         return removal.cause() == MemberBatch.UNSENT ? Category.UNSENT : Category.TAINTED;
@@ -77,7 +78,9 @@ public final class MemberChanges {
             Removal removal = table.findRemoval(id);
             long cause = removal != null
                     ? removal.cause()
-                    : categorize(id) == Category.RESTORED ? MemberBatch.RESTORED : Closure.NO_CAUSE;
+                    : table.isDropped(id)
+                            ? MemberBatch.DROPPED
+                            : categorize(id) == Category.RESTORED ? MemberBatch.RESTORED : Closure.NO_CAUSE;
             long previous = causes.put(id, cause);
             if (cause != previous && previous != Closure.NO_CAUSE) {
                 withdrawnIds.add(id);

@@ -2,6 +2,7 @@ package dev.untaint.core.replay.request;
 
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.replay.message.ChildStatus;
 import dev.untaint.core.replay.message.EngineMessage;
 import dev.untaint.core.replay.model.Removal;
 import dev.untaint.core.replay.model.StopReason;
@@ -28,11 +29,12 @@ public final class RequestTable {
         /** By reason: the number of calls that have it. */
         int @Nullable [] obstacleCounts;
 
-        boolean loadsAllCalls;
+        boolean needsSender;
     }
 
     private final ReplayContext context;
     private final long[] candidateIds;
+    private long dueChildCount;
     private final Long2ObjectOpenHashMap<Status> statuses = new Long2ObjectOpenHashMap<>();
 
     public RequestTable(ReplayContext context) {
@@ -60,9 +62,27 @@ public final class RequestTable {
         return statuses.containsKey(requestId);
     }
 
-    public boolean loadsAllCalls(long requestId) {
+    /** Returns whether the sender of a child request must bind it, even if its send is unchanged. */
+    public boolean needsSender(long requestId) {
         Status status = statuses.get(requestId);
-        return status != null && status.loadsAllCalls;
+        return (status != null && (status.needsSender || status.join != null)) || isCandidate(requestId);
+    }
+
+    /** Returns whether a cutover has aborted the request, or this one will, and nothing else has removed it since. */
+    public boolean isAborted(long requestId) {
+        Removal removal = findRemoval(requestId);
+        return (removal != null ? removal.cause() : context.earlier.findCause(requestId)) == MemberBatch.ABORTED;
+    }
+
+    /** Returns whether a new child takes the id of an earlier child, whose delivery must be dropped. */
+    public boolean isDropped(long requestId) {
+        EngineMessage.Sent sent = findSent(requestId);
+        return sent != null && sent.isNew() && sent.existed() && !isExcluded(requestId);
+    }
+
+    /** Returns the number of the new children that run in the pass, and that this repair has evaluated. */
+    public long getDueChildCount() {
+        return dueChildCount;
     }
 
     /** Returns whether the corrected history lacks the request. */
@@ -70,7 +90,9 @@ public final class RequestTable {
         Status status = statuses.get(requestId);
         EngineMessage.Sent sent = status == null ? null : status.sent;
         return isExcluded(requestId)
-                || (sent == null ? context.earlier.findCause(requestId) == MemberBatch.UNSENT : !sent.sent());
+                || (sent == null
+                        ? context.earlier.findCause(requestId) == MemberBatch.UNSENT
+                        : sent.status() == ChildStatus.UNSENT);
     }
 
     /** Returns whether the request is removed even if it is sent. */
@@ -94,7 +116,8 @@ public final class RequestTable {
                     ? new Removal(MemberBatch.ABORTED, StopReason.STILL_RUNNING, status.join.pass())
                     : status.join;
         } else if (status.sent == null
-                || status.sent.sent()
+                || status.sent.status() != ChildStatus.UNSENT
+                || !status.sent.existed()
                 || (context.earlier.isRemoved(requestId) && !isCandidate(requestId))) {
             return null;
         }
@@ -132,9 +155,7 @@ public final class RequestTable {
     /** Returns whether the request's calls must be evaluated. */
     public boolean applyUpdate(EngineMessage.RequestUpdate update) {
         long id = update.requestId();
-        if (update instanceof EngineMessage.Join join
-                && isExcludedEarlier(id)
-                && join.removal().cause() != MemberBatch.ABORTED) {
+        if (update instanceof EngineMessage.Join join && isExcludedEarlier(id)) {
             return false;
         }
         Status status = statuses.computeIfAbsent(id, _ -> new Status());
@@ -147,11 +168,13 @@ public final class RequestTable {
                 status.obstacleCounts[found.reason().ordinal()] += found.present() ? 1 : -1;
             }
             case EngineMessage.Sent sent -> {
+                dueChildCount += (sent.status() == ChildStatus.DUE ? 1 : 0)
+                        - (status.sent != null && status.sent.status() == ChildStatus.DUE ? 1 : 0);
                 status.sent = sent;
                 return true;
             }
-            case EngineMessage.LoadRequest _ -> {
-                status.loadsAllCalls = true;
+            case EngineMessage.LoadSender _ -> {
+                status.needsSender = true;
                 return true;
             }
         }

@@ -3,6 +3,7 @@ package dev.untaint.core.replay.result;
 import dev.untaint.core.record.ByteSlice;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.repair.Finding;
 import dev.untaint.core.replay.job.EncodedRevision;
 import dev.untaint.core.replay.model.CallChanges;
 import dev.untaint.core.replay.model.CallRevision;
@@ -32,7 +33,7 @@ public final class RevisionQueue {
     private static final int FULL_REVISION_BYTES = 256 << 10;
 
     /** {@code withdrawals} must follow all earlier entries of the key. */
-    private record Entry(String key, byte[] content, boolean isCall, List<FeedItem> withdrawals) {}
+    private record Entry(String key, byte[] content, boolean isCall, boolean isNewChild, List<FeedItem> withdrawals) {}
 
     private static final class ShardQueue {
         final ArrayDeque<Entry> entries = new ArrayDeque<>();
@@ -43,6 +44,7 @@ public final class RevisionQueue {
         final List<byte[]> calls = new ArrayList<>(1);
         final List<byte[]> fields = new ArrayList<>(0);
         List<FeedItem> withdrawals = List.of();
+        boolean hasNewChild;
         long byteCount;
     }
 
@@ -50,9 +52,12 @@ public final class RevisionQueue {
 
     public long rerunRequests;
     public long changedResponses;
-    public long deliveryCount;
+    public long newChildCount;
     public long effectCount;
     public long markedPinnedWrites;
+
+    /** By finding, whose own count is 0. */
+    public final Map<Finding, Long> findingCounts = new HashMap<>();
 
     /** Of the records of the revised calls. */
     public long firstOffset = Long.MAX_VALUE;
@@ -74,7 +79,7 @@ public final class RevisionQueue {
 
     public void addField(KeyName key, byte[] encoded) {
         shardsWithWork.set(key.shardId());
-        addEntry(key, new Entry(key.key(), encoded, false, List.of()));
+        addEntry(key, new Entry(key.key(), encoded, false, false, List.of()));
     }
 
     /** Replaces the call's last revision, unless that is equal. */
@@ -87,11 +92,12 @@ public final class RevisionQueue {
         PublishedRevision before = data.published;
         PublishedRevision after = revision.kind() == CallRevision.Kind.UNCHANGED
                 ? PublishedRevision.NONE
-                : summarize(revision, ByteSlice.computeHash(0, encoded) | 1);
+                : summarize(data, revision, ByteSlice.computeHash(0, encoded) | 1);
         if (after.hash() == before.hash()) {
             return;
         }
         data.published = after;
+
         count(before, -1);
         count(after, 1);
         KeyName key = data.fields.name;
@@ -116,16 +122,25 @@ public final class RevisionQueue {
         for (StepOrder order : data.revision == null ? List.<StepOrder>of() : data.revision.orders()) {
             firstTimestamp = order.tiePath().length == 0 ? firstTimestamp : Math.min(firstTimestamp, order.timestamp());
         }
-        addEntry(key, new Entry(key.key(), encoded, true, withdrawals));
+        addEntry(
+                key,
+                new Entry(
+                        key.key(),
+                        encoded,
+                        true,
+                        revision.path().isEmpty() && (before.isNewChild() || revision.isNewChildRoot()),
+                        withdrawals));
     }
 
-    private static PublishedRevision summarize(CallRevision revision, long hash) {
+    private static PublishedRevision summarize(CallData data, CallRevision revision, long hash) {
         CallChanges changes = revision.changes();
         FeedItem.CallEmits emits = changes.emits();
         long[] deliveryIds = new long[changes.deliveries().size()];
-        Arrays.setAll(deliveryIds, index -> changes.deliveries().get(index).getItemId());
+        Arrays.setAll(
+                deliveryIds, index -> changes.deliveries().get(index).send().childId());
         Arrays.sort(deliveryIds);
-        boolean isRerunRoot = revision.path().isEmpty() && revision.kind() != CallRevision.Kind.REMOVED;
+        boolean isRerunRoot =
+                revision.path().isEmpty() && revision.kind() != CallRevision.Kind.REMOVED && !revision.isNewChildRoot();
         boolean hasChangedResponse = isRerunRoot
                 && changes.outputBefore() != null
                 && changes.outputAfter() != null
@@ -139,15 +154,42 @@ public final class RevisionQueue {
                 emits == null
                         ? 0
                         : Math.max(emits.originals().size(), emits.emits().size()),
-                Removal.MARKED.equals(changes.removal())
-                        ? changes.pinnedFields().size()
-                        : 0);
+                Removal.MARKED.equals(changes.removal()) ? changes.pinnedWriteCount() : 0,
+                changes.newChild() != null,
+                changes.newChild() != null && changes.newChild().added(),
+                listFindings(data, changes));
+    }
+
+    private static List<Finding> listFindings(CallData data, CallChanges changes) {
+        List<Finding> findings = new ArrayList<>(0);
+        CallChanges.Move move = changes.move();
+        if (move != null) {
+            findings.add(new Finding(Finding.Kind.MOVED_REQUESTS, "", 1));
+            move.pinCandidates()
+                    .forEach(pin -> findings.add(
+                            new Finding(Finding.Kind.PIN_CANDIDATES, pin.service() + "/" + pin.field(), 1)));
+        }
+        CallChanges.NewChild child = changes.newChild();
+        // No sender binds a child that an operator has released.
+        int heldChange =
+                child == null || data.links.sendBinding == null ? 0 : (child.held() ? 1 : 0) - (data.wasHeld() ? 1 : 0);
+        if (heldChange != 0) {
+            findings.add(new Finding(
+                    Finding.Kind.HELD_CHILDREN, data.fields.name.service() + "/" + data.origin.handler(), heldChange));
+        }
+        return findings;
     }
 
     private void count(PublishedRevision revision, long sign) {
         rerunRequests += revision.rerunRoot() ? sign : 0;
         changedResponses += revision.changedResponse() ? sign : 0;
-        deliveryCount += sign * revision.deliveryIds().length;
+        newChildCount += revision.addsChild() ? sign : 0;
+        for (Finding finding : revision.findings()) {
+            findingCounts.merge(
+                    new Finding(finding.kind(), finding.subject(), 0),
+                    sign * finding.count(),
+                    (sum, change) -> sum + change == 0 ? null : sum + change);
+        }
         effectCount += sign * revision.effectCount();
         markedPinnedWrites += sign * revision.markedPinnedWrites();
     }
@@ -167,7 +209,10 @@ public final class RevisionQueue {
         }
         Map<String, KeyParts> partsByKey = new LinkedHashMap<>();
         BiConsumer<String, KeyParts> encode = (key, parts) -> revisions.add(new EncodedRevision(
-                shardId, key, KeyRevision.encodeParts(parts.calls, parts.fields, parts.withdrawals)));
+                shardId,
+                key,
+                KeyRevision.encodeParts(parts.calls, parts.fields, parts.withdrawals),
+                parts.hasNewChild));
         for (double keptBytes = queue.byteCount * (1 - share);
                 !queue.entries.isEmpty() && queue.byteCount > keptBytes; ) {
             Entry entry = queue.entries.remove();
@@ -184,6 +229,7 @@ public final class RevisionQueue {
             }
             (entry.isCall ? parts.calls : parts.fields).add(entry.content);
             parts.byteCount += entry.content.length;
+            parts.hasNewChild |= entry.isNewChild;
         }
         partsByKey.forEach(encode);
         if (queue.entries.isEmpty()) {

@@ -3,10 +3,12 @@ package dev.untaint.core.replay.state;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.replay.field.KeyFields;
 import dev.untaint.core.replay.field.PlacedStep;
 import dev.untaint.core.replay.field.StepSite;
 import dev.untaint.core.replay.message.CallOrigin;
+import dev.untaint.core.replay.model.CallChanges;
 import dev.untaint.core.replay.model.CallExecution;
 import dev.untaint.core.replay.model.CallRevision;
 import dev.untaint.core.replay.model.ChildBinding;
@@ -24,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,7 +80,9 @@ public final class CallData {
     /** The present code has repeated the original. */
     public boolean verified;
 
-    /** What that code reads beyond the records, as far as it is known. An executor finds it again after {@link #pack}. */
+    /**
+     * What that code reads beyond the records, as far as it is known. An executor finds it again after {@link #pack}.
+     */
     public List<TaskItem.FurtherRead> furtherReads = List.of();
 
     public @Nullable StopReason executorObstacle;
@@ -147,6 +152,21 @@ public final class CallData {
                 : revision != null && isChildRoot() ? revision.binding() : null;
     }
 
+    /** Returns whether this is the root of a new child that an earlier repair holds, unless it has been released. */
+    public boolean wasHeld() {
+        CallChanges.NewChild child =
+                revision == null || wasRemoved ? null : revision.changes().newChild();
+        return child != null && child.held();
+    }
+
+    /**
+     * Returns whether {@code selector} matches the request, by its id or by the time of its send before this repair.
+     */
+    public boolean isSelectedBy(Predicate<RequestInfo> selector) {
+        ChildBinding base = revision == null || !call.path.isEmpty() ? null : revision.binding();
+        return selector.test(origin.request()) || (base != null && selector.test(base.toSelectable(origin.request())));
+    }
+
     /** Returns the input in the corrected history, or null if it is the original's. */
     public byte @Nullable [] findChangedInput() {
         if (links.binding != null) {
@@ -162,6 +182,9 @@ public final class CallData {
             return links.binding.start();
         }
         ChildBinding sent = findChildBinding();
+        if (original.records.isEmpty()) {
+            return Objects.requireNonNull(sent).getDueOrder();
+        }
         StepOrder first = original.records.getFirst().order;
         return sent != null && first.isBefore(sent.start())
                 ? sent.start()

@@ -20,15 +20,15 @@ public final class CallLinks {
             long bindHash,
             @Nullable CallReport report) {}
 
-    /** {@code childId} is what {@code send} returns. The last two components are from the child's report. */
+    /**
+     * A child request that the call sends, or has sent.
+     *
+     * @param childId what {@code send} returns
+     * @param requestId that of the last binding, or 0
+     * @param held from the child's report
+     */
     public record Child(
-            long childId,
-            String service,
-            String key,
-            String handler,
-            long bindHash,
-            boolean needsDelivery,
-            long abortedRunId) {}
+            long childId, long requestId, String service, String key, String handler, long bindHash, boolean held) {}
 
     /** The encoded form. */
     public record Packed(

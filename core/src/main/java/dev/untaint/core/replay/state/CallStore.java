@@ -6,7 +6,6 @@ import dev.untaint.core.history.RevisionLog;
 import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.CallId;
 import dev.untaint.core.record.Ids;
-import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.StepDetails;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Timestamps;
@@ -18,6 +17,7 @@ import dev.untaint.core.replay.message.CallOrigin;
 import dev.untaint.core.replay.model.CallAddress;
 import dev.untaint.core.replay.model.CallChanges;
 import dev.untaint.core.replay.model.CallRevision;
+import dev.untaint.core.replay.model.ChildBinding;
 import dev.untaint.core.replay.model.KeyRevision;
 import dev.untaint.core.replay.model.StepOrder;
 import dev.untaint.core.replay.read.KeyName;
@@ -166,8 +166,7 @@ public final class CallStore {
         KeyName name = key.fields.name;
         Map<CallId, byte[]> revisions = new LinkedHashMap<>();
         Map<Integer, Map<CallId, byte[]>> revisionsByEpoch = new TreeMap<>();
-        Map<Long, Long> deliveredIds = new HashMap<>();
-        Map<Long, Long> abortedRunIds = new HashMap<>();
+
         RevisionLog.visitKey(
                 scope.records.reader,
                 context.topology,
@@ -177,13 +176,7 @@ public final class CallStore {
                 Long.MAX_VALUE,
                 record -> {
                     if (record instanceof StreamRecord.SendAdded added) {
-                        deliveredIds.put(
-                                Objects.requireNonNull(added.sender().rerun()).originalId(),
-                                added.send().childId());
-                        KeyedRun run = added.keyedRun();
-                        if (run != null && run.requestId() == added.send().childId()) {
-                            abortedRunIds.put(added.getSentId(), run.firstRequestId());
-                        }
+                        key.addRelease(added);
                     } else if (record instanceof StreamRecord.Revised revised) {
                         addRevision(
                                 key,
@@ -193,9 +186,7 @@ public final class CallStore {
                 });
         revisionsByEpoch.values().forEach(revisions::putAll);
         key.revisions = revisions.isEmpty() ? Map.of() : revisions;
-        key.revisionsByRepair = List.copyOf(revisionsByEpoch.values());
-        key.deliveredIds = Map.copyOf(deliveredIds);
-        key.abortedRunIds = Map.copyOf(abortedRunIds);
+
         for (CallId id : revisions.keySet()) {
             if (!context.earlier.isRemoved(id.requestId())) {
                 CallAddress address = new CallAddress(name.service(), name.key(), id.requestId(), id.callPath());
@@ -225,7 +216,7 @@ public final class CallStore {
                     call.orders(),
                     call.binding(),
                     call.keyedRun(),
-                    CallChanges.NONE));
+                    CallChanges.createBase(call.changes().newChild())));
             scope.byteCount += revisions.put(id, encoded) == null ? CallState.BYTES + encoded.length : 0;
         }
         scope.records.checkSize(scope.byteCount, "the revisions of earlier replays");
@@ -238,7 +229,10 @@ public final class CallStore {
             return null;
         }
         CallState call = new CallState(key, requestId, scope.internName(path));
-        call.timestamp = records.isEmpty() ? 0 : records.getFirst().order.timestamp();
+        ChildBinding binding = revision == null ? null : revision.binding();
+        call.timestamp = !records.isEmpty()
+                ? records.getFirst().order.timestamp()
+                : binding == null ? 0 : binding.getDueOrder().timestamp();
         call.nextOfRequest = callsByRequest.put(requestId, call);
         scope.byteCount += CallState.BYTES;
         CallData data = createData(

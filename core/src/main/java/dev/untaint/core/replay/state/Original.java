@@ -40,7 +40,7 @@ public final class Original {
 
     Original(String path, List<LoadedRecord> records) {
         this.records = records;
-        exists = path.indexOf('-') < 0;
+        exists = path.isEmpty() ? !records.isEmpty() : path.indexOf('-') < 0;
         int stepCount = records.isEmpty() ? (exists ? 1 : 0) : getStepIndex(records.getLast()) + (hasEnded() ? 1 : 2);
         recordsByStep = new LoadedRecord[stepCount];
         ends = new Suspension[stepCount];

@@ -25,7 +25,7 @@ public final class RemovalFilter {
                 long id = batch.getId(index);
                 return cause == MemberBatch.UNSENT
                         ? Closure.findRemoval(source.earlierClosures(), id) == null
-                        : cause != MemberBatch.RESTORED && cause != MemberBatch.RETAINED;
+                        : !MemberBatch.isKept(cause) && cause != MemberBatch.RETAINED;
             });
             copiedCount += removed.size() == batch.size() ? 0 : removed.size();
             allocation.growTo(copiedCount * 2 * Long.BYTES);

@@ -17,7 +17,7 @@ final class StagedDeliveries {
     private static final int OVERHEAD_BYTES = 64;
     private static final byte[] ON_DISK = new byte[0];
 
-    /** The encoded items, by {@link FeedItem.Delivery#getItemId}. */
+    /** The encoded items, by child id. */
     private final Long2ObjectLinkedOpenHashMap<byte[]> items = new Long2ObjectLinkedOpenHashMap<>();
 
     private final LongArrayList unwrittenIds = new LongArrayList();
@@ -29,8 +29,8 @@ final class StagedDeliveries {
             case FeedItem.DeliveryWithdrawal(long childId) -> items.remove(childId);
             case FeedItem.Delivery delivery -> {
                 byte[] item = EncodedCompensations.ITEM_CODEC.encode(delivery);
-                items.put(delivery.getItemId(), item);
-                unwrittenIds.add(delivery.getItemId());
+                items.put(delivery.send().childId(), item);
+                unwrittenIds.add(delivery.send().childId());
                 allocatedBytes += OVERHEAD_BYTES + item.length;
             }
         }

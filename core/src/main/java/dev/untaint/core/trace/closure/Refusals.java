@@ -6,6 +6,7 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.EngineRun;
 import dev.untaint.core.repair.EngineSetup;
+import dev.untaint.core.repair.Selector;
 import java.time.Instant;
 import java.util.Arrays;
 
@@ -43,11 +44,18 @@ public final class Refusals {
             EngineRun run = closure.engineRun();
             if (run != null
                     && (Ids.getTimeMillis(retention.getOldestId()) <= run.idLimitMillis()
-                            || firstWriteOffset < closure.endOffset())) {
+                            || firstWriteOffset < closure.endOffset()
+                            || (run.hasNewChildren() && mayMarkNewChild(job.selector(), run)))) {
                 return EngineSetup.NEEDED_TEXT;
             }
         }
         return "";
+    }
+
+    /** No step record leads to a child request that only a replay has. */
+    private static boolean mayMarkNewChild(Selector selector, EngineRun run) {
+        return selector.getSearchStartMillis() <= run.idLimitMillis()
+                || Arrays.stream(selector.listNamedIds()).anyMatch(Ids::isDerived);
     }
 
     public static String checkClosure(TraceJob job, Members members) {

@@ -1,0 +1,112 @@
+package dev.untaint.core.replay.read;
+
+import dev.untaint.core.history.RevisionLog;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.replay.model.CallAddress;
+import dev.untaint.core.replay.model.CallRevision;
+import dev.untaint.core.replay.model.ChildBinding;
+import dev.untaint.core.replay.model.KeyRevision;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The new child requests of the earlier replays, and their releases, as far as this group has them. No step record
+ * names such a child, so the request index lacks it. Only the engine's thread changes it, between parallel phases.
+ */
+public final class NewChildIndex {
+    private static final int ENTRY_BYTES = 500;
+
+    /**
+     * The last revision of the root of a new child.
+     *
+     * @param selectable see {@link ChildBinding#toSelectable}
+     * @param sender the call that binds the root
+     * @param hasRun it is neither held nor removed
+     */
+    public record Entry(
+            RequestInfo request, RequestInfo selectable, CallAddress root, CallAddress sender, boolean hasRun) {
+        /** Returns whether the child replaces an aborted one, whose root is {@link #sender}. */
+        public boolean isReplacement() {
+            return sender.requestId() != request.parentId();
+        }
+    }
+
+    private final ReplayContext context;
+    private final Long2ObjectLinkedOpenHashMap<Entry> entries = new Long2ObjectLinkedOpenHashMap<>();
+
+    /** By the id of a released child: the id under which it was held. */
+    private final Long2LongOpenHashMap heldIds = new Long2LongOpenHashMap();
+
+    public NewChildIndex(ReplayContext context) {
+        this.context = context;
+    }
+
+    /** Reads the history before the end offset. Returns the released children. */
+    public List<RequestInfo> load(RecordReader records) {
+        List<RequestInfo> releasedChildren = new ArrayList<>();
+        Map<Integer, Map<Long, Entry>> entriesByEpoch = new TreeMap<>();
+        RevisionLog.visitNewChildren(
+                records.reader, context.job.trace().earlierClosures(), context.endOffset, record -> {
+                    if (record instanceof StreamRecord.SendAdded added) {
+                        releasedChildren.add(addRelease(added));
+                    } else if (record instanceof StreamRecord.Revised revised) {
+                        Map<Long, Entry> added = entriesByEpoch.computeIfAbsent(revised.epoch(), _ -> new HashMap<>());
+                        addRevision(revised, added);
+                        records.checkSize((long) added.size() * ENTRY_BYTES, "the new children of earlier replays");
+                    }
+                });
+        entriesByEpoch.values().forEach(entries::putAll);
+        return releasedChildren;
+    }
+
+    private void addRevision(StreamRecord.Revised revised, Map<Long, Entry> added) {
+        String service = context.topology.getShard(revised.shardId()).service();
+        for (CallRevision call : KeyRevision.decode(revised.revision()).calls()) {
+            long id = call.request().id();
+            ChildBinding binding = call.binding();
+            if (call.isNewChildRoot() && binding != null) {
+                added.put(
+                        id,
+                        new Entry(
+                                call.request(),
+                                binding.toSelectable(call.request()),
+                                new CallAddress(service, revised.key(), id, ""),
+                                binding.sender(),
+                                call.kind() == CallRevision.Kind.RERUN));
+            } else if (call.path().isEmpty()) {
+                added.remove(id);
+            }
+        }
+    }
+
+    /** Returns the request as which the child is released. */
+    public RequestInfo addRelease(StreamRecord.SendAdded added) {
+        heldIds.put(added.send().childId(), added.getSentId());
+        return added.sender().createChild(added.send().childId());
+    }
+
+    public Collection<Entry> getEntries() {
+        return entries.values();
+    }
+
+    public @Nullable Entry findEntry(long requestId) {
+        return entries.get(requestId);
+    }
+
+    /** Returns the id under which the released child {@code requestId} was held, or 0. */
+    public long findHeldId(long requestId) {
+        return heldIds.get(requestId);
+    }
+
+    long getAllocatedBytes() {
+        return ((long) entries.size() + heldIds.size()) * ENTRY_BYTES;
+    }
+}
