@@ -150,7 +150,8 @@ class AcceptLossTest {
 
     private void assertIncompleteExport(LogNodeConfig node, String path) throws IOException, InterruptedException {
         try (AdminClient client = AdminClient.createForNode(cluster.getClusterFile(), node)) {
-            assertThat(client.getList(path))
+            assertThatThrownBy(() -> client.getList(path)).hasMessageContaining("incomplete");
+            assertThat(client.getPartialList(path))
                     .isNotEmpty()
                     .allMatch(row -> row.path("list_incomplete").asBoolean());
             HttpResponse<InputStream> response = client.openListResponse(path + "?format=csv");

@@ -15,6 +15,7 @@ import dev.untaint.client.AdminClient;
 import dev.untaint.client.ApiException;
 import dev.untaint.client.RepairRequest;
 import dev.untaint.client.Selector;
+import dev.untaint.launcher.ClusterDirectory;
 import dev.untaint.testkit.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -165,7 +166,7 @@ class ReplayCommandTest {
         runRepair("cancel", 3).requireSuccess();
     }
 
-    private void verifyRefusals(TestCluster cluster) throws InterruptedException {
+    private void verifyRefusals(TestCluster cluster) throws InterruptedException, IOException {
         assertThat(runRepair("plan", "--principal", "mallory", "--pin", "rate").requireFailure())
                 .contains("SERVICE/FIELD");
         assertThat(runRepair("plan", "--principal", "mallory", "--pin", "shops/rate")
@@ -181,10 +182,21 @@ class ReplayCommandTest {
                 .strip();
         try (AdminClient viewer = new AdminClient(cluster.getClusterFile(), token)) {
             assertThat(readRows(viewer, "stopped", "reason")).containsExactly("not_resubmittable");
+            viewer.get("/v1/key-history?service=ledger&key=ada&limit=1");
+            assertThat(viewer.getList("/v1/audit?actor=vera").toString())
+                    .contains("key-history?service=ledger&key=ada");
             assertThatExceptionOfType(ApiException.class)
                     .isThrownBy(() -> viewer.createRepair(RepairRequest.revert("2"), true))
                     .returns(403, ApiException::getStatus);
         }
+        Path tokenFile = Files.writeString(directory.resolve("viewer.token"), token);
+        assertThat(run("cluster", "add-shard", "shop", "--token-file", tokenFile)
+                        .requireFailure())
+                .contains("vera is a viewer");
+        assertThat(ClusterDirectory.open(directory).readClusterFile().nodes())
+                .hasSameSizeAs(cluster.getClusterFile().nodes());
+        assertThat(run("cluster", "drain", "shop-0", "--remove").requireFailure())
+                .contains("omit --remove");
     }
 
     /** Returns some members of each row of a list of repair 2. */

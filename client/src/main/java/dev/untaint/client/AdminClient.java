@@ -328,19 +328,27 @@ public final class AdminClient implements AutoCloseable {
         return Json.MAPPER.readTree(line);
     }
 
-    /**
-     * Returns a whole JSON Lines list. For a long one, use {@link #forEachLine}. Only {@link #openListResponse} shows
-     * that a list without rows is incomplete.
-     */
+    /** Returns a whole JSON Lines list, or throws if it is incomplete. For a long one, use {@link #forEachLine}. */
     public List<JsonNode> getList(String path) throws InterruptedException {
         List<JsonNode> lines = new ArrayList<>();
         forEachLine(path, lines::add);
         return lines;
     }
 
-    /** Passes each line of a JSON Lines list to {@code consumer} as it arrives. */
+    /** As {@link #getList}, but returns the rows of an incomplete list too. They have {@code list_incomplete}. */
+    public List<JsonNode> getPartialList(String path) throws InterruptedException {
+        List<JsonNode> lines = new ArrayList<>();
+        readLines(path, openListResponse(path).body(), lines::add);
+        return lines;
+    }
+
+    /** Passes each line of a JSON Lines list to {@code consumer} as it arrives, or throws if it is incomplete. */
     public void forEachLine(String path, Consumer<JsonNode> consumer) throws InterruptedException {
-        try (BufferedReader reader = new BufferedReader(new InputStreamReader(openList(path), UTF_8))) {
+        readLines(path, openList(path), consumer);
+    }
+
+    private static void readLines(String path, InputStream body, Consumer<JsonNode> consumer) {
+        try (BufferedReader reader = new BufferedReader(new InputStreamReader(body, UTF_8))) {
             for (String line = reader.readLine(); line != null; line = reader.readLine()) {
                 if (!line.isBlank()) {
                     consumer.accept(Json.MAPPER.readTree(line));
@@ -351,12 +359,21 @@ public final class AdminClient implements AutoCloseable {
         }
     }
 
-    /** Returns the bytes of a JSON Lines list, for a caller with its own parser. The caller closes the stream. */
+    /** Returns the bytes of a JSON Lines list, or throws if it is incomplete. The caller closes the stream. */
     public InputStream openList(String path) throws InterruptedException {
-        return openListResponse(path).body();
+        HttpResponse<InputStream> response = openListResponse(path);
+        if (!response.headers().allValues("Untaint-Incomplete").contains("true")) {
+            return response.body();
+        }
+        String reasons = String.join("; ", response.headers().allValues("Untaint-Incomplete-Reasons"));
+        try (InputStream _ = response.body()) {
+            throw new ApiException(response.statusCode(), "the list " + path + " is incomplete: " + reasons);
+        } catch (IOException e) {
+            throw new ApiException("the list " + path + " is incomplete: " + reasons, e);
+        }
     }
 
-    /** As {@link #openList}, with the headers. */
+    /** As {@link #openList}, but also returns a list whose header {@code Untaint-Incomplete} is true. */
     public HttpResponse<InputStream> openListResponse(String path) throws InterruptedException {
         return send("GET", path, null, LIST_TIMEOUT, Map.of(), () -> {});
     }

@@ -27,7 +27,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +40,7 @@ import tools.jackson.databind.json.JsonMapper;
  * the connection or has recently not responded. Only {@link #callIdempotently} repeats a call that may have arrived.
  * Thread-safe.
  *
- * <p>It calls only the service nodes of the cluster file, and no process that has joined with {@code node --join}. One
- * of a service's nodes must therefore run. A drained one suffices, since it forwards requests.
+ * <p>It calls the service nodes of the cluster file, and the joined processes that {@link #addProcess} has named.
  */
 public final class ServiceClient implements AutoCloseable {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
@@ -60,6 +61,7 @@ public final class ServiceClient implements AutoCloseable {
     private final ServiceNodeConfig firstNode;
     private final Map<String, List<ServiceNodeConfig>> nodesByService;
     private final Topology topology;
+    private final Map<String, Set<URI>> addedUrlsByService = new ConcurrentHashMap<>();
     private final Map<String, Long> timeoutNanosByAddress = new ConcurrentHashMap<>();
 
     public ServiceClient(ClusterFile cluster) {
@@ -77,6 +79,13 @@ public final class ServiceClient implements AutoCloseable {
                 .sorted(Comparator.comparingInt(ServiceNodeConfig::shard))
                 .collect(groupingBy(ServiceNodeConfig::service));
         this.topology = cluster.toTopology();
+    }
+
+    /** Adds a process that the cluster file lacks. It is tried after the nodes of the file. */
+    public void addProcess(String service, URI httpUrl) {
+        addedUrlsByService
+                .computeIfAbsent(service, _ -> new CopyOnWriteArraySet<>())
+                .add(httpUrl);
     }
 
     /** Calls a handler with {@code input} serialized as JSON. */
@@ -157,12 +166,15 @@ public final class ServiceClient implements AutoCloseable {
     /** The home process of the key's shard is first, unless it has recently timed out. */
     private List<URI> listUrls(String service, String key, String handler) {
         ShardInfo owner = topology.findOwner(service, key);
-        List<ServiceNodeConfig> nodes = new ArrayList<>(nodesByService.getOrDefault(service, List.of(firstNode)));
+        Set<URI> addedUrls = addedUrlsByService.getOrDefault(service, Set.of());
+        List<ServiceNodeConfig> nodes = new ArrayList<>(
+                nodesByService.getOrDefault(service, addedUrls.isEmpty() ? List.of(firstNode) : List.of()));
         Collections.rotate(nodes, owner == null ? 0 : -owner.index());
         String path =
                 Stream.of(service, key, handler).map(UrlPaths::encodeSegment).collect(joining("/", "/v1/", ""));
-        Map<Boolean, List<URI>> urls =
-                nodes.stream().map(node -> node.httpUrl().resolve(path)).collect(partitioningBy(this::isUnresponsive));
+        Map<Boolean, List<URI>> urls = Stream.concat(nodes.stream().map(ServiceNodeConfig::httpUrl), addedUrls.stream())
+                .map(url -> url.resolve(path))
+                .collect(partitioningBy(this::isUnresponsive));
         return Stream.of(false, true)
                 .flatMap(unresponsive -> urls.getOrDefault(unresponsive, List.of()).stream())
                 .toList();

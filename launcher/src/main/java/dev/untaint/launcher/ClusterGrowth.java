@@ -24,6 +24,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Adds log groups, services and shards to a running cluster, and moves streams. Each addition takes the first nodes of
@@ -156,6 +157,7 @@ public final class ClusterGrowth implements AutoCloseable {
     /** Returns the layout once it has {@code service}, and all shards serve. It reinstates a retired one. */
     public Layout addService(String service, int shardCount, Map<String, String> applicationSettings)
             throws InterruptedException {
+        requireOperator();
         if (hasService(admin.getLayout(), service)) {
             return admin.setServiceRetired(service, false);
         }
@@ -189,6 +191,7 @@ public final class ClusterGrowth implements AutoCloseable {
 
     /** Returns the layout once it has one more log group. */
     public Layout addGroup() throws InterruptedException {
+        requireOperator();
         int group = admin.getLayout().logGroups();
         if (directory.readClusterFile().getLogGroupCount() == group) {
             writeGroup(List.of(getLocalHost()));
@@ -201,6 +204,7 @@ public final class ClusterGrowth implements AutoCloseable {
     /** Returns the layout once {@code service} has one more shard, which is split from {@code source} if given. */
     public Layout addShard(String service, @Nullable Integer group, @Nullable String source)
             throws InterruptedException {
+        requireOperator();
         Layout before = admin.getLayout();
         require(
                 source == null
@@ -231,6 +235,16 @@ public final class ClusterGrowth implements AutoCloseable {
         return awaitChange(layout -> layout.findShard(nodeName)
                 .filter(shard -> shard.logGroup() == group)
                 .isPresent());
+    }
+
+    /** Fails before any node is written or started, which the refusal of the change itself would not. */
+    private void requireOperator() throws InterruptedException {
+        JsonNode identity = admin.get("/v1/identity");
+        require(
+                identity.path("role").asString().equals("operator"),
+                "the change needs an operator's token, and %s is a %s",
+                identity.path("name").asString(),
+                identity.path("role").asString());
     }
 
     private Layout awaitChange(Predicate<Layout> isComplete) throws InterruptedException {

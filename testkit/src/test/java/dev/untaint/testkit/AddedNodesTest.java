@@ -10,7 +10,6 @@ import dev.untaint.client.ServiceClient;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.ServiceNodeConfig;
 import dev.untaint.examples.script.ScriptApplication;
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.launcher.ClusterDirectory;
 import dev.untaint.launcher.ClusterGrowth;
 import dev.untaint.launcher.ClusterSpec;
@@ -156,13 +155,15 @@ class AddedNodesTest {
     }
 
     @Test
-    @ExpectedFailure(message = "no response from")
     void serviceClientReachesAServiceThatOnlyAJoinedProcessServes() throws InterruptedException {
         try (ShardServer _ = ShardServer.start(registerProcess("extra", "s0"), "extra", new ScriptApplication());
                 var client = new ServiceClient(cluster.getClusterFile())) {
             waitForShard(shard -> "extra".equals(shard.standby()) && shard.standbyCurrent());
             admin.setProcessState("s0-0", "draining");
             waitForShard(shard -> "extra".equals(shard.owner()));
+            admin.getPlacement()
+                    .processes()
+                    .forEach(process -> client.addProcess(process.service(), process.httpUrl()));
             cluster.stopNode("s0-0");
 
             assertThat(client.callIdempotently(

@@ -6,7 +6,6 @@ import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpHandlers;
 import com.sun.net.httpserver.HttpServer;
 import dev.untaint.client.AdminClient;
-import dev.untaint.faults.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -17,7 +16,6 @@ import org.junit.jupiter.api.Test;
 
 class EmptyIncompleteListTest {
     @Test
-    @ExpectedFailure(message = "Expecting code to raise a throwable")
     void clientDoesNotReturnAnIncompleteListWithoutRowsAsComplete() throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/", HttpHandlers.of(200, Headers.of("Untaint-Incomplete", "true"), ""));

@@ -107,6 +107,12 @@ public final class ClusterCommand extends GrowthCommands {
             @Option(names = "--remove", description = "Then removes it from the cluster. Only for a joined process.")
                     boolean remove)
             throws InterruptedException {
+        if (remove
+                && ClusterDirectory.open(options.directory.path).readClusterFile().nodes().stream()
+                        .anyMatch(node -> node.name().equals(name))) {
+            throw new IllegalArgumentException(
+                    name + " is a node of the cluster file, which can only be drained; omit --remove");
+        }
         try (AdminClient admin = options.createAdminClient()) {
             admin.setProcessState(name, "draining");
             command.commandLine()

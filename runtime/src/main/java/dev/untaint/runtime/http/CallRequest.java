@@ -2,8 +2,10 @@ package dev.untaint.runtime.http;
 
 import dev.untaint.api.InvalidRequestException;
 import dev.untaint.core.record.TraceId;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.AsciiString;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -44,6 +46,11 @@ public record CallRequest(
         String[] segments = path.substring(PATH_PREFIX.length()).split("/", -1);
         if (segments.length != 3 || segments[1].isEmpty()) {
             throw new InvalidRequestException("the path must be " + PATH_TEMPLATE + ", with percent-encoded segments");
+        }
+        // RFC 9112, 3.2. A proxy might route by another value than this server sees.
+        if (findSingleValue(head.headers(), HttpHeaderNames.HOST, "Host") == null
+                && !head.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
+            throw new InvalidRequestException("the Host header is missing");
         }
         return new CallRequest(
                 decodeSegment(segments[0]),

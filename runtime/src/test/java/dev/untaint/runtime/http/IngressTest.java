@@ -79,6 +79,13 @@ class IngressTest implements IngressBackend {
     }
 
     @Test
+    void refusesACallWithAMissingOrRepeatedHost() throws IOException {
+        String head = "POST /v1/s/k/echo HTTP/1.1\r\n%sContent-Length: 1\r\n\r\n1";
+        assertThat(exchange(head.formatted(""))).contains(" 400 ", "Host header is missing");
+        assertThat(exchange(head.formatted("Host: a\r\nHost: b\r\n"))).contains(" 400 ", "Host header is repeated");
+    }
+
+    @Test
     void decodesRequestAndSetsResponseHeaders() throws IOException {
         String headers = """
                 Untaint-Principal: zo\u00eb\r
@@ -247,7 +254,7 @@ class IngressTest implements IngressBackend {
 
     @Test
     void rejectsOversizedBodyAndKeepsTheConnection() throws IOException {
-        String chunked = "POST /v1/s/k/echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n%s0\r\n\r\n";
+        String chunked = "POST /v1/s/k/echo HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n%s0\r\n\r\n";
         try (Socket socket = connect()) {
             write(socket, formatPost("/v1/s/k/echo", "", "x".repeat(MAX_BODY_BYTES + 1)));
             write(socket, chunked.formatted("2\r\nab\r\n".repeat(501)) + chunked.formatted("2\r\nab\r\n".repeat(3)));
@@ -367,7 +374,7 @@ class IngressTest implements IngressBackend {
     @Test
     void closesAfterAMalformedChunk() throws IOException {
         try (Socket socket = connect()) {
-            write(socket, "POST /v1/s/k/echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n");
+            write(socket, "POST /v1/s/k/echo HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n");
             assertThat(readResponse(socket)).contains("400", "malformed HTTP request");
             assertThat(socket.getInputStream().read()).isEqualTo(-1);
         }
@@ -420,7 +427,8 @@ class IngressTest implements IngressBackend {
     }
 
     private static String formatPost(String path, String headers, String body) {
-        return "POST " + path + " HTTP/1.1\r\n" + headers + "Content-Length: " + body.length() + "\r\n\r\n" + body;
+        return "POST " + path + " HTTP/1.1\r\nHost: a\r\n" + headers + "Content-Length: " + body.length() + "\r\n\r\n"
+                + body;
     }
 
     private static void write(Socket socket, String text) throws IOException {

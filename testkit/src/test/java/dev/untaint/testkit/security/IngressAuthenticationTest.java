@@ -167,8 +167,9 @@ class IngressAuthenticationTest {
     @Test
     void boundsTheRunningAuthentications() throws Exception {
         InetSocketAddress address = cluster.getClusterFile().getNode("open-1").getHttpAddress();
-        byte[] request = "POST /v1/open/k/write HTTP/1.1\r\nAuthorization: blocked\r\nConnection: close\r\n\r\n"
-                .getBytes(StandardCharsets.US_ASCII);
+        byte[] request =
+                "POST /v1/open/k/write HTTP/1.1\r\nHost: a\r\nAuthorization: blocked\r\nConnection: close\r\n\r\n"
+                        .getBytes(StandardCharsets.US_ASCII);
         SSLContext tls = getTls().createContext(null, Authority.SERVICE);
         List<Socket> sockets = new CopyOnWriteArrayList<>();
         try {
@@ -198,7 +199,7 @@ class IngressAuthenticationTest {
     @Test
     void respondsAfterTheClientHasClosedItsOutput() throws IOException {
         InetSocketAddress address = cluster.getClusterFile().getNode("closed-0").getHttpAddress();
-        String request = "POST /v1/closed/k/write HTTP/1.1\r\nContent-Length: 1\r\n\r\n1";
+        String request = "POST /v1/closed/k/write HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\n\r\n1";
         try (Socket socket = TestPeer.openSocket(
                 getTls().createIngressClientContext(), address.getHostString(), address.getPort())) {
             socket.getOutputStream().write(request.repeat(3).getBytes(StandardCharsets.US_ASCII));

@@ -101,7 +101,7 @@ class SmallHeapTest {
 
     @Test
     void refusesAnOversizedRequestBeforeItHasArrived() throws IOException {
-        String path = "POST /v1/s0/guarded/command HTTP/1.1\r\n";
+        String path = "POST /v1/s0/guarded/command HTTP/1.1\r\nHost: a\r\n";
 
         assertThat(readStatusLine(path + "Content-Length: 1000000000000\r\n\r\n", 0))
                 .contains("400");
@@ -112,7 +112,8 @@ class SmallHeapTest {
 
     @Test
     void discardsBodiesThatExceedTheHeap() throws Exception {
-        String head = "POST /v1/s0/guarded/command HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n7000000\r\n";
+        String head =
+                "POST /v1/s0/guarded/command HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n7000000\r\n";
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             List<Future<String>> statusLines = IntStream.range(0, 24)
                     .mapToObj(_ -> threads.submit(() -> readStatusLine(head, 9)))

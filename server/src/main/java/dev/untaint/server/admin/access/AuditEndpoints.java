@@ -57,6 +57,22 @@ public final class AuditEndpoints {
                 }
             });
         }
+        routes.beforeMatched("/v1/requests/{id}", this::recordView);
+        routes.beforeMatched("/v1/key-history", context -> {
+            if (Lists.isPaged(context)) {
+                recordView(context);
+            }
+        });
+    }
+
+    /**
+     * Records a read of past values, which may have been deleted since. The root token is exempt: nodes use it, and it
+     * must work without the metadata group.
+     */
+    private void recordView(Context context) throws IOException {
+        if (!AccessControl.getIdentity(context).name().equals(AccessControl.ROOT_NAME)) {
+            recordClusterExport(leaders, context);
+        }
     }
 
     /** Records that the caller of {@code context} exports the list at its path. */

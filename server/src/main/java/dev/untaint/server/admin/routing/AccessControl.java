@@ -119,9 +119,13 @@ public final class AccessControl {
         if (isInternal && !identity.name.equals(ROOT_NAME)) {
             throw new ApiException(HttpStatus.FORBIDDEN, "forbidden", "the call needs the root token");
         }
-        if (!context.method().equals(HandlerType.GET) && !READ_ONLY_PATHS.contains(context.path())) {
+        if (!isReadOnly(context)) {
             requireOperator(context);
         }
+    }
+
+    static boolean isReadOnly(Context context) {
+        return context.method().equals(HandlerType.GET) || READ_ONLY_PATHS.contains(context.path());
     }
 
     /** Returns whether a client may make the call on one log group, whose nodes need not know the named tokens. */

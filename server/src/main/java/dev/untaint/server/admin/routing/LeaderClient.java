@@ -14,7 +14,9 @@ import io.javalin.http.Header;
 import io.javalin.http.HttpStatus;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.ConnectException;
 import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
@@ -51,11 +53,20 @@ public final class LeaderClient implements AutoCloseable {
     /** A leader with another layout version than this header's responds with 412. */
     static final String LAYOUT_VERSION_HEADER = "Untaint-Layout-Version";
 
+    /** Marks the response to a change that has been proposed, so that even a 503 may have taken effect. */
+    static final String SUBMITTED_HEADER = "Untaint-Submitted";
+
     /** Marks the response to a change that this node has attempted more than once. */
     private static final String RETRIED_HEADER = "Untaint-Retried";
 
     private static final Duration READY_TIMEOUT = Duration.ofSeconds(2);
     private static final String FORWARDED_HEADER = "Untaint-Forwarded";
+
+    /** Runs before each attempt, and throws to end the call. */
+    private interface AttemptGuard {
+        /** {@code mayHaveSubmitted} is true if an earlier attempt may have proposed a change. */
+        void checkAttempt(boolean mayHaveSubmitted);
+    }
 
     private final HttpClient http;
     private final Supplier<ClusterFile> cluster;
@@ -111,7 +122,16 @@ public final class LeaderClient implements AutoCloseable {
             }
         }
         AtomicBoolean mayHaveRun = new AtomicBoolean(LocalReplicas.isAudited(context));
-        Runnable beforeAttempt = () -> {
+        // Without a sequence, the coordinator cannot tell a repetition from a new change that reverts a later one.
+        boolean isRepeatable = group != COORDINATOR
+                || headers.containsKey(StaleCalls.SEQUENCE_HEADER)
+                || AccessControl.isReadOnly(context);
+        AttemptGuard guard = mayHaveSubmitted -> {
+            if (!isRepeatable && (mayHaveSubmitted || LocalReplicas.isAudited(context))) {
+                throw ApiException.createUnavailable(
+                        "the coordinator did not confirm the change, which may have taken effect;"
+                                + " check that before you repeat it");
+            }
             if (!context.method().equals(HandlerType.GET)) {
                 StaleCalls.requireConnectedClient(context);
                 if (mayHaveRun.getAndSet(true)) {
@@ -120,7 +140,7 @@ public final class LeaderClient implements AutoCloseable {
             }
         };
         HttpResponse<InputStream> response =
-                send(headers, group, context.method().name(), target, context.bodyAsBytes(), timeout, beforeAttempt);
+                send(headers, group, context.method().name(), target, context.bodyAsBytes(), timeout, guard);
         try (InputStream body = response.body()) {
             context.status(response.statusCode());
             response.headers().firstValue(Header.CONTENT_TYPE).ifPresent(context::contentType);
@@ -178,7 +198,7 @@ public final class LeaderClient implements AutoCloseable {
             Duration timeout)
             throws IOException {
         byte[] encoded = request == null ? new byte[0] : Json.MAPPER.writeValueAsBytes(request);
-        HttpResponse<InputStream> response = send(headers, group, method, target, encoded, timeout, () -> {});
+        HttpResponse<InputStream> response = send(headers, group, method, target, encoded, timeout, _ -> {});
         if (response.statusCode() == HttpStatus.OK.getCode()) {
             return response.body();
         }
@@ -201,12 +221,13 @@ public final class LeaderClient implements AutoCloseable {
             String target,
             byte[] body,
             Duration timeout,
-            Runnable beforeAttempt) {
+            AttemptGuard guard) {
         List<LogNodeConfig> replicas = cluster.get().getLogNodes(group == COORDINATOR ? NodeIds.METADATA_GROUP : group);
         int first = leaderReplicas.getOrDefault(group, 0);
         List<String> failures = new ArrayList<>();
+        boolean mayHaveSubmitted = false;
         for (int count = 0; count < replicas.size(); count++) {
-            beforeAttempt.run();
+            guard.checkAttempt(mayHaveSubmitted);
             LogNodeConfig node = replicas.get((first + count) % replicas.size());
             HttpRequest.Builder request = HttpRequest.newBuilder(node.adminUrl().resolve(target))
                     .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
@@ -219,6 +240,8 @@ public final class LeaderClient implements AutoCloseable {
                     leaderReplicas.put(group, node.replica());
                     return response;
                 }
+                mayHaveSubmitted |=
+                        response.headers().firstValue(SUBMITTED_HEADER).isPresent();
                 try (InputStream error = response.body()) {
                     failures.add(node.name() + ": "
                             + Json.MAPPER
@@ -227,6 +250,8 @@ public final class LeaderClient implements AutoCloseable {
                                     .asString());
                 }
             } catch (IOException error) {
+                mayHaveSubmitted |=
+                        !(error instanceof ConnectException || error instanceof HttpConnectTimeoutException);
                 failures.add(node.name() + ": " + error.getClass().getSimpleName());
                 leaderReplicas.replace(group, node.replica(), (node.replica() + 1) % replicas.size());
             } catch (InterruptedException _) {

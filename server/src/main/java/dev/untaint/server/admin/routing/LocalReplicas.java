@@ -141,6 +141,7 @@ public final class LocalReplicas {
         AccessControl.requireUnrevoked(context, listTokens());
         StaleCalls.requireConnectedClient(context);
         context.attribute(AUDITED_ATTRIBUTE, true);
+        context.header(LeaderClient.SUBMITTED_HEADER, "true");
         return submitIfValid(
                 addAuditEntry(AccessControl.getIdentity(context).name(), action, target, details, command),
                 StaleCalls.createSequenceCheck(context));

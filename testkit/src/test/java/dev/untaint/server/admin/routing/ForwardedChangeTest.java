@@ -2,6 +2,7 @@ package dev.untaint.server.admin.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.untaint.client.AdminClient;
 import dev.untaint.config.ClusterFile;
@@ -19,6 +20,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The admin client and a forwarding node, between mocks of the old and the new coordinator. */
 class ForwardedChangeTest {
@@ -37,13 +40,7 @@ class ForwardedChangeTest {
 
     @Test
     void clientDoesNotRepeatAChangeThatTheForwarderHasRetried(@TempDir Path directory) {
-        LocalCluster.create(
-                directory,
-                ClusterSpec.builder("script")
-                        .service("s0", 1)
-                        .basePort(Ports.findFreeRange(20))
-                        .build());
-        ClusterFile file = LocalCluster.open(directory).getClusterFile();
+        ClusterFile file = createClusterFile(directory);
         AtomicInteger attemptCount = new AtomicInteger();
         try (var leaders = new LeaderClient(() -> file, "log-0-2");
                 var admin = new AdminClient(List.of(file.getAdminUrls().get(2)), "token", Duration.ofMinutes(1))) {
@@ -58,6 +55,37 @@ class ForwardedChangeTest {
             assertThatThrownBy(() -> admin.post(LIFT_PATH, Map.of())).hasMessageContaining("It is not repeated");
         }
         assertThat(attemptCount).hasValue(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Untaint-Submitted, 0", "Unrelated, 1"})
+    void forwarderRepeatsAChangeWithoutASequenceOnlyIfItWasNotProposed(
+            String header, int expectedCount, @TempDir Path directory) {
+        ClusterFile file = createClusterFile(directory);
+        AtomicInteger attemptCount = new AtomicInteger();
+        try (var leaders = new LeaderClient(() -> file, "log-0-2");
+                var admin = new AdminClient(List.of(file.getAdminUrls().get(2)), "token", Duration.ZERO)) {
+            startNode(
+                    file,
+                    0,
+                    context -> context.status(503).header(header, "true").result("{\"message\": \"no leader\"}"));
+            startNode(file, 1, context -> context.result(Integer.toString(attemptCount.incrementAndGet())));
+            startNode(file, 2, context -> leaders.forward(context, LeaderClient.COORDINATOR, Duration.ofMinutes(1)));
+
+            assertThat(catchThrowable(() -> admin.postUnsequenced(LIFT_PATH, Map.of())) == null)
+                    .isEqualTo(expectedCount == 1);
+        }
+        assertThat(attemptCount).hasValue(expectedCount);
+    }
+
+    private static ClusterFile createClusterFile(Path directory) {
+        LocalCluster.create(
+                directory,
+                ClusterSpec.builder("script")
+                        .service("s0", 1)
+                        .basePort(Ports.findFreeRange(20))
+                        .build());
+        return LocalCluster.open(directory).getClusterFile();
     }
 
     private void startNode(ClusterFile file, int replica, Handler liftHandler) {
