@@ -63,7 +63,7 @@ class CommitCountTest {
                 .containsExactly(shape.untrackedCount, shape.trackedCount);
     }
 
-    /** Each root ends with a step without ops. None of Tamberlo's gateway commands is resubmittable. */
+    /** Each root ends with a step without ops. */
     @ParameterizedTest
     @MethodSource("createShapes")
     void aResubmittableCommandAlsoWaitsForItsOutcome(Shape shape) {

@@ -107,6 +107,7 @@ public final class OrdinaryBenchmark implements AutoCloseable {
             RetryPolicy retries = RetryPolicy.createDefault(progress);
             retries.run("running the last payout", _ -> {
                 monitor.waitUntilIdle();
+                releaseHeldEffects(admin, repair.status().getId());
                 clients.runPayouts("last-night");
                 monitor.waitUntilIdle();
                 return true;
@@ -141,6 +142,14 @@ public final class OrdinaryBenchmark implements AutoCloseable {
     @Override
     public void close() {
         sink.close();
+    }
+
+    /** The new run of a command that the cutover has aborted can add held effects after the apply. */
+    private static void releaseHeldEffects(AdminClient admin, String repairId) throws InterruptedException {
+        admin.getWorklistSummary(repairId);
+        admin.post(
+                AdminClient.getRepairPath(repairId) + "/worklist/releases",
+                Map.of("all", true, "note", "Released by the benchmark"));
     }
 
     private static Map<String, Map<String, Long>> countEffects(AdminClient admin, String repairId)
