@@ -31,27 +31,31 @@ without a lineage and entries. So existing disks count as formatted, no format c
 One formatted replica is enough, as after a crash during a first start. `ClusterDirectory.create` formats when it writes `cluster.json`, and `ClusterGrowth` when it writes
 a local group. Tests: `GroupAssessmentTest`, `LineageTest`.
 
+## Stale disks of an added group
+
+`add-group` draws an incarnation into the cluster file. A node whose data directory has another one, or none, sets its replica aside before it starts or is formatted.
+It is then an empty replica, which joins only intact peers. So no peer has to know the incarnation: a first design put it into the lineage file and the peers' statuses.
+The file is beside the replica's directory, since an acceptance moves the files inside it. Test: `StaleGroupDisksTest`.
+
+## Repairs across a loss
+
+Each stream already has the time of its last accepted loss. A repair whose oldest member precedes it has the finding `HISTORY_GAPS`, and needs a confirmation.
+Gap records would give a narrower range, and allow the adoption below. The children of lost steps are not listed.
+
 ## Not built
 
 These designs come from reading the code. None was run.
 
-1. **The rest of `cluster format`.** The simulator's `ReplicaSet` lacks the rule, so `LossWitnessTest.emptyLogAndHomesServeNothingBeforeAJoinedProcessHasReportedTheLoss` is still
-   expected to fail. The command has no test, and no row in `docs/command-line.md`. `AcceptLossTest` and the other end-to-end tests that empty all log disks have not run to their end since.
-   `add-group` does not format local nodes that were written into the file by hand. `NodeDataGenerator` uses the disks that `ClusterDirectory.create` has formatted.
-2. **Incarnation ids.** `ClusterGrowth.writeGroup` draws one into the cluster file, with 0 for existing groups. `LineageFile` stores it in format version 2, and `PeerStatus` carries it.
-   `GroupAssessment` counts a replica with another id as no member, and `selectSurvivor` never selects it. Do not put it in `ReplicaOptions.getGroupUuid`: the node would then
-   exit instead of rebuilding. `ClusterGrowth.requireNoData` can go. Test: `LossWitnessTest.staleDisksOfAnAddedGroupDisplaceNoLaterWrite`.
-3. **Readiness.** `LossGuard` exists only on the leader, so a follower needs the replicated `LineageState.isUnchecked`, and `RaftReplica.isServing` for the time before that command.
+1. **Readiness.** `LossGuard` exists only on the leader, so a follower needs the replicated `LineageState.isUnchecked`, and `RaftReplica.isServing` for the time before that command.
    But `unchecked` also lasts through the 5 s for receipts, so the confirmation needs a state of its own. `ClusterGrowth.addGroup` waits for readiness before the layout has the
    group, which the metadata group has then not checked: reverse that order. `ReplacementMonitor` uses the same `NodeReplicas.getProblem`. The second probe in
    `LocalCluster.startAndAwait` can go.
-4. **Authenticated receipts.** An HMAC over shard id, branch, position and sequence, with a key that only log nodes read. It must not be in the cluster file, which joined processes fetch.
+2. **Authenticated receipts.** An HMAC over shard id, branch, position and sequence, with a key that only log nodes read. It must not be in the cluster file, which joined processes fetch.
    `StreamLineages.checkReceipt` gives `LOG_LOSS` only for a valid one. Open: receipts of earlier releases have none, and a shard chooses `StreamReceipt.timeMillis` itself.
    Tests: `LossWitnessTest.falseClaimOfALossStopsNoGroupAfterAnElection` and `falseClaimOfALossStopsNoGroupAfterARestart`.
-5. **Gap records** replace `StreamLineages.getLossMillis` and its users. A repair across one gets a `Finding.Kind` and a `Confirmation`, and lists the children without a sender.
-   What happens to a replay that a group has lost is not decided.
-6. **Adopting a store that is ahead of the log** needs the gap record, since the store's position becomes the gap's end.
-7. The simulator's check of the invariant, and the shorter `docs/data-loss.md`, whose caveats hold until the above exist.
-8. **Two failover tests of `RaftReplicaTest`.** `assertBoundedFailover` waits for a higher term, so its limit covers the detection, and also the pre-vote's thread starts.
+3. **Gap records** in place of `StreamLineages.getLossMillis`, and a list of the children without a sender.
+4. **Adopting a store that is ahead of the log** needs the gap record, since the store's position becomes the gap's end.
+5. The simulator's check of the invariant, and the shorter `docs/data-loss.md`, whose caveats hold until the above exist.
+6. **Two failover tests of `RaftReplicaTest`.** `assertBoundedFailover` waits for a higher term, so its limit covers the detection, and also the pre-vote's thread starts.
    [Earlier runs](bugs/slow-failover-after-restart.md) found the excess there. Also, votes must arrive within a fixed 420-520 ms, which [slow disks prevent](bugs/no-leader-on-slow-disks.md).
    Try threads and connections that exist before the election, and a vote timeout that grows with each failed round.

@@ -11,7 +11,7 @@ After the advised `accept-loss` of both groups, all 40 writes since the restore 
 
 **Cost.** None.
 
-**Remains.** The command cannot see the disks of other hosts, so nodes that an operator starts there on stale data still cause this.
+**On other hosts**, whose disks the command cannot see, the group's [incarnation](../disks-and-losses.md#stale-disks-of-an-added-group) sets them aside.
 
 **Failed attempts.** `LossGuard` ignored the evidence of a group that the layout lacks. That kept the writes, but a metadata group that has really lost the addition no longer stopped:
 `LossWitnessTest.restartedMetadataGroupWaitsForAGroupWhoseAdditionWasLost` failed.
@@ -20,4 +20,4 @@ A second attempt ignored that evidence only once the metadata group had been che
 But in a second scenario, group 0 had really lost the addition, and the added group returned after the 10 s timeout. Group 0 no longer stopped, so that loss went undetected.
 Both cases send the same evidence. Ignoring all messages of such a group also kept `add-group` from completing.
 
-**Test.** `ClusterGrowthTest`. `LossWitnessTest.staleDisksOfAnAddedGroupDisplaceNoLaterWrite` is expected to fail.
+**Test.** `ClusterGrowthTest`. `StaleGroupDisksTest`.

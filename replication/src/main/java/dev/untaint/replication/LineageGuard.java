@@ -7,8 +7,6 @@ import java.util.List;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.function.CheckedSupplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a replica out of its group while its files are of another history, or while the group may have lost entries.
@@ -16,8 +14,6 @@ import org.slf4j.LoggerFactory;
  * <p>The supervisor thread calls {@link #admitReplica} and {@link #setFilesAside}. Any thread may call the rest.
  */
 final class LineageGuard {
-    private static final Logger LOG = LoggerFactory.getLogger(LineageGuard.class);
-
     private final ReplicaOptions options;
     private final PeerNetwork network;
     private final LineageFile file;

@@ -285,7 +285,7 @@ public final class Transport implements Network, AutoCloseable {
     }
 
     /**
-     * Throws if this is a service's process, and the node that has connected to it listens at an unknown address. A copy
+     * Throws if this is a service's process, and the connecting node listens at an unknown address. A copy
      * of the cluster has the same ids and certificates, and finds this process's address in its copy of the metadata.
      * Only a cluster file has the address of a log node, so a process that has moved can report its new one there.
      */

@@ -108,7 +108,7 @@ public record Repair(
     @Tag(0)
     public record Unapplied(String reason) implements State {}
 
-    /** Queued repairs run by ascending {@code order}. The other components are those of {@link MetadataCommand.Apply}. */
+    /** Queued repairs run by ascending {@code order}. See {@link MetadataCommand.Apply} for the other components. */
     @Tag(1)
     public record Queued(
             long order,

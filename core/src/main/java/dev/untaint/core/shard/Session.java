@@ -2,6 +2,7 @@ package dev.untaint.core.shard;
 
 import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.message.InspectionMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.message.StreamSummary;
 import dev.untaint.core.replay.executor.ReplayExecutor;
@@ -202,6 +203,22 @@ final class Session extends SessionScope {
         repair.onTick(nowMillis);
         calls.policy.onTick(nowMillis);
         stream.onTick(nowMillis);
+    }
+
+    void onInspectionMessage(int senderNodeId, InspectionMessage message) {
+        switch (message) {
+            case InspectionMessage.Inspect request -> inspector.onInspect(senderNodeId, request);
+            case InspectionMessage.ListHeldChildren request -> repair.heldChildRequests.onList(senderNodeId, request);
+            case InspectionMessage.ReleaseChildren request -> repair.heldChildRequests.onRelease(senderNodeId, request);
+            case InspectionMessage.PreviewPairings request -> repair.pairingRequests.onPreview(senderNodeId, request);
+            case InspectionMessage.ReleaseEffects request -> repair.pairingRequests.onRelease(senderNodeId, request);
+            case InspectionMessage.ListChildren request ->
+                outbox.interruptedChildren.onListChildren(senderNodeId, request);
+            case InspectionMessage.DismissChildren request ->
+                outbox.interruptedChildren.onDismissChildren(senderNodeId, request);
+            case InspectionMessage.AbortCommand request -> calls.aborts.onAbortCommand(senderNodeId, request);
+            case InspectionMessage.Answer _ -> {}
+        }
     }
 
     @Override

@@ -137,22 +137,8 @@ public final class Shard {
         context.events.execute(() -> {
             if (message instanceof CallMessage call) {
                 session.onCallMessage(senderNodeId, call);
-            } else if (message instanceof InspectionMessage.Inspect question) {
-                session.inspector.onInspect(senderNodeId, question);
-            } else if (message instanceof InspectionMessage.ListHeldChildren request) {
-                session.repair.heldChildRequests.onList(senderNodeId, request);
-            } else if (message instanceof InspectionMessage.ReleaseChildren request) {
-                session.repair.heldChildRequests.onRelease(senderNodeId, request);
-            } else if (message instanceof InspectionMessage.PreviewPairings request) {
-                session.repair.pairingRequests.onPreview(senderNodeId, request);
-            } else if (message instanceof InspectionMessage.ReleaseEffects request) {
-                session.repair.pairingRequests.onRelease(senderNodeId, request);
-            } else if (message instanceof InspectionMessage.ListChildren question) {
-                session.outbox.interruptedChildren.onListChildren(senderNodeId, question);
-            } else if (message instanceof InspectionMessage.DismissChildren order) {
-                session.outbox.interruptedChildren.onDismissChildren(senderNodeId, order);
-            } else if (message instanceof InspectionMessage.AbortCommand abort) {
-                session.calls.aborts.onAbortCommand(senderNodeId, abort);
+            } else if (message instanceof InspectionMessage inspection) {
+                session.onInspectionMessage(senderNodeId, inspection);
             } else if (message instanceof StreamMessage.FromGroup fromGroup
                     && NodeIds.isLogNode(senderNodeId)
                     && phase != Phase.STOPPED) {
