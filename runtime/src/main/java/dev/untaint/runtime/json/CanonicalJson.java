@@ -64,7 +64,7 @@ public final class CanonicalJson {
 
     private static final Pattern UNPAIRED_SURROGATE = Pattern.compile("\\p{Cs}");
 
-    private final Map<Object, Source> sources = new IdentityHashMap<>(2);
+    private final IdentityHashMap<Object, Source> sources = new IdentityHashMap<>(2);
 
     /** Also reads earlier releases' JSON. Throws {@link JacksonException} or {@link UnstorableValueException}. */
     public Decoded decode(byte[] json, Class<?> type) {
@@ -116,9 +116,7 @@ public final class CanonicalJson {
             var writer = new CanonicalWriter(sources, changes, verifies);
             String text = writer.writeRoot(value, storedType);
             byte[] json = encodeText(text, storedType);
-            if (verifies
-                    && !writeFields(decode(json, type, null).value, storedType)
-                            .equals(writer.differsFromFields() ? writeFields(value, storedType) : text)) {
+            if (verifies && !readsBack(value, storedType, json, writer.differsFromFields() ? null : text)) {
                 throw new UnstorableValueException("a constructor or a container changes it");
             }
             return new Encoded(
@@ -134,6 +132,15 @@ public final class CanonicalJson {
                 sources.remove(value);
             }
         }
+    }
+
+    /** {@code fieldsJson} is what {@link #writeFields} returns for {@code value}, if that is known. */
+    private static boolean readsBack(Object value, StoredType type, byte[] json, @Nullable String fieldsJson) {
+        if (type.kind == StoredKind.OBJECT && !type.isPolymorphic && type.getStoredClass().isFlat) {
+            return type.getStoredClass().isReconstructible(value);
+        }
+        return writeFields(decode(json, type.rawClass, null).value, type)
+                .equals(fieldsJson == null ? writeFields(value, type) : fieldsJson);
     }
 
     /** An object that disappears while another of its class is constructed may have been copied. */

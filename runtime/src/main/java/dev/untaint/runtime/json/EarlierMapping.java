@@ -4,7 +4,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The mapping of {@code 346f68fe}: sets and maps have their hash order. A call that this release has left unfinished keeps that mapping, or it would diverge from its record.
+ * The mapping of {@code 346f68fe}: sets and maps have their hash order. A call that this release has left unfinished
+ * keeps that mapping, or it would diverge from its record.
  */
 public final class EarlierMapping {
     private static final ScopedValue<Boolean> ENABLED = ScopedValue.newInstance();

@@ -42,8 +42,8 @@ import tools.jackson.databind.introspect.AnnotatedField;
 import tools.jackson.databind.introspect.BeanPropertyDefinition;
 
 /**
- * Compares a value that is passed with the accessors' mapping to the copy that its JSON gives. As in canonical JSON, the
- * state of an object is its fields, whatever its accessors return. Confined to one comparison.
+ * Compares a value that is passed with the accessors' mapping to the copy that its JSON gives. As in canonical JSON,
+ * the state of an object is its fields, whatever its accessors return. Confined to one comparison.
  */
 final class ReadBackComparison {
     /** With {@code equatesEmpty}, an annotation has declared that null and an empty value are the same. */

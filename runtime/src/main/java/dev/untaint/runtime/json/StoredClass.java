@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -46,6 +47,8 @@ final class StoredClass {
             @Nullable Object zeroValue) {}
 
     private static final Map<JavaType, StoredClass> CLASSES = new ConcurrentHashMap<>();
+    private static final Set<Class<?>> FLAT_TYPES =
+            Set.of(String.class, long.class, Long.class, int.class, Integer.class, boolean.class, Boolean.class);
     private static final Objenesis OBJENESIS = new ObjenesisStd(false);
 
     /** Sorted by name. */
@@ -62,6 +65,9 @@ final class StoredClass {
 
     final boolean hasSerializer;
     final boolean isRecord;
+
+    /** A record of only strings, integers and booleans, which only its constructor can change. */
+    final boolean isFlat;
 
     private final Class<?> type;
     private final @Nullable Constructor<?> constructor;
@@ -88,6 +94,10 @@ final class StoredClass {
                 ? Arrays.stream(parameterTypes).map(StoredClass::getZeroValue).toArray()
                 : members.stream().map(Member::zeroValue).toArray();
         members.sort(Comparator.comparing(Member::name));
+        isFlat = isRecord
+                && !hasSerializer
+                && members.stream()
+                        .allMatch(member -> FLAT_TYPES.contains(member.type.rawClass) && !member.type.isPolymorphic);
         constructor = Arrays.stream(type.getDeclaredConstructors())
                 .filter(candidate -> Arrays.equals(candidate.getParameterTypes(), parameterTypes))
                 .filter(Constructor::trySetAccessible)
@@ -127,6 +137,21 @@ final class StoredClass {
             }
             throw new UnstorableValueException("the constructor of " + type.getSimpleName() + " failed", e);
         }
+    }
+
+    /** Requires {@link #isFlat}. Returns whether a reader would construct a record with the fields of {@code value}. */
+    boolean isReconstructible(Object value) {
+        @Nullable Object[] values = createZeroValues();
+        for (Member member : members) {
+            values[member.index] = member.field.getValue(value);
+        }
+        Object copy = createInstance(values);
+        for (Member member : members) {
+            if (!Objects.equals(values[member.index], member.field.getValue(copy))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private void addField(AnnotatedField field) {

@@ -2,7 +2,10 @@ package dev.untaint.runtime.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.math.BigDecimal;
+import java.time.temporal.Temporal;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -13,7 +16,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.KeyDeserializer;
 
 /**
- * The scalars and map keys of canonical JSON, which have Jackson's mapping. Strings, integers and booleans bypass its
+ * The scalars and map keys of canonical JSON, which have Jackson's mapping. Strings, numbers and booleans bypass its
  * databind layer, whose setup costs more than they do. Thread-safe.
  */
 final class StoredScalars {
@@ -34,6 +37,8 @@ final class StoredScalars {
             appendString(output, text);
         } else if (value instanceof Long || value instanceof Integer) {
             output.append(((Number) value).longValue());
+        } else if (value instanceof BigDecimal number && type.rawClass == BigDecimal.class) {
+            output.append(number);
         } else if (value instanceof Boolean flag) {
             output.append(flag.booleanValue());
         } else if (verifies && type.rawClass.isEnum()) {
@@ -56,7 +61,9 @@ final class StoredScalars {
 
     private static String mapScalar(Object value, StoredType type, boolean verifies) {
         byte[] json = StoredJson.encode(value, type.rawClass);
-        String lostState = verifies ? StoredJson.findLostState(value, json, type.rawClass) : null;
+        // The check of the whole value compares their JSON, which has all their state.
+        boolean isExact = value instanceof Temporal || value instanceof UUID;
+        String lostState = verifies && !isExact ? StoredJson.findLostState(value, json, type.rawClass) : null;
         if (lostState != null) {
             throw new UnstorableValueException("the mapping drops or changes "
                     + (type.field == null

@@ -3,8 +3,8 @@ package dev.untaint.runtime.json;
 import dev.untaint.runtime.json.StoredClass.Member;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JavaType;
@@ -23,7 +23,7 @@ public final class StoredSchema {
         }
     };
 
-    private final SortedSet<Long> entries = new TreeSet<>();
+    private final NavigableSet<Long> entries = new TreeSet<>();
 
     /** The entries of the members that annotations declare as removed. */
     private final Set<Long> ignoredEntries = new HashSet<>();
@@ -48,7 +48,7 @@ public final class StoredSchema {
      * Returns whether a version with {@code recordedEntries} has each member that a write has set, and none that this
      * version lacks in the changed objects.
      *
-     * @param changedEntries see {@link CanonicalWriter#changedEntries}
+     * @param changedEntries see {@link CanonicalWriter.Changes#changedEntries}
      */
     static boolean encodesEqually(Class<?> type, List<Long> recordedEntries, Set<Long> changedEntries) {
         StoredSchema schema = SCHEMAS.get(type);

@@ -31,7 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** A repair repeats an operation that another version of its type has recorded. It has that version's bytes, or none. */
+/** An operation that another version of its type has recorded repeats with that version's bytes, or is refused. */
 class RepeatedOperationTest {
     record Row(long number) {}
 

@@ -74,7 +74,7 @@ class ReadBackComparisonTest {
 
     @Test
     void passesAnEmptyMemberThatAnAnnotationOmits() {
-        assertThat(encodeSentValue(new Note("", List.of(), null, null), Note.class))
+        assertThat(encodeSentValue(new Note("", List.of(), Optional.empty(), null), Note.class))
                 .asString()
                 .isEqualTo("{}");
     }
