@@ -3,11 +3,14 @@ package dev.untaint.core.replay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.cluster.MemoryBudget;
+import dev.untaint.core.record.CallId;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.EngineSetup;
 import dev.untaint.core.repair.RepairKind;
 import dev.untaint.core.repair.Selector;
+import dev.untaint.core.replay.model.CallChanges;
+import dev.untaint.core.replay.model.HandlerVersion;
 import dev.untaint.core.replay.model.Removal;
 import dev.untaint.core.replay.model.StopReason;
 import dev.untaint.core.step.CallTarget;
@@ -16,6 +19,7 @@ import dev.untaint.core.step.StepResult;
 import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** What the handlers see in a replay, and which code reproduces a call. A forged request changes a rate from 80 to 99. */
+/** What handlers see in a replay, and which code reproduces a call. A forged request changes a rate from 80 to 99. */
 class ReplayExecutorTest {
     private static final StepResult DONE = new StepResult.Return(new byte[0]);
 
@@ -68,6 +72,21 @@ class ReplayExecutorTest {
         });
 
         assertThat(replay(id)).isEqualTo(StopReason.NOT_REPRODUCIBLE);
+    }
+
+    @Test
+    void stopNamesTheCalleeWhoseReplyIsNotReproduced() {
+        define("query", step -> new StepResult.Return(new byte[] {(byte) getNumber(step, "rate")}));
+        define(
+                "pay",
+                _ -> new StepResult.Call(List.of(new CallTarget("s0", "k", "query", true, new byte[0]))),
+                _ -> DONE);
+        long id = run("ada", "pay");
+        define("query", step -> new StepResult.Return(new byte[] {(byte) (getNumber(step, "rate") + 1)}));
+
+        CallChanges changes = Objects.requireNonNull(replay().revisions.get(new CallId(id, "")))
+                .changes();
+        assertThat(changes.unreproduced()).isEqualTo(new HandlerVersion("s0", "query", ""));
     }
 
     @Test
@@ -142,14 +161,20 @@ class ReplayExecutorTest {
         assertThat(getValue("order")).isEqualTo(original);
     }
 
-    @Test
-    void callThatUsesAnUnrecordedSeedStops() {
+    @ParameterizedTest
+    @CsvSource({"true, ", "false, SEED_MISSING"})
+    void callThatUsesItsSeedNeedsItsRecord(boolean isRecorded, @Nullable StopReason expected) {
+        boolean[] usesSeed = {isRecorded};
         define("pay", step -> {
-            step.markRandomUse();
+            if (usesSeed[0]) {
+                step.markRandomUse();
+            }
             return addRate(step);
         });
+        long id = run("ada", "pay");
+        usesSeed[0] = true;
 
-        assertThat(replay(run("ada", "pay"))).isEqualTo(StopReason.SEED_MISSING);
+        assertThat(replay(id)).isEqualTo(expected);
     }
 
     @Test
@@ -218,6 +243,11 @@ class ReplayExecutorTest {
 
     /** Replays without the forged requests, and returns why that stops the request, or null. */
     private @Nullable StopReason replay(long requestId) {
+        Removal removal = replay().findRemoval(requestId);
+        return removal == null ? null : removal.stopReason();
+    }
+
+    private TestRepair replay() {
         MemoryBudget budget = new MemoryBudget(1 << 28);
         var repair = new TestRepair(
                 cluster,
@@ -229,8 +259,7 @@ class ReplayExecutorTest {
                 budget);
         repair.commit();
         assertThat(getValue("rate")).isEqualTo(new Value.Int(80));
-        Removal removal = repair.findRemoval(requestId);
-        return removal == null ? null : removal.stopReason();
+        return repair;
     }
 
     private Value getValue(String field) {

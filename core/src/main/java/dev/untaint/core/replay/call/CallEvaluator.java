@@ -9,6 +9,7 @@ import dev.untaint.core.replay.message.EngineMessage;
 import dev.untaint.core.replay.model.CallExecution;
 import dev.untaint.core.replay.model.Difference;
 import dev.untaint.core.replay.model.ExecutedStep;
+import dev.untaint.core.replay.model.HandlerVersion;
 import dev.untaint.core.replay.model.Removal;
 import dev.untaint.core.replay.model.StepOrder;
 import dev.untaint.core.replay.model.StopReason;
@@ -177,8 +178,8 @@ final class CallEvaluator {
             return;
         } else if (own == null && binding == null && !permission) {
             own = StopReason.NOT_RESUBMITTABLE;
-        } else if (own == null) {
-            own = Callees.hasIrreproducibleReply(data) ? StopReason.NOT_REPRODUCIBLE : data.executorObstacle;
+        } else if (own == null && data.executorObstacle != null) {
+            own = data.executorObstacle.reason();
         }
         setObstacle(data, own);
         StopReason known = scope.requests.findObstacle(data.call.requestId);
@@ -279,10 +280,17 @@ final class CallEvaluator {
         StopReason previous = data.links.obstacle;
         data.links.obstacle = reason;
         if (reason != null && reason != previous) {
-            scope.outbox.add(new EngineMessage.Obstacle(data.call.requestId, reason, true));
+            scope.outbox.add(
+                    new EngineMessage.Obstacle(data.call.requestId, reason, true, findUnreproduced(data, reason)));
         }
         if (previous != null && reason != previous) {
-            scope.outbox.add(new EngineMessage.Obstacle(data.call.requestId, previous, false));
+            scope.outbox.add(new EngineMessage.Obstacle(data.call.requestId, previous, false, null));
         }
+    }
+
+    private static @Nullable HandlerVersion findUnreproduced(CallData data, StopReason reason) {
+        return reason.concernsCode() && data.executorObstacle != null
+                ? new HandlerVersion(data.fields.name.service(), data.origin.handler(), data.executorObstacle.version())
+                : null;
     }
 }

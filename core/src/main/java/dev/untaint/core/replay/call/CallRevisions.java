@@ -88,7 +88,8 @@ final class CallRevisions {
                 List.copyOf(keptWriteCounts.keySet()),
                 keptWriteCounts.values().stream().mapToInt(Integer::intValue).sum(),
                 newChild,
-                isRoot && !isRemoved && data.active ? MovedRequests.findMove(data) : null);
+                isRoot && !isRemoved && data.active ? MovedRequests.findMove(data) : null,
+                isRoot ? scope.requests.findUnreproduced(id) : null);
         CallRevision.Kind kind = isRemoved
                 ? CallRevision.Kind.REMOVED
                 : data.chosen == null ? CallRevision.Kind.ORIGINAL : CallRevision.Kind.RERUN;

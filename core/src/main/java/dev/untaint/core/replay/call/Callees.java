@@ -23,6 +23,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Exchanges bindings and reports between the calls of a request. */
@@ -105,7 +106,10 @@ final class Callees {
                 ? null
                 : outgoing.target().input();
         StepOrder order = start == null ? StepOrder.MIN : start;
-        long hash = CallScope.hashMessage(permitted ? 1 : 0, order, input);
+        RecordedOutput reply = data.original.findReply(id);
+        // The digest follows from the reply, and is needed only in a message.
+        boolean hasReply = reply != null && !Original.isInterruption(reply);
+        long hash = CallScope.hashMessage((permitted ? 1 : 0) + (hasReply ? 2 : 0), order, input);
         if (hash != link.bindHash()) {
             data.links.callees.put(id, new CallLinks.Callee(id, link.service(), link.key(), hash, link.report()));
             CallTarget original = data.findOriginalTarget(id);
@@ -124,6 +128,7 @@ final class Callees {
                             target != null && target.queryHandler(),
                             input,
                             original == null ? null : original.input(),
+                            hasReply ? ItemResult.digestOutput(Objects.requireNonNull(reply)) : 0,
                             order)));
         }
         return true;
@@ -181,21 +186,6 @@ final class Callees {
         return offsets != null;
     }
 
-    /** Returns whether a callee's present code does not give the reply that the original has recorded. */
-    static boolean hasIrreproducibleReply(CallData data) {
-        for (CallLinks.Callee callee : data.links.callees.values()) {
-            RecordedOutput reply = data.original.findReply(callee.calleeId());
-            if (callee.report() != null
-                    && callee.report().originalOutputDigest() != 0
-                    && reply != null
-                    && !Original.isInterruption(reply)
-                    && callee.report().originalOutputDigest() != ItemResult.digestOutput(reply)) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     static boolean hasChangedCallee(CallData data) {
         for (CallLinks.Callee callee : data.links.callees.values()) {
             if (callee.report() != null && callee.report().changed()) {
@@ -223,13 +213,11 @@ final class Callees {
                 state,
                 output,
                 StepOrder.create(last.epoch(), last.timestamp()),
-                data.originalOutputDigest,
                 (int) Math.min(callCount, Integer.MAX_VALUE),
                 replies && (CallRevisions.hasChangedSteps(data) || hasChangedCallee(data)),
                 MovedRequests.summarize(data));
-        long flags = HashCommon.murmurHash3(HashCommon.murmurHash3(
-                                callCount << Integer.SIZE | Integer.toUnsignedLong(data.originalOutputDigest))
-                        + report.targets().hashCode())
+        long flags = HashCommon.murmurHash3(
+                        HashCommon.murmurHash3(callCount) + report.targets().hashCode())
                 + state.ordinal()
                 + (report.changed() ? 4 : 0)
                 + (output == null ? 0 : 8L * output.outcome().ordinal());

@@ -71,6 +71,8 @@ public final class Calls {
         switch (message) {
             case EngineMessage.Bind(CallAddress _, CallOrigin _, CallBinding binding) -> {
                 boolean hasRecord = !data.original.records.isEmpty();
+                data.verified &=
+                        links.binding == null || links.binding.originalReplyDigest() == binding.originalReplyDigest();
                 links.binding = hasRecord ? binding.withoutOriginalInput() : binding;
                 data.call.timestamp =
                         hasRecord ? data.call.timestamp : binding.start().timestamp();

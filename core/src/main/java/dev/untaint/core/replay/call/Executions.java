@@ -106,6 +106,7 @@ final class Executions {
                         data.original.exists ? describeOriginal(data) : null,
                         reruns ? createPredictions(data) : null));
         Original original = data.original;
+        int replyDigest = getReplyDigest(data);
         data.executing = true;
         executionCount++;
         repetitionCount +=
@@ -114,7 +115,7 @@ final class Executions {
         scope.oldestItemTimestamp =
                 Math.min(scope.oldestItemTimestamp, data.call.timestamp == 0 ? Long.MAX_VALUE : data.call.timestamp);
         if (item.length > TaskItem.MAX_BYTES || round > MAX_FURTHER_READ_ROUNDS) {
-            onResult(data, original, new ItemResult.NotReplayable(StopReason.LIMIT_EXCEEDED));
+            onResult(data, original, replyDigest, new ItemResult.NotReplayable(StopReason.LIMIT_EXCEEDED));
         } else {
             scope.items.add(new CallScope.PendingItem(key.shardId(), item, result -> {
                 if (result instanceof ItemResult.ValuesNeeded(var reads) && original == data.original) {
@@ -122,25 +123,28 @@ final class Executions {
                             .toList();
                     requestRun(data, reruns, round + 1);
                 } else {
-                    onResult(data, original, result);
+                    onResult(data, original, replyDigest, result);
                 }
             }));
         }
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private void onResult(CallData data, Original original, ItemResult result) {
+    private void onResult(CallData data, Original original, int replyDigest, ItemResult result) {
         data.executing = false;
         scope.schedule(data.call);
-        if (original == data.original && result instanceof ItemResult.NotReplayable(StopReason reason, String _)) {
-            data.executorObstacle = reason;
+        if (original == data.original && result instanceof ItemResult.NotReplayable obstacle) {
+            data.executorObstacle = obstacle;
         } else if (original == data.original && result instanceof ItemResult.CallRun run) {
-            data.verified = true;
+            data.verified = replyDigest == getReplyDigest(data);
             data.outline = run.outline();
-            data.originalOutputDigest = run.originalOutputDigest();
             data.rerun = run.execution() == null ? data.rerun : run.execution();
             data.missCount++;
         }
+    }
+
+    private static int getReplyDigest(CallData data) {
+        return data.links.binding == null ? 0 : data.links.binding.originalReplyDigest();
     }
 
     private TaskItem.RecordedCall describeOriginal(CallData data) {
@@ -185,7 +189,13 @@ final class Executions {
                     randomSeed != 0 ? randomSeed : record.getStep().details().randomSeed();
         }
         return new TaskItem.RecordedCall(
-                Objects.requireNonNull(input), steps, last.callOutcome(), last.output(), randomSeed, data.furtherReads);
+                Objects.requireNonNull(input),
+                steps,
+                last.callOutcome(),
+                last.output(),
+                getReplyDigest(data),
+                randomSeed,
+                data.furtherReads);
     }
 
     /** A field that only at_leasts have read gets any value with their results, which saves its lookup. */

@@ -110,21 +110,19 @@ final class CallReplay implements ItemRun {
             return new ItemResult.NotReplayable(StopReason.NOT_REPRODUCIBLE, originalVersion);
         }
         return new ItemResult.CallRun(
-                original == null ? NO_CALLS : original.createOutline(),
-                original == null ? 0 : ItemResult.digestOutput(Objects.requireNonNull(original.output)),
-                rerun == null ? null : rerun.finish());
+                original == null ? NO_CALLS : original.createOutline(), rerun == null ? null : rerun.finish());
     }
 
     /** A call for a missing handler fails without a record. In a child request, it would wait for a deployment. */
     private ItemResult createRejection(String error) {
+        var output = new RecordedOutput(Outcome.INVALID_REQUEST, error.getBytes(StandardCharsets.UTF_8));
+        TaskItem.RecordedCall recorded = call.original();
         if (call.request().parentId() != Ids.NONE
-                || (call.original() != null && call.original().outcome() != null)) {
+                || (recorded != null && (recorded.outcome() != null || !recorded.matchesReply(output)))) {
             return new ItemResult.NotReplayable(StopReason.NOT_REPRODUCIBLE, originalVersion);
         }
-        var output = new RecordedOutput(Outcome.INVALID_REQUEST, error.getBytes(StandardCharsets.UTF_8));
         return new ItemResult.CallRun(
                 NO_CALLS,
-                ItemResult.digestOutput(output),
                 call.rerun() == null
                         ? null
                         : new CallExecution(call.rerun().input(), List.of(ExecutedStep.EMPTY), output, null));

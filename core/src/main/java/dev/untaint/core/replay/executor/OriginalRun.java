@@ -148,6 +148,9 @@ final class OriginalRun extends HandlerRun {
         } else if (!encodings.matchOps(record.ops(), ops) || !hasRecordedEnd(result)) {
             stopReason = mustBeEmpty ? StopReason.RECORD_INCOMPLETE : StopReason.NOT_REPRODUCIBLE;
             return;
+        } else if (output != null && !recorded.matchesReply(output)) {
+            stopReason = StopReason.NOT_REPRODUCIBLE;
+            return;
         }
         timedSteps.set(
                 steps.size(),

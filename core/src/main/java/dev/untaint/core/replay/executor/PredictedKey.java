@@ -13,7 +13,10 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The key that the steps of a rerun see. Where the engine has predicted no value, it guesses one. All reads of a step see one state, since the engine validates only what a field had before the step. */
+/**
+ * The key that the steps of a rerun see. Where the engine has predicted no value, it guesses one. All reads of a step
+ * see one state, since the engine validates only what a field had before the step.
+ */
 final class PredictedKey implements KeyView {
     private final String key;
     private final CarriedWrites carried;

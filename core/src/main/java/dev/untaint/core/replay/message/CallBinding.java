@@ -2,6 +2,7 @@ package dev.untaint.core.replay.message;
 
 import dev.untaint.core.replay.model.CallAddress;
 import dev.untaint.core.replay.model.StepOrder;
+import dev.untaint.core.replay.task.ItemResult;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param permitted the request's root allows handlers to run again
  * @param input null if it is the original's
  * @param originalInput for a callee that has no record
+ * @param originalReplyDigest the {@link ItemResult#digestOutput} of the reply that the caller has recorded, or 0
  * @param start no step of the callee precedes it, and its tie path is the callee's position
  */
 public record CallBinding(
@@ -20,8 +22,9 @@ public record CallBinding(
         boolean queryExpected,
         byte @Nullable [] input,
         byte @Nullable [] originalInput,
+        int originalReplyDigest,
         StepOrder start) {
     public CallBinding withoutOriginalInput() {
-        return new CallBinding(caller, invoked, permitted, queryExpected, input, null, start);
+        return new CallBinding(caller, invoked, permitted, queryExpected, input, null, originalReplyDigest, start);
     }
 }

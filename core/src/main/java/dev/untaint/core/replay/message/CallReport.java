@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param output null if it is the original's
  * @param end has the timestamp of the callee's last step
- * @param originalOutputDigest of what the present code returns on the original's record, or 0 if it has not run
  * @param callCount the calls below the callee
  * @param changed the repair changes the callee, or a call below it
  * @param targets of the callee and the calls below it
@@ -18,7 +17,6 @@ public record CallReport(
         State state,
         @Nullable RecordedOutput output,
         StepOrder end,
-        int originalOutputDigest,
         int callCount,
         boolean changed,
         TargetSummary targets) {

@@ -5,6 +5,7 @@ import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.codec.Tag;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.replay.model.CallAddress;
+import dev.untaint.core.replay.model.HandlerVersion;
 import dev.untaint.core.replay.model.Removal;
 import dev.untaint.core.replay.model.StopReason;
 import org.jspecify.annotations.Nullable;
@@ -92,7 +93,11 @@ public sealed interface EngineMessage {
 
     /** One call has found a reason why its request cannot run again, or takes it back. */
     @Tag(12)
-    record Obstacle(long requestId, StopReason reason, boolean present) implements RequestUpdate {}
+    record Obstacle(
+            long requestId,
+            StopReason reason,
+            boolean present,
+            @Nullable HandlerVersion unreproduced) implements RequestUpdate {}
 
     /** The sender of a child request must bind it. */
     @Tag(13)

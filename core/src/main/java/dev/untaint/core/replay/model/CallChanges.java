@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param pinnedWriteCount the number of those writes
  * @param newChild present for the root of a child request without an original
  * @param move present for the root of a moved request
+ * @param unreproduced present for the root of a request that has stopped because no code reproduces one of its calls
  */
 public record CallChanges(
         @Nullable Removal removal,
@@ -33,12 +34,14 @@ public record CallChanges(
         List<String> pinnedFields,
         int pinnedWriteCount,
         @Nullable NewChild newChild,
-        @Nullable Move move) {
+        @Nullable Move move,
+        @Nullable HandlerVersion unreproduced) {
     public static final CallChanges NONE = createBase(null);
 
     /** Returns the part of a revision's changes that later repairs need. */
     public static CallChanges createBase(@Nullable NewChild newChild) {
-        return new CallChanges(null, false, null, false, null, null, null, List.of(), List.of(), 0, newChild, null);
+        return new CallChanges(
+                null, false, null, false, null, null, null, List.of(), List.of(), 0, newChild, null, null);
     }
 
     /**

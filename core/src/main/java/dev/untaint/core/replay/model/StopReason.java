@@ -9,7 +9,7 @@ public enum StopReason {
     REQUEST_FAILED,
     /** It saw a call fail by a timeout, a crash or an overload. */
     CALL_INTERRUPTED,
-    /** The present code does not repeat the record, or is not deterministic. */
+    /** No version of a handler repeats its record, or the one that does is not deterministic. */
     NOT_REPRODUCIBLE,
     /** It would need a new {@code callOverHttp}. */
     HTTP_CALL,
@@ -25,6 +25,11 @@ public enum StopReason {
     RECORD_INCOMPLETE,
     /** One of its calls uses {@code random()}, and the release that ran it has not recorded the seed. */
     SEED_MISSING;
+
+    /** Returns whether the reason names a {@link HandlerVersion}. */
+    public boolean concernsCode() {
+        return this == NOT_REPRODUCIBLE || this == SEED_MISSING;
+    }
 
     /** Returns whether records that arrive later can refute the reason. */
     public boolean isProvisional() {

@@ -4,6 +4,7 @@ import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.replay.message.ChildStatus;
 import dev.untaint.core.replay.message.EngineMessage;
+import dev.untaint.core.replay.model.HandlerVersion;
 import dev.untaint.core.replay.model.Removal;
 import dev.untaint.core.replay.model.StopReason;
 import dev.untaint.core.replay.read.ReplayContext;
@@ -28,6 +29,8 @@ public final class RequestTable {
 
         /** By reason: the number of calls that have it. */
         int @Nullable [] obstacleCounts;
+
+        @Nullable HandlerVersion unreproduced;
 
         boolean needsSender;
     }
@@ -147,6 +150,13 @@ public final class RequestTable {
         return null;
     }
 
+    /** Returns the handler of a call that no code reproduces, if the request has stopped for that reason. */
+    public @Nullable HandlerVersion findUnreproduced(long requestId) {
+        Removal removal = findRemoval(requestId);
+        StopReason reason = removal == null ? null : removal.stopReason();
+        return reason != null && reason.concernsCode() ? statuses.get(requestId).unreproduced : null;
+    }
+
     public boolean hasObstacle(long requestId, StopReason reason) {
         Status status = statuses.get(requestId);
         return status != null && status.obstacleCounts != null && status.obstacleCounts[reason.ordinal()] > 0;
@@ -166,6 +176,7 @@ public final class RequestTable {
             case EngineMessage.Obstacle found -> {
                 status.obstacleCounts = status.obstacleCounts == null ? new int[REASONS.length] : status.obstacleCounts;
                 status.obstacleCounts[found.reason().ordinal()] += found.present() ? 1 : -1;
+                status.unreproduced = found.unreproduced() == null ? status.unreproduced : found.unreproduced();
             }
             case EngineMessage.Sent sent -> {
                 dueChildCount += (sent.status() == ChildStatus.DUE ? 1 : 0)

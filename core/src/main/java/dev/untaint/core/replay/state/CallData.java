@@ -18,8 +18,8 @@ import dev.untaint.core.replay.model.Observations;
 import dev.untaint.core.replay.model.OriginalOutline;
 import dev.untaint.core.replay.model.OutgoingCall;
 import dev.untaint.core.replay.model.StepOrder;
-import dev.untaint.core.replay.model.StopReason;
 import dev.untaint.core.replay.read.LoadedRecord;
+import dev.untaint.core.replay.task.ItemResult;
 import dev.untaint.core.replay.task.TaskItem;
 import dev.untaint.core.step.CallTarget;
 import java.util.ArrayList;
@@ -44,9 +44,8 @@ public final class CallData {
             CallLinks.Packed links,
             boolean active,
             @Nullable OriginalOutline outline,
-            int originalOutputDigest,
             boolean verified,
-            @Nullable StopReason executorObstacle,
+            ItemResult.@Nullable NotReplayable executorObstacle,
             @Nullable CallExecution rerun,
             int generation,
             int source,
@@ -75,7 +74,6 @@ public final class CallData {
     public Original original;
     public boolean active;
     public @Nullable OriginalOutline outline;
-    public int originalOutputDigest;
 
     /** The present code has repeated the original. */
     public boolean verified;
@@ -85,7 +83,7 @@ public final class CallData {
      */
     public List<TaskItem.FurtherRead> furtherReads = List.of();
 
-    public @Nullable StopReason executorObstacle;
+    public ItemResult.@Nullable NotReplayable executorObstacle;
     public @Nullable CallExecution rerun;
 
     /** That of the time window at the last execution. */
@@ -336,7 +334,6 @@ public final class CallData {
                 links.pack(),
                 active,
                 outline,
-                originalOutputDigest,
                 verified,
                 executorObstacle,
                 rerun,
@@ -353,7 +350,6 @@ public final class CallData {
         links.unpack(packed.links);
         active = packed.active;
         outline = packed.outline;
-        originalOutputDigest = packed.originalOutputDigest;
         verified = packed.verified;
         executorObstacle = packed.executorObstacle;
         rerun = packed.rerun;

@@ -323,7 +323,7 @@ public final class CallStore {
         data.rerun = null;
         data.outline = null;
         data.verified = false;
-        data.originalOutputDigest = 0;
+        data.furtherReads = List.of();
         data.executorObstacle = null;
     }
 

@@ -57,12 +57,12 @@ public sealed interface ItemResult {
 
     /** The handler has repeated its original, if it has one. {@code execution} is present if a rerun was requested. */
     @Tag(4)
-    record CallRun(
-            OriginalOutline outline,
-            int originalOutputDigest,
-            @Nullable CallExecution execution) implements ItemResult {}
+    record CallRun(OriginalOutline outline, @Nullable CallExecution execution) implements ItemResult {}
 
-    /** Returns a hash other than 0. A failure's message may hold what is not recorded, so it does not count. Neither do {@link DefaultMembers}. */
+    /**
+     * Returns a hash other than 0. A failure's message may hold what is not recorded, so it does not count. Neither do
+     * {@link DefaultMembers}.
+     */
     static int digestOutput(RecordedOutput output) {
         return (int) ByteSlice.computeHash(
                         output.outcome().ordinal(),

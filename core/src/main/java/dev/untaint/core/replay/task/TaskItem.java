@@ -56,6 +56,7 @@ public sealed interface TaskItem {
     /**
      * A complete original. A callee without a record has one empty step, and no {@code outcome}.
      *
+     * @param replyDigest the {@link ItemResult#digestOutput} of the reply that its caller has recorded, or 0
      * @param randomSeed 0 if no record has it
      * @param furtherReads those whose values the steps have, although the records have no such read
      */
@@ -64,8 +65,13 @@ public sealed interface TaskItem {
             List<OriginalStep> steps,
             @Nullable Outcome outcome,
             byte @Nullable [] output,
+            int replyDigest,
             long randomSeed,
-            List<FurtherRead> furtherReads) {}
+            List<FurtherRead> furtherReads) {
+        public boolean matchesReply(RecordedOutput reply) {
+            return replyDigest == 0 || replyDigest == ItemResult.digestOutput(reply);
+        }
+    }
 
     /** A read by a later version of a handler, in a step of an original. {@code field} is null for a get_all. */
     record FurtherRead(int stepIndex, @Nullable String field) {}
