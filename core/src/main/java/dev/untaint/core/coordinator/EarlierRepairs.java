@@ -52,7 +52,11 @@ record EarlierRepairs(Map<Long, Repair> repairs, Collection<Pin> servicePins, Po
         }
         Repair target = repairs.get(repair.targetRepairId());
         Repair.Committed commit = target == null ? null : target.findCommit();
-        return new EngineSetup(repair.kind(), commit == null ? 0 : commit.epoch(), revertedIds);
+        List<Long> resubmittedIds = streamCommitted()
+                .map(Repair::id)
+                .filter(id -> policies.findResubmission(id) != null)
+                .toList();
+        return new EngineSetup(repair.kind(), commit == null ? 0 : commit.epoch(), revertedIds, resubmittedIds);
     }
 
     private Stream<Repair> streamCommitted() {

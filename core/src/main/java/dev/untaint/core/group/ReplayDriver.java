@@ -13,6 +13,7 @@ import dev.untaint.core.replay.job.PeerBatch;
 import dev.untaint.core.replay.job.ReplayInput;
 import dev.untaint.core.replay.job.ReplayOutput;
 import dev.untaint.core.trace.closure.TraceJob;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
@@ -38,6 +39,7 @@ final class ReplayDriver implements RunDriver {
     private final Consumer<MemberBatch> onMemberChange;
     private final List<Integer> shardIds;
 
+    private final LongArrayList markedIds = new LongArrayList();
     private ReplayOutput output = ReplayOutput.NONE;
     private Window window = Window.NONE;
     private Window processedWindow = Window.NONE;
@@ -133,6 +135,10 @@ final class ReplayDriver implements RunDriver {
         window = next;
     }
 
+    void addMarkedRequests(MemberBatch batch) {
+        markedIds.addElements(markedIds.size(), batch.ids());
+    }
+
     boolean canLookUpMembers() {
         return !running && !released;
     }
@@ -143,7 +149,7 @@ final class ReplayDriver implements RunDriver {
 
     /** Returns whether the engine has processed the window and every batch that it has taken. */
     boolean isIdle() {
-        return !running && !released && output.idle() && window.equals(processedWindow);
+        return !running && !released && markedIds.isEmpty() && output.idle() && window.equals(processedWindow);
     }
 
     boolean hasNewChildren() {
@@ -174,6 +180,7 @@ final class ReplayDriver implements RunDriver {
         List<ExecutorPayload> results = executors.takeResults();
         if (batches.isEmpty()
                 && results.isEmpty()
+                && markedIds.isEmpty()
                 && !output.runnable()
                 && window.equals(processedWindow)
                 && (!hasUnsentRevisions() || output.unsentShards().stream().noneMatch(revisions::hasCapacity))) {
@@ -184,10 +191,12 @@ final class ReplayDriver implements RunDriver {
                 started.endOffset,
                 started.cutTimestamp,
                 started.decision,
+                List.copyOf(markedIds),
                 batches,
                 results,
                 shardIds.stream().filter(revisions::hasCapacity).toList());
 
+        markedIds.clear();
         running = true;
         pacer.onCallStarted();
         term.submitRead(() -> worker.advance(input), result -> onResult(started, result), error -> {

@@ -73,9 +73,7 @@ final class ReplayRun extends TraceRun {
 
     @Override
     void addMarkedRequests(List<MemberBatch> batches) {
-        if (!batches.isEmpty()) {
-            driver.refuse("the replay engine cannot trace unfinished requests that the selector does not match");
-        }
+        batches.forEach(driver::addMarkedRequests);
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.untaint.core.record;
 import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.codec.Evolvable;
 import dev.untaint.core.codec.Tag;
 import java.util.ArrayList;
 import java.util.List;
@@ -294,6 +295,7 @@ public sealed interface StreamRecord {
      * @param hasNewChild it revises the root of a child request without an original
      */
     @Tag(70)
+    @Evolvable
     record Revised(int epoch, Stamp runId, int shardId, String key, byte[] revision, boolean hasNewChild)
             implements ReplayRecord {
         public static final Codec<List<Revised>> CHUNK_CODEC = Codecs.createListCodec(Codecs.get(Revised.class));
@@ -306,6 +308,7 @@ public sealed interface StreamRecord {
      * @param sender its {@link Rerun} has the child's id in the corrected history
      */
     @Tag(71)
+    @Evolvable
     record SendAdded(
             int epoch,
             String key,

@@ -20,6 +20,12 @@ public final class RestoredRequests {
                 closure.batches().forEach(batch -> addBatch(ids, closure, batch, setup));
             }
         }
+        for (Closure closure : closures) {
+            if (setup.resubmittedRepairIds().contains(closure.repairId())) {
+                // Restoring one of these would repeat the work that it has done under its new id.
+                closure.batches().forEach(batch -> Arrays.stream(batch.ids()).forEach(ids::remove));
+            }
+        }
         long[] sortedIds = ids.toLongArray();
         Arrays.sort(sortedIds);
         return sortedIds;

@@ -15,6 +15,7 @@ import dev.untaint.core.replay.job.ReplayInput;
 import dev.untaint.core.replay.job.ReplayOutput;
 import dev.untaint.core.replay.message.EngineMessage;
 import dev.untaint.core.replay.model.CallAddress;
+import dev.untaint.core.replay.model.Removal;
 import dev.untaint.core.replay.read.ReplayContext;
 import dev.untaint.core.replay.read.ReplayRefusedException;
 import dev.untaint.core.replay.request.MemberChanges;
@@ -37,6 +38,9 @@ final class EngineState {
     private static final int SPILL_THRESHOLD_DIVISOR = 3;
 
     private static final int MAX_PIN_CANDIDATES = 8;
+
+    /** A unit of work retains a few hundred bytes. */
+    private static final int BUDGET_BYTES_PER_WORK = 4 << 10;
 
     final RequestTable requests;
     final ReplayContext context;
@@ -85,6 +89,7 @@ final class EngineState {
         input.batches()
                 .forEach(batch ->
                         PeerLinks.splitBatch(batch, partitions, message -> onBroadcast(batch.group(), message)));
+        input.markedIds().forEach(id -> broadcast(new EngineMessage.Join(id, Removal.MARKED)));
         input.results().forEach(tasks::onResult);
         for (long work = 0; work < limits.roundWork() && isRunnable(); ) {
             work += runPhase() + partitions.all.size();
@@ -175,10 +180,13 @@ final class EngineState {
         long[] changedIds = loader.hasLookups() ? loader.runLookups() : new long[0];
         deliverMessages();
         long maxTimestamp = getFoldLimit();
+        // The budget is checked only between rounds, so one round may use just a small part of it.
+        long partitionWork =
+                Math.clamp(memory.getMaxBytes() / BUDGET_BYTES_PER_WORK / partitions.all.size(), 1, limits.roundWork());
         long work = changedIds.length
                 + partitions.runAll(
                         estimateRoundWork() + changedIds.length,
-                        index -> partitions.all.get(index).run(changedIds, maxTimestamp, window, limits.roundWork()));
+                        index -> partitions.all.get(index).run(changedIds, maxTimestamp, window, partitionWork));
         deliverMessages();
         orphansChecked = false;
         window.addWork(work, findFirstTimestamp());

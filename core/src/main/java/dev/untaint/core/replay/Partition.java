@@ -35,6 +35,9 @@ final class Partition {
     /** The slot of a broadcast. Keys have the lower ones. */
     static final int BROADCAST_SLOT = 192;
 
+    /** An estimate, with the call that the message may create. */
+    private static final int MESSAGE_BYTES = 1 << 10;
+
     final CallScope scope;
     final RevisionQueue queue = new RevisionQueue();
     final Calls calls;
@@ -176,6 +179,10 @@ final class Partition {
     }
 
     long getAllocatedBytes() {
-        return fields.byteCount + queue.getQueuedBytes() + fields.records.getCachedBytes();
+        long messageCount = (long) inbox.size() + encodedInbox.size() + responses.size();
+        return fields.byteCount
+                + MESSAGE_BYTES * messageCount
+                + queue.getQueuedBytes()
+                + fields.records.getCachedBytes();
     }
 }

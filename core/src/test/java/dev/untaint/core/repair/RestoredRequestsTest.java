@@ -47,6 +47,16 @@ class RestoredRequestsTest {
     }
 
     @Test
+    void memberOfARepairWithAResubmissionOfAnEarlierReleaseIsNoCandidate() {
+        List<Closure> overlapping = new ArrayList<>(closures);
+        overlapping.set(0, closures.getFirst().withContent(List.of(MemberBatch.create(new long[] {21}, 20)), 0, 0));
+        var setup = new EngineSetup(
+                RepairKind.RESUBMIT, 2, List.of(), List.of(closures.getFirst().repairId()));
+
+        assertThat(RestoredRequests.listCandidates(overlapping, setup)).containsExactly(31);
+    }
+
+    @Test
     void withdrawalTakesMembersOutOfEveryEarlierBatch() {
         List<MemberBatch> members = new ArrayList<>();
 

@@ -72,6 +72,9 @@ final class TestRepair {
     final Map<Long, FeedItem.Delivery> deliveries = new LinkedHashMap<>();
     final Map<CallId, FeedItem.CallEmits> emits = new HashMap<>();
 
+    /** The requests to remove besides those of the selector. */
+    final List<Long> markedIds = new ArrayList<>();
+
     String refusal = "";
     long taskCount;
 
@@ -154,6 +157,7 @@ final class TestRepair {
                 group.endOffset,
                 group.cutTimestamp,
                 decision,
+                index == 0 ? takeAll(markedIds) : List.of(),
                 takeSome(group.batches),
                 takeSome(group.results),
                 random.nextBoolean() ? List.of(0, 1, 2) : List.of()));
@@ -170,6 +174,12 @@ final class TestRepair {
                             task.content(),
                             result -> group.results.add(new ExecutorPayload(task.shardId(), task.taskId(), result)));
         }
+    }
+
+    private static <T> List<T> takeAll(List<T> queue) {
+        List<T> taken = List.copyOf(queue);
+        queue.clear();
+        return taken;
     }
 
     private <T> List<T> takeSome(List<T> queue) {
@@ -211,6 +221,16 @@ final class TestRepair {
 
     TraceCounts getCounts() {
         return groups.stream().map(group -> group.output.counts()).reduce(TraceCounts.ZERO, TraceCounts::merge);
+    }
+
+    long getAllocatedBytes() {
+        return groups.stream()
+                .mapToLong(group -> group.engine.getAllocatedBytes())
+                .sum();
+    }
+
+    void close() {
+        groups.forEach(group -> group.engine.close());
     }
 
     long getExecutionCount() {

@@ -270,7 +270,7 @@ public final class FieldState extends FoldTask {
         nodes.insert(node);
         // Until its fold, the node passes on what its successor has seen.
         node.exit = node.previous == null ? null : node.previous.exit;
-        scope.byteCount += FieldNode.BYTES + FieldNode.countContentBytes(node.recorded);
+        scope.byteCount += FieldNode.BYTES + node.order.getTieBytes() + FieldNode.countContentBytes(node.recorded);
         markPending(node);
     }
 

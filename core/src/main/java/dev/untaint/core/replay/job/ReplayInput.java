@@ -9,6 +9,7 @@ import java.util.List;
  *     change between a complete round and the decision about it. While it is negative, the engine only keeps its input.
  * @param cutTimestamp the cutover's timestamp, or the end of the window until there is one. It never decreases.
  * @param decision the latest; the engine applies it before the other components
+ * @param markedIds further requests to remove, which the selector does not match
  * @param batches none that was sent under a later decision
  * @param readyShards shards that can take about 1 MiB of further revisions
  */
@@ -16,6 +17,7 @@ public record ReplayInput(
         long endOffset,
         long cutTimestamp,
         PassDecision decision,
+        List<Long> markedIds,
         List<PeerBatch> batches,
         List<ExecutorPayload> results,
         List<Integer> readyShards) {}

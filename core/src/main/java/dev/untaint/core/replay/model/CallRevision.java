@@ -2,6 +2,7 @@ package dev.untaint.core.replay.model;
 
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.codec.Evolvable;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.RequestInfo;
@@ -13,14 +14,15 @@ import org.jspecify.annotations.Nullable;
  * request that is rerun, restored or removed has one, if it has a record. A callee of a removed request has none if it
  * only read.
  *
- * @param path the original's; see also {@link DerivedIds#createCalleePath}. A step without details is a call of its
- *     own, whose path is {@code @} and its position.
+ * @param path the original's; see also {@link DerivedIds#createCalleePath}. A step without details or without a
+ *     handler is a call of its own, whose path starts with {@code @}.
  * @param execution present for the kind {@code RERUN}
  * @param orders one for each step, counting those without a record. Those of steps without ops are meaningless.
  * @param binding present for the root of a child request whose send a repair has changed. A callee without a
  *     record has one too, of which only the address of its caller counts.
  * @param keyedRun only for a call without a record
  */
+@Evolvable
 public record CallRevision(
         RequestInfo request,
         String path,

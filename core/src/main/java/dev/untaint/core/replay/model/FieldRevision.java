@@ -2,6 +2,7 @@ package dev.untaint.core.replay.model;
 
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.codec.Evolvable;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.List;
  *     the corrected history. The last is {@link Long#MAX_VALUE} if it still has. A counter has one pair, which covers
  *     all such positions.
  */
+@Evolvable
 public record FieldRevision(
         String field, Value real, Value clean, long expectedVersion, StepOrder firstChange, long[] dirtyPositions) {
     public static final Codec<FieldRevision> CODEC = Codecs.get(FieldRevision.class);

@@ -30,6 +30,11 @@ public record StepOrder(int epoch, long timestamp, long[] tiePath) implements Co
         return left.isBefore(right) ? right : left;
     }
 
+    /** Returns the size of the tie path, which grows along a chain of new children. */
+    public long getTieBytes() {
+        return (long) Long.BYTES * tiePath.length;
+    }
+
     public boolean isBefore(StepOrder other) {
         return compareTo(other) < 0;
     }

@@ -2,6 +2,7 @@ package dev.untaint.core.replay.read;
 
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.record.Op;
+import dev.untaint.core.record.StepDetails;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Timestamps;
 import dev.untaint.core.replay.access.StepAccesses;
@@ -69,9 +70,19 @@ public final class LoadedRecord {
         return getStep().callPath().startsWith("-");
     }
 
-    /** Returns the path of the step's call. A standalone step is a call of its own, named by shard and position. */
+    /** Returns the path of the step's call. A standalone step is a call of its own, with a name that no other has. */
     public String getCallPath() {
-        return isStandalone() ? "@" + shardId + ":" + position : getStep().callPath();
+        long timestamp = getStep().timestamp();
+        if (timestamp == Timestamps.NONE) {
+            return "@" + shardId + ":" + position;
+        }
+        // Unlike its position, a step keeps its timestamp when a split copies it.
+        return lacksHandler() ? "@" + timestamp : getStep().callPath();
+    }
+
+    /** Returns whether the ops lack an emit of the handler. A later step without a handler may have it instead. */
+    public boolean hasWithheldEmit() {
+        return getStep().details().pairedEmits().stream().anyMatch(StepDetails.PairedEmit::withheld);
     }
 
     public StepAccesses getAccesses() {

@@ -331,6 +331,11 @@ public final class CallStore {
     public void onUse(CallData data) {
         long byteCount =
                 EXPANDED_CALL_BYTES + (long) EXPANDED_STEP_BYTES * (data.placed.size() + data.links.callees.size());
+        // The bindings and each step have a copy of the tie path.
+        byteCount += (2L + data.placed.size())
+                * (data.links.sendBinding == null
+                        ? (long) Long.BYTES * data.position.length
+                        : data.links.sendBinding.binding().getDueOrder().getTieBytes());
         for (LoadedRecord record : data.original.records) {
             byteCount += data.rerun == null ? record.byteCount : 2 * record.byteCount;
         }

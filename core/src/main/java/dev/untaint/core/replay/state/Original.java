@@ -155,6 +155,8 @@ public final class Original {
                 && last.outcome() != Outcome.OK
                 && last.request().parentId() == Ids.NONE) {
             return StopReason.REQUEST_FAILED;
+        } else if (records.stream().anyMatch(LoadedRecord::hasWithheldEmit)) {
+            return StopReason.NOT_REPRODUCIBLE;
         } else if (interrupted) {
             return StopReason.CALL_INTERRUPTED;
         }
