@@ -65,9 +65,8 @@ class StalledOwnerTest {
         }
     }
 
-    /** A report does not show progress, so the group cannot tell a starved event loop from a blocked one. */
+    /** The process ends its reports earlier if the loop is blocked, or spins. */
     @Test
-    @ExpectedFailure(message = "a standby serves the stalled owner's shard")
     void ownerKeepsItsShardThroughALargeStepOnStarvedCores() {
         ownerKeepsItsShardAndItsCommands(STARVED_STALL_MILLIS);
     }

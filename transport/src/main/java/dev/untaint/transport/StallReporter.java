@@ -1,5 +1,7 @@
 package dev.untaint.transport;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import dev.untaint.config.InvalidConfigException;
 import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.cluster.NodeIds;
@@ -23,13 +25,14 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored")
 final class StallReporter implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StallReporter.class);
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final long INTERVAL_MILLIS = 100;
 
     /** The connections stay for this long after a report, since stalls come in series. */
     private static final long IDLE_TIMEOUT_MILLIS = 2_000;
 
     /** What the observed loop saw at its last run of the sampler. */
-    private record Sample(long timeMillis, int[] peerNodeIds) {}
+    private record Sample(long timeMillis, long threadId, int[] peerNodeIds) {}
 
     /** A peer sends nothing on these connections. */
     private static final class DiscardingHandler extends SimpleChannelInboundHandler<Object> {
@@ -48,7 +51,8 @@ final class StallReporter implements AutoCloseable {
     private final NodeEventLoop loop = new NodeEventLoop("stall-reporter");
     private final Map<Integer, ChannelFuture> connectsByNodeId = new HashMap<>();
     private final Future<?> sampler;
-    private volatile Sample sample = new Sample(getMonotonicMillis(), new int[0]);
+    private volatile Sample sample = new Sample(getMonotonicMillis(), Thread.currentThread().threadId(), new int[0]);
+    private @Nullable StallClassifier stall;
     private long reportMillis;
 
     StallReporter(Transport transport, @Nullable TransportSecurity security) {
@@ -58,7 +62,7 @@ final class StallReporter implements AutoCloseable {
                 .getLoop()
                 .scheduleRepeatedly(
                         INTERVAL_MILLIS,
-                        () -> sample = new Sample(getMonotonicMillis(), transport.listConnectedNodeIds()));
+                        () -> sample = new Sample(getMonotonicMillis(), Thread.currentThread().threadId(), transport.listConnectedNodeIds()));
         loop.scheduleRepeatedly(INTERVAL_MILLIS, this::reportIfStalled);
     }
 
@@ -72,7 +76,7 @@ final class StallReporter implements AutoCloseable {
         Sample last = sample;
         long now = getMonotonicMillis();
         long stallMillis = now - last.timeMillis;
-        if (stallMillis >= Leases.HEARTBEAT_MILLIS && stallMillis < Leases.MAX_STALL_MILLIS) {
+        if (stallMillis >= Leases.HEARTBEAT_MILLIS && isLoopHealthy(last, now)) {
             reportMillis = now;
             // Other processes have no lease to watch, only the silence of their connection.
             boolean reportsToAll = stallMillis >= transport.getOptions().silenceTimeoutMillis() / 2;
@@ -85,6 +89,14 @@ final class StallReporter implements AutoCloseable {
             connectsByNodeId.values().forEach(connect -> connect.channel().close());
             connectsByNodeId.clear();
         }
+    }
+
+    private boolean isLoopHealthy(Sample last, long nowMillis) {
+        long cpuNanos = THREADS.isThreadCpuTimeSupported() ? THREADS.getThreadCpuTime(last.threadId) : 0;
+        if (stall == null || stall.getStartMillis() != last.timeMillis) {
+            stall = new StallClassifier(last.timeMillis, cpuNanos);
+        }
+        return stall.isLoopHealthy(nowMillis, cpuNanos);
     }
 
     private void sendReport(int nodeId) {

@@ -14,8 +14,11 @@ public final class Leases {
     /** Bounds what a shard adds to both times while its commits are slow. */
     public static final int MAX_EXTENSION_MILLIS = 2_000;
 
-    /** An owner that reports a stall of its event loop keeps its stream for this long, which is a step's timeout. */
-    public static final long MAX_STALL_MILLIS = 10_000;
+    /** A task may block an event loop, or compute on it, for this long, which is a step's timeout. */
+    public static final long MAX_TASK_MILLIS = 10_000;
+
+    /** An owner that reports a stall of its event loop keeps its stream for at most this long, on starved cores too. */
+    public static final long MAX_STALL_MILLIS = 60_000;
 
     private Leases() {}
 

@@ -31,7 +31,7 @@ final class UnfinishedRequests {
     private static final long RESEND_MILLIS = 100;
 
     /** The stream of an owner that keeps its lease, and does not respond for this long, is closed. */
-    private static final long RESPONSE_TIMEOUT_MILLIS = Leases.MAX_STALL_MILLIS;
+    private static final long RESPONSE_TIMEOUT_MILLIS = Leases.MAX_TASK_MILLIS;
 
     /** One call of {@link #startListing}. */
     private static final class Listing {
