@@ -9,7 +9,6 @@ import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.shard.stream.ShardOptions;
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.cluster.ShardNode;

@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.api.Application;
 import dev.untaint.api.CommandContext;
 import dev.untaint.api.CommandRef;
+import dev.untaint.api.ErrorCode;
 import dev.untaint.api.Field;
 import dev.untaint.api.Operation;
 import dev.untaint.api.QueryRef;
 import dev.untaint.api.Service;
+import dev.untaint.api.UntaintException;
 import dev.untaint.api.ValueType;
 import dev.untaint.client.ApplyBound;
 import dev.untaint.client.ApplyOption;
@@ -23,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -64,6 +67,8 @@ class ReplayedCodeTest {
     private static final QueryRef<Void, Totals> GET_TOTALS = QueryRef.of("ledger", "get_totals", Totals.class);
     private static final QueryRef<Void, Long> GET_BALANCE = QueryRef.of("ledger", "get_balance", Long.class);
     private static final QueryRef<Void, Long> GET_NUMBER = QueryRef.of("ledger", "get_number", Long.class);
+
+    private static final AtomicInteger REMAINING_OUTAGES = new AtomicInteger();
 
     /** Its shard gets the current {@link #service} at each start. */
     private static final class Ledger implements Application {
@@ -123,6 +128,19 @@ class ReplayedCodeTest {
     }
 
     @Test
+    void rerunsAKeyedCommandWhoseStepWasAbortedAndRepeated() throws InterruptedException {
+        forgeRate("outage");
+        REMAINING_OUTAGES.set(2);
+        cluster.getServiceClient()
+                .callIdempotently("ada", "ledger", "outage", SETTLE.name(), "null", "first", Duration.ofSeconds(60))
+                .requireSuccess();
+        assertThat(REMAINING_OUTAGES.get()).isNotPositive();
+
+        assertThat(replay("outage").getStoppedRequests()).isZero();
+        assertThat(cluster.call("auditor", GET_TOTALS, "outage", null)).isEqualTo(new Totals(80, 1));
+    }
+
+    @Test
     void usesTheVersionThatRanAlthoughThePresentOneReproducesTheCall() throws InterruptedException {
         deploy(defineLedger("v1", ReplayedCodeTest::getRate));
         forgeRate("versions");
@@ -178,7 +196,7 @@ class ReplayedCodeTest {
                 .voidCommand(SETTLE, (context, _) -> settle(context), PUBLIC, RESUBMITTABLE)
                 .voidCommand(DRAW, (context, _) -> drawTicket(context), PUBLIC, RESUBMITTABLE)
                 .voidCommand(TAKE_NUMBER, (context, _) -> takeNumber(context), PUBLIC, RESUBMITTABLE)
-                .voidCommand(BOOK, (context, quote) -> context.apply(TOTALS, COUNT, quote.rate), RESUBMITTABLE)
+                .voidCommand(BOOK, ReplayedCodeTest::book, RESUBMITTABLE)
                 .query(GET_RANDOM, context -> context.random().nextLong())
                 .query(GET_TICKET, context -> context.get(TICKET), PUBLIC)
                 .query(GET_TOTALS, context -> context.get(TOTALS), PUBLIC)
@@ -195,6 +213,14 @@ class ReplayedCodeTest {
         context.sleep(Duration.ofMillis(5));
         // The digest of a resumable call's targets omits the empty currency.
         context.call(BOOK, context.key(), new Quote(rate, ""));
+    }
+
+    private static void book(CommandContext context, Quote quote) {
+        context.get(TOTALS);
+        if (REMAINING_OUTAGES.getAndDecrement() > 0) {
+            throw new UntaintException(ErrorCode.UNAVAILABLE, "injected outage");
+        }
+        context.apply(TOTALS, COUNT, quote.rate);
     }
 
     private static void drawTicket(CommandContext context) {

@@ -1,13 +1,13 @@
 package dev.untaint.transport;
 
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import dev.untaint.config.InvalidConfigException;
 import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.cluster.NodeIds;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.net.SocketAddress;
 import java.util.HashMap;
 import java.util.Map;
@@ -51,7 +51,8 @@ final class StallReporter implements AutoCloseable {
     private final NodeEventLoop loop = new NodeEventLoop("stall-reporter");
     private final Map<Integer, ChannelFuture> connectsByNodeId = new HashMap<>();
     private final Future<?> sampler;
-    private volatile Sample sample = new Sample(getMonotonicMillis(), Thread.currentThread().threadId(), new int[0]);
+    private volatile Sample sample =
+            new Sample(getMonotonicMillis(), Thread.currentThread().threadId(), new int[0]);
     private @Nullable StallClassifier stall;
     private long reportMillis;
 
@@ -62,7 +63,10 @@ final class StallReporter implements AutoCloseable {
                 .getLoop()
                 .scheduleRepeatedly(
                         INTERVAL_MILLIS,
-                        () -> sample = new Sample(getMonotonicMillis(), Thread.currentThread().threadId(), transport.listConnectedNodeIds()));
+                        () -> sample = new Sample(
+                                getMonotonicMillis(),
+                                Thread.currentThread().threadId(),
+                                transport.listConnectedNodeIds()));
         loop.scheduleRepeatedly(INTERVAL_MILLIS, this::reportIfStalled);
     }
 

@@ -38,8 +38,8 @@ public final class Original {
     private int openStepIndex = -1;
     private boolean interrupted;
 
-    Original(String path, List<LoadedRecord> records) {
-        this.records = records;
+    Original(String path, List<LoadedRecord> allRecords) {
+        records = omitRepeatedSteps(allRecords);
         exists = path.isEmpty() ? !records.isEmpty() : path.indexOf('-') < 0;
         int stepCount = records.isEmpty() ? (exists ? 1 : 0) : getStepIndex(records.getLast()) + (hasEnded() ? 1 : 2);
         recordsByStep = new LoadedRecord[stepCount];
@@ -63,6 +63,19 @@ public final class Original {
         while (steps.size() < stepCount) {
             steps.add(createStep(steps.size()));
         }
+    }
+
+    /** A keyed command records the reads of an aborted step outside its journal, and then runs the step again. */
+    private static List<LoadedRecord> omitRepeatedSteps(List<LoadedRecord> records) {
+        if (records.size() < 2) {
+            return records;
+        }
+        List<LoadedRecord> kept = new ArrayList<>(records);
+        kept.subList(0, records.size() - 1).removeIf(record -> {
+            StepDetails details = record.getStep().details();
+            return details.keyedRun() != null && details.resumePoint() == null && details.incomplete();
+        });
+        return kept;
     }
 
     static int getStepIndex(LoadedRecord record) {
