@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -211,6 +212,15 @@ final class LiveCluster {
         for (int count = 0; count < maxCount && !runnable.isEmpty(); count++) {
             runStep(runnable.remove(random.nextInt(runnable.size())));
         }
+    }
+
+    /** Runs the next step of a request, which may be a pending child. Returns false if it has ended. */
+    boolean runRequestStep(long requestId) {
+        Optional<Call> next =
+                runnable.stream().filter(call -> call.request.id() == requestId).findFirst();
+        next.ifPresent(runnable::remove);
+        next.ifPresent(this::runStep);
+        return next.isPresent();
     }
 
     /** Runs all requests that have started to their end, but starts no child request. */

@@ -1,43 +1,15 @@
 package dev.untaint.core.replay;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.untaint.core.cluster.MemoryBudget;
-import dev.untaint.core.record.Ids;
-import dev.untaint.core.record.RequestInfo;
-import dev.untaint.core.record.TraceId;
-import dev.untaint.core.record.Value;
-import dev.untaint.core.repair.Closure;
-import dev.untaint.core.repair.EngineSetup;
-import dev.untaint.core.repair.Finding;
-import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Pin;
 import dev.untaint.core.repair.RepairKind;
 import dev.untaint.core.repair.ReplayCounts;
 import dev.untaint.core.repair.Selector;
-import dev.untaint.core.replay.model.Removal;
-import dev.untaint.core.replay.model.StopReason;
-import dev.untaint.core.step.Limits;
-import dev.untaint.oracle.replay.EffectFacts;
-import dev.untaint.oracle.replay.Key;
-import dev.untaint.oracle.replay.RepairClaim;
-import dev.untaint.oracle.replay.RepairResult;
-import dev.untaint.oracle.replay.ReplayOracle;
-import dev.untaint.oracle.replay.Request;
-import dev.untaint.oracle.replay.StopCause;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -84,16 +56,13 @@ class ReplayPropertyTest {
         final SplittableRandom random;
         final RandomProgram.Shape shape;
         final LiveCluster cluster;
-        final OracleCode code;
-        final ReplayOracle oracle;
-        final List<Pin> pins;
+        final CheckedRepairs repairs;
         final int requestCount;
-        final List<Long> revertedIds = new ArrayList<>();
-        long retainedFromMillis;
-        long heldCount;
 
-        /** By epoch, for the repairs that are not reverted. */
-        final Map<Integer, Selector> selectors = new TreeMap<>();
+        long retainedFromMillis;
+
+        /** Of the removals and replays that are not reverted. */
+        final List<Integer> standingEpochs = new ArrayList<>();
 
         Scenario(int seed) {
             random = new SplittableRandom(seed);
@@ -108,10 +77,10 @@ class ReplayPropertyTest {
             List.of("command", "fixed", "query")
                     .forEach(name ->
                             cluster.code.handlers.put(name, invocation -> new RandomProgram(shape, invocation)));
-            code = new OracleCode(cluster.code);
-            oracle = new ReplayOracle(code);
-            cluster.onStep = (service, step) -> oracle.addStep(OracleCode.convert(service, step));
-            pins = random.nextInt(4) == 0 ? List.of(new Pin("s0", "f0")) : List.of();
+            repairs = new CheckedRepairs(cluster);
+            if (random.nextInt(4) == 0) {
+                repairs.pins.add(new Pin("s0", "f0"));
+            }
             requestCount = Integer.getInteger("requestCount", choose(2, 4, 12));
         }
 
@@ -132,15 +101,15 @@ class ReplayPropertyTest {
                 runTraffic();
                 total = total.merge(runRepair());
             }
-            assertEquals(List.of(), oracle.finish().examples());
+            repairs.assertNoViolation();
+
             return total;
         }
 
         void runTraffic() {
             for (long heldId : List.copyOf(cluster.heldChildren.keySet())) {
                 if (random.nextInt(3) == 0) {
-                    oracle.releaseChild(cluster.epoch, heldId, cluster.releaseChild(heldId));
-                    heldCount--;
+                    repairs.releaseChild(heldId);
                 }
             }
             for (int count = 0; count < requestCount; count++) {
@@ -152,12 +121,10 @@ class ReplayPropertyTest {
         }
 
         ReplayCounts runRepair() {
-            RepairKind kind = RepairKind.values()[selectors.isEmpty() ? choose(0, 1, 1, 1) : random.nextInt(4)];
-            int targetEpoch =
-                    kind.hasTarget() ? List.copyOf(selectors.keySet()).get(random.nextInt(selectors.size())) : 0;
+            RepairKind kind = RepairKind.values()[standingEpochs.isEmpty() ? choose(0, 1, 1, 1) : random.nextInt(4)];
+            int targetEpoch = kind.hasTarget() ? standingEpochs.get(random.nextInt(standingEpochs.size())) : 0;
             if (kind == RepairKind.REVERT) {
-                selectors.remove(targetEpoch);
-                revertedIds.add((long) targetEpoch);
+                standingEpochs.remove(Integer.valueOf(targetEpoch));
             }
             Selector selector = kind.hasTarget()
                     ? Selector.NONE
@@ -165,14 +132,7 @@ class ReplayPropertyTest {
             var limits = random.nextBoolean()
                     ? new EngineLimits(0, 1 + random.nextInt(30), 8, 2, 1_000_000)
                     : EngineLimits.create(1 << 24);
-            var repair = new TestRepair(
-                    cluster,
-                    random.split(),
-                    new EngineSetup(kind, targetEpoch, List.copyOf(revertedIds)),
-                    selector,
-                    pins,
-                    limits,
-                    new MemoryBudget(1 << 26));
+            TestRepair repair = repairs.createRepair(random.split(), kind, targetEpoch, selector, limits);
             for (int roundCount = random.nextInt(3); roundCount > 0; roundCount--) {
                 cluster.nowMillis += choose(0, 3_000);
                 repair.runRound(cluster.getKnownOrder());
@@ -183,108 +143,12 @@ class ReplayPropertyTest {
             }
             repair.commitsAsTracer = kind == RepairKind.REMOVE
                     && cluster.closures[0].stream().allMatch(closure -> closure.engineRun() == null);
-            repair.commit();
+            repairs.commit(repair);
             if (!kind.hasTarget()) {
-                selectors.put(cluster.epoch, selector);
+                standingEpochs.add(cluster.epoch);
             }
-            checkRepair(repair, kind, targetEpoch, selector);
+
             return Objects.requireNonNull(repair.getCounts().replay());
-        }
-
-        void checkRepair(TestRepair repair, RepairKind kind, int targetEpoch, Selector selector) {
-            List<Closure> closures = cluster.closures[0];
-            Closure closure = closures.getLast();
-            LongSet removedIds = LongOpenHashSet.toSet(closures.stream()
-                    .flatMap(earlier -> earlier.batches().stream())
-                    .flatMapToLong(batch -> Arrays.stream(batch.ids()))
-                    .filter(id -> Closure.findRemoval(closures, id) != null));
-            Map<Long, RepairClaim.Stop> stops = new HashMap<>();
-            removedIds.forEach(id -> {
-                Removal removal = repair.findRemoval(id);
-                if (removal != null && removal.pass() > 0) {
-                    stops.put(
-                            id,
-                            new RepairClaim.Stop(
-                                    removal.pass(), Set.of(convert(Objects.requireNonNull(removal.stopReason())))));
-                }
-            });
-            RepairResult expected = oracle.applyRepair(
-                    new RepairClaim(
-                            RepairClaim.Kind.valueOf(kind.name()),
-                            targetEpoch,
-                            closure.getCutoverTimestamp(),
-                            request -> isMarked(closure, request),
-                            (service, field) -> pins.contains(new Pin(service, field)),
-                            code,
-                            removedIds,
-                            stops),
-                    EffectFacts.ALL_ATTEMPTED);
-
-            Supplier<String> description = () ->
-                    kind + " of epoch " + cluster.epoch + " " + oracle.finish().examples();
-            var state = oracle.copyCorrectedState();
-            for (int index = 0; index < shape.keyCount(); index++) {
-                Key key = new Key("s" + index % 3, "k" + index);
-                assertEquals(
-                        state.getOrDefault(key, Map.of()),
-                        cluster.getKey(key.service(), key.name()).getAll(Limits.DEFAULTS).entrySet().stream()
-                                .collect(Collectors.toMap(
-                                        Map.Entry::getKey, field -> OracleCode.convert(field.getValue()))),
-                        description);
-            }
-            assertEquals(listInputs(expected.pendingChildren()), cluster.listPendingChildren(), description);
-            assertEquals(
-                    listInputs(expected.heldChildren()),
-                    cluster.heldChildren.entrySet().stream()
-                            .collect(Collectors.toMap(
-                                    Map.Entry::getKey,
-                                    entry -> new Value.Bytes(
-                                            entry.getValue().child().send().input()))),
-                    description);
-            heldCount += repair.getCounts().countFindings(Finding.Kind.HELD_CHILDREN);
-            assertEquals(cluster.heldChildren.size(), heldCount, description);
-            assertEquals(
-                    expected.movedIds(),
-                    repair.revisions.values().stream()
-                            .filter(call -> call.changes().move() != null)
-                            .map(call -> call.request().id())
-                            .collect(Collectors.toSet()),
-                    description);
-            assertEquals(
-                    expected.movedIds().size(),
-                    repair.getCounts().countFindings(Finding.Kind.MOVED_REQUESTS),
-                    description);
-            assertEquals(expected.changes().size(), repair.getCounts().dirtyFields(), description);
-        }
-
-        /** A derived id has no time, so the oracle is told whether a selector's time range has the send. */
-        boolean isMarked(Closure closure, Request request) {
-            long id = request.id();
-            if (!Ids.isDerived(id)) {
-                return closure.selector()
-                        .matches(new RequestInfo(id, request.senderId(), request.principal(), TraceId.NONE));
-            }
-            Closure removal = Closure.findRemoval(cluster.closures[0], id);
-            return request.principal().equals(closure.selector().principal())
-                    && (closure.findCause(id) == MemberBatch.MARKED
-                            || (removal != null && removal.findCause(id) == MemberBatch.RETAINED));
-        }
-
-        static Map<Long, Value> listInputs(List<RepairResult.Child> children) {
-            return children.stream()
-                    .collect(Collectors.toMap(
-                            child -> child.request().id(),
-                            child -> new Value.Bytes(child.input().bytes())));
-        }
-
-        static StopCause convert(StopReason reason) {
-            return switch (reason) {
-                case NOT_RESUBMITTABLE -> StopCause.NOT_REPLAYABLE;
-                case REQUEST_FAILED -> StopCause.FAILED;
-                case PINNED_FIELD -> StopCause.PINNED_WRITE;
-                case STILL_RUNNING -> StopCause.UNFINISHED;
-                default -> throw new AssertionError("no generated program has the stop reason " + reason);
-            };
         }
     }
 }

@@ -66,11 +66,17 @@ final class TestRepair {
         }
     }
 
+    record ServiceEmits(String service, FeedItem.CallEmits call) {}
+
     /** The latest revision of each call. */
     final Map<CallId, CallRevision> revisions = new HashMap<>();
 
     final Map<Long, FeedItem.Delivery> deliveries = new LinkedHashMap<>();
-    final Map<CallId, FeedItem.CallEmits> emits = new HashMap<>();
+    final Map<CallId, ServiceEmits> emits = new HashMap<>();
+    final EngineSetup setup;
+
+    /** By service, key and field. */
+    final Map<List<String>, FeedItem.Compensation> compensations = new LinkedHashMap<>();
 
     /** The requests to remove besides those of the selector. */
     final List<Long> markedIds = new ArrayList<>();
@@ -84,11 +90,11 @@ final class TestRepair {
     private final LiveCluster cluster;
     private final SplittableRandom random;
     private final Selector selector;
-    private final EngineSetup setup;
+
     private final List<Pin> pins;
     private final Stamp runId;
     private final List<Group> groups = new ArrayList<>();
-    private final Map<List<String>, FeedItem.Compensation> compensations = new LinkedHashMap<>();
+
     private final Map<Long, ShardInfo> senders = new HashMap<>();
     private long cutTimestamp;
     private PassDecision decision = PassDecision.NONE;
@@ -212,7 +218,7 @@ final class TestRepair {
                 }
                 case FeedItem.DeliveryWithdrawal(long childId) -> deliveries.remove(childId);
                 case FeedItem.CallEmits call ->
-                    emits.put(new CallId(call.request().id(), call.callId()), call);
+                    emits.put(new CallId(call.request().id(), call.callId()), new ServiceEmits(shard.service(), call));
                 case FeedItem.CallEmitsWithdrawal call -> emits.remove(new CallId(call.requestId(), call.callId()));
                 default -> throw new AssertionError("unexpected feed item " + item);
             }
