@@ -18,7 +18,6 @@ import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.EffectBatch;
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.cluster.ShardNode;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.ClientRequest;
@@ -121,18 +120,11 @@ class DeferredEffectsTest {
     }
 
     @Test
-    void shardThatWasDownDuringTwoRepairsListsItsEmit() {
-        undoRequestWhileItsShardIsDown();
-
-        incidents.assertEffects(List.of(), List.of("pay"));
-    }
-
-    @Test
-    @ExpectedFailure(message = "the statuses")
     void shardThatWasDownDuringTheRepairCancelsItsEmit() {
         undoRequestWhileItsShardIsDown();
 
         assertThat(listStatuses()).as("the statuses").containsExactly(EffectStatus.CANCELLED);
+        incidents.assertEffects(List.of(), List.of());
     }
 
     private void undoRequestWhileItsShardIsDown() {

@@ -110,7 +110,7 @@ final class EffectScenario {
                 .filter(delivery -> delivery.isCompensation() && delivery.isSuccessful())
                 .forEach(delivery -> ids.remove(delivery.effectId()));
         return streamRecords(StreamRecord.Step.class)
-                .flatMap(step -> step.ops().stream())
+                .flatMap(step -> step.details().omitRepetitions(step.ops()).stream())
                 .filter(Op.Emit.class::isInstance)
                 .map(Op.Emit.class::cast)
                 .filter(emit -> ids.contains(emit.effectId()))

@@ -160,15 +160,21 @@ class RandomIncidentsTest {
     void executesOrListsEachSurvivingEmitOnce() {
         Set<WithheldKind> kinds = EnumSet.noneOf(WithheldKind.class);
         int maxRunCount = 0;
+        long repetitionCount = 0;
         for (long seed = 0; seed < SEED_COUNT; seed++) {
             Run run = runAndCheck(seed);
             for (Command command : run.commands) {
                 maxRunCount = Math.max(maxRunCount, command.attempts.size());
             }
             run.incidents.streamRecords(StreamRecord.Withheld.class).forEach(withheld -> kinds.add(withheld.kind()));
+            repetitionCount += run.incidents
+                    .streamRecords(StreamRecord.Step.class)
+                    .filter(step -> step.ops().stream().anyMatch(step.details()::isRepetition))
+                    .count();
         }
         assertThat(maxRunCount).isGreaterThan(2);
-        assertThat(kinds).contains(WithheldKind.UNCHANGED_EFFECT, WithheldKind.CHANGED_EFFECT);
+        assertThat(repetitionCount).isPositive();
+        assertThat(kinds).contains(WithheldKind.CHANGED_EFFECT);
     }
 
     /** Each has failed once. In 847, a repair undoes a request of a new run before it repeats an executed effect. */

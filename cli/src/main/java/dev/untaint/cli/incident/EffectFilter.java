@@ -26,7 +26,7 @@ final class EffectFilter {
                 .toList();
     }
 
-    /** Returns the options with which a sign-off fails if a chosen effect has since been added or reopened. */
+    /** Returns the options with which a sign-off fails if a chosen effect has since been added or changed. */
     String formatReviewOptions(JsonNode summary) {
         return "--reviewed " + countEffects(summary, "total") + " --reviewed-open " + countEffects(summary, "open")
                 + " --reviewed-digest " + countEffects(summary, "digest");

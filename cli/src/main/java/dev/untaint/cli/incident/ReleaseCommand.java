@@ -13,7 +13,9 @@ import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
 /** {@code untaint repair release}. */
-@Command(name = "release", description = "Executes held effects of the worklist that are not signed off.")
+@Command(
+        name = "release",
+        description = "Executes held effects and delivers held child requests, unless they are signed off.")
 final class ReleaseCommand implements Callable<Integer> {
     private record Request(
             String note,
@@ -26,18 +28,27 @@ final class ReleaseCommand implements Callable<Integer> {
     @Mixin
     ConnectionOptions options;
 
-    @Option(names = "--all", description = "All held effects of the repair.")
+    @Option(names = "--all", description = "All that the repair holds.")
     boolean all;
 
-    @Mixin
-    EffectFilter filter;
+    @Option(
+            names = "--service",
+            paramLabel = "NAME",
+            description = "The service of the effects, or the receiver of the children.")
+    @Nullable String service;
+
+    @Option(names = "--type", paramLabel = "NAME", description = "The held effects of this type.")
+    @Nullable String type;
+
+    @Option(names = "--handler", paramLabel = "NAME", description = "The held child requests of this handler.")
+    @Nullable String handler;
 
     @Option(
             names = "--effect-id",
             paramLabel = "ID",
             split = SelectorOptions.ID_SEPARATOR,
             splitSynopsisLabel = ",",
-            description = "Single held effects. Repeatable.")
+            description = "Single held effects or child requests. Repeatable.")
     @Nullable List<String> effectIds;
 
     @Option(names = "--note", required = true, paramLabel = "TEXT", description = "Why they are released.")
@@ -48,19 +59,21 @@ final class ReleaseCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
+        if (type != null && handler != null) {
+            return options.fail("--type and --handler exclude each other");
+        }
+        String status = handler != null ? "held_child" : type != null ? "held" : null;
         try (AdminClient admin = options.createAdminClient()) {
             // Waits for a worklist that is being computed.
             admin.getWorklistSummary(id);
             JsonNode response = admin.post(
                     AdminClient.getRepairPath(id) + "/worklist/releases",
-                    new Request(note, effectIds, filter.service, filter.type, filter.status, all));
+                    new Request(note, effectIds, service, handler != null ? handler : type, status, all));
             if (options.json) {
                 options.printJson(response);
             } else {
                 options.getOut()
-                        .printf(
-                                "Released effects: %,d%n",
-                                response.path("released").asLong());
+                        .printf("Released: %,d%n", response.path("released").asLong());
             }
         }
         return ExitCode.OK;

@@ -24,8 +24,7 @@ final class SignOffCommand implements Callable<Integer> {
             boolean all,
             @Nullable Long reviewedTotal,
             @Nullable Long reviewedOpen,
-            @Nullable Long reviewedDigest,
-            @Nullable Long reviewedRepeated) {}
+            @Nullable Long reviewedDigest) {}
 
     @Mixin
     ConnectionOptions options;
@@ -38,7 +37,7 @@ final class SignOffCommand implements Callable<Integer> {
             paramLabel = "ID",
             split = SelectorOptions.ID_SEPARATOR,
             splitSynopsisLabel = ",",
-            description = "Single effects. Repeatable.")
+            description = "Single effects or held child requests. Repeatable.")
     @Nullable List<String> effectIds;
 
     @Option(names = "--all", description = "The whole worklist.")
@@ -47,28 +46,18 @@ final class SignOffCommand implements Callable<Integer> {
     @Option(
             names = "--reviewed",
             paramLabel = "N",
-            description = "The total of the chosen effects that `repair worklist` showed."
-                    + " Required for those of a resubmission, whose number can grow.")
+            description = "The total of the chosen rows that `repair worklist` showed.")
     @Nullable Long reviewedTotal;
 
-    @Option(
-            names = "--reviewed-open",
-            paramLabel = "N",
-            description = "How many of them were open. A resubmission can open a signed effect again.")
+    @Option(names = "--reviewed-open", paramLabel = "N", description = "How many of them were open.")
     @Nullable Long reviewedOpen;
 
     @Option(
             names = "--reviewed-digest",
             paramLabel = "N",
-            description = "The digest that `repair worklist` showed. It detects a reopened effect at equal counts.")
+            description = "The digest that `repair worklist` showed; for --effect-id, the sum of the rows' digests."
+                    + " Without it, only rows that never changed are signed off.")
     @Nullable Long reviewedDigest;
-
-    @Option(
-            names = "--reviewed-repeated",
-            paramLabel = "N",
-            description = "How many of the --effect-id effects `repair worklist` showed as repeated. Default: 0."
-                    + " Sign off repeated effects separately from the others.")
-    @Nullable Long reviewedRepeated;
 
     @Option(names = "--note", required = true, paramLabel = "TEXT", description = "What was done about them.")
     String note = "";
@@ -84,10 +73,11 @@ final class SignOffCommand implements Callable<Integer> {
             boolean byCategory = all || filter.service != null || filter.type != null || filter.status != null;
             if (byCategory
                     && reviewedTotal == null
+                    && reviewedDigest == null
                     && filter.selectCategories(current).stream()
                             .anyMatch(category -> category.path("can_grow").asBoolean())) {
                 return options.fail(
-                        ("nothing is signed off: a resubmission has added to these effects, which now total %1$d."
+                        ("nothing is signed off: rows can join these categories after the repair, and now total %1$d."
                                         + " Review them with `%2$s`, and confirm with %3$s")
                                 .formatted(
                                         filter.countEffects(current, "total"),
@@ -105,8 +95,7 @@ final class SignOffCommand implements Callable<Integer> {
                             all,
                             reviewedTotal,
                             reviewedOpen,
-                            reviewedDigest,
-                            reviewedRepeated));
+                            reviewedDigest));
             if (options.json) {
                 options.printJson(summary);
             } else {

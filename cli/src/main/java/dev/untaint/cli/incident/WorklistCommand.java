@@ -16,7 +16,8 @@ import tools.jackson.databind.JsonNode;
 /** {@code untaint repair worklist}. */
 @Command(
         name = "worklist",
-        description = "Lists the effects that need a person. Exits with 3 while any is open or may be missing.")
+        description = "Lists the effects and held child requests that need a person."
+                + " Exits with 3 while any is open or may be missing.")
 final class WorklistCommand implements Callable<Integer> {
     @Mixin
     ConnectionOptions options;
@@ -65,7 +66,10 @@ final class WorklistCommand implements Callable<Integer> {
                                 "undone_by_repair",
                                 "sign_off/actor",
                                 "sign_off/note",
+                                "later_status",
                                 "repeated",
+                                "ambiguous",
+                                "digest",
                                 "open"));
             }
             if (open && !options.json) {

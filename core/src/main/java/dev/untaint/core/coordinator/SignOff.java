@@ -1,19 +1,15 @@
 package dev.untaint.core.coordinator;
 
 import dev.untaint.core.codec.Since;
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A person's statement that items of a repair's worklist are dealt with: single effects, or whole categories. It
- * covers the effects that the worklist had then, and no later ones.
+ * A person's statement that rows of a repair's worklist are dealt with: single ones, or those of whole categories. It
+ * covers the versions that its signer has listed, and no others.
  *
- * @param repeatedIds its effects that were repeated on the worklist that it was checked against, which can lag behind
- *     the log groups. Null if they are too many, and in data of earlier releases: {@code timeMillis} alone then decides
- *     which repetitions it covers.
+ * @param repeatedIds only in data of schema version 8: its effects that the signer saw as repeated
+ * @param versions those of {@code effectIds}. Null in data of earlier releases.
  */
 public record SignOff(
         long repairId,
@@ -22,40 +18,22 @@ public record SignOff(
         String note,
         long[] effectIds,
         List<CategorySize> categories,
-        @Since(8) long @Nullable [] repeatedIds) {
-    public SignOff(
-            long repairId,
-            String actor,
-            long timeMillis,
-            String note,
-            long[] effectIds,
-            List<CategorySize> categories) {
-        this(repairId, actor, timeMillis, note, effectIds, categories, null);
-    }
-
-    public SignOff withRepeatedIds(long[] ids) {
-        return new SignOff(repairId, actor, timeMillis, note, effectIds, categories, ids);
-    }
-
-    /** Returns its effects, except those of the categories that store only a count. */
-    public LongStream streamListedIds() {
-        return Stream.concat(Stream.of(effectIds), categories.stream().map(CategorySize::effectIds))
-                .flatMapToLong(Arrays::stream);
-    }
-
-    /** The effects of one service that share a type and a status. */
+        @Since(8) long @Nullable [] repeatedIds,
+        @Since(9) long @Nullable [] versions) {
+    /** The rows of one service that share a type and a status. */
     public record Category(String service, String type, String status) {}
 
+    /** Identifies all rows that a category has had at a sign-off. */
+    public record RowSet(int rowCount, long idDigest) {}
+
     /**
-     * The {@code effectCount} effects of a category that are signed off.
+     * The {@code effectCount} rows of a category that are signed off: {@code effectIds}, and the initial versions of
+     * all {@code rows} except {@code omittedIds}.
      *
-     * @param effectIds those effects if the category can grow, or is a small one of unknown effects; else empty, so
-     *     that the size does not depend on them
-     * @param includesSigned whether it also covers the effects that have an earlier sign-off
-     * @param omittedIds if the category cannot grow: its effects that a later worklist has, and that this does not
-     *     cover
-     * @param reopenedIds the effects that were open again after an earlier sign-off, and that this closes. Null if
-     *     {@code effectIds} has only open ones, and in data of earlier releases: it then closes any repeated effect.
+     * @param includesSigned whether it also covers the rows that have an earlier sign-off
+     * @param reopenedIds unused, and only in data of schema versions 7 and 8
+     * @param versions those of {@code effectIds}. Null in data of earlier releases, where no {@code effectIds} stand
+     *     for all rows.
      */
     public record CategorySize(
             Category category,
@@ -63,5 +41,7 @@ public record SignOff(
             @Since(4) long[] effectIds,
             @Since(4) boolean includesSigned,
             @Since(7) long[] omittedIds,
-            @Since(7) long @Nullable [] reopenedIds) {}
+            @Since(7) long @Nullable [] reopenedIds,
+            @Since(9) long @Nullable [] versions,
+            @Since(9) @Nullable RowSet rows) {}
 }

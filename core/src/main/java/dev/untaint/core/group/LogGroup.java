@@ -227,9 +227,14 @@ public final class LogGroup implements ReplicatedStateMachine {
         return state.getWorklists();
     }
 
+    /** Returns the time of the last accepted loss, or 0. */
+    public long getLossMillis() {
+        return state.getLineage().getAcceptance().timeMillis();
+    }
+
     /** Returns whether expiry or an accepted loss may have removed records of the worklist of {@code epoch}. */
     public boolean mayLackWorklistRecords(int epoch) {
-        long lossMillis = state.getLineage().getAcceptance().timeMillis();
+        long lossMillis = getLossMillis();
         return epoch <= state.getWorklists().incompleteEpoch()
                 || state.getSavedClosures().stream()
                         .anyMatch(closure -> closure.epoch() == epoch && state.mayHaveLostMemberSteps(closure))

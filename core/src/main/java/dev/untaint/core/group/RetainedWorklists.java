@@ -3,7 +3,6 @@ package dev.untaint.core.group;
 import dev.untaint.core.history.History;
 import dev.untaint.core.history.Index;
 import dev.untaint.core.history.Terms;
-import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.repair.Closure;
@@ -27,7 +26,7 @@ public record RetainedWorklists(List<Entry> entries, int incompleteEpoch) {
      * One record.
      *
      * @param lastEpoch that of the last worklist that may list it
-     * @param timeMillis of a repetition: the time of its step; else 0
+     * @param timeMillis unused, and 0 except in data of earlier releases
      * @param undoingRepairId 0 until a closure has expired that has the request of a withheld effect
      */
     public record Entry(
@@ -48,21 +47,16 @@ public record RetainedWorklists(List<Entry> entries, int incompleteEpoch) {
     /** Returns what must be added to this before the offsets of a range expire. It reads the history. */
     static RetainedWorklists collectRecords(History history, int lastEpoch, long fromOffset, long toOffset) {
         Collector collector = new Collector(0);
-        StepTimes times = new StepTimes(history);
         for (int epoch = 1; epoch <= lastEpoch; epoch++) {
             history.find(Index.REPAIR, Terms.ofRepair(epoch), fromOffset, toOffset, stored -> {
                 if (stored.record() instanceof StreamRecord.RepairRecord record && isNeeded(record)) {
-                    long timeMillis = record instanceof StreamRecord.Withheld withheld
-                                    && withheld.kind() == WithheldKind.UNCHANGED_EFFECT
-                            ? times.findTimeMillis(withheld, stored.offset())
-                            : 0;
                     collector.add(new Entry(
                             stored.offset(),
                             record.epoch(),
                             record instanceof StreamRecord.Withheld ? lastEpoch : record.epoch(),
                             stored.shardId(),
                             StreamRecord.CODEC.encode(record),
-                            timeMillis,
+                            0,
                             0));
                 }
                 return true;
@@ -74,7 +68,10 @@ public record RetainedWorklists(List<Entry> entries, int incompleteEpoch) {
     private static boolean isNeeded(StreamRecord record) {
         return switch (record) {
             case StreamRecord.IrreversibleEffects _, StreamRecord.EffectReleased _ -> true;
-            case StreamRecord.EffectsPaired paired -> paired.pairings().stream().anyMatch(EffectPairing::isReported);
+            case StreamRecord.EffectsPaired paired ->
+                paired.pairings().stream()
+                        .anyMatch(pairing ->
+                                pairing.isReported() || pairing.source().isLate());
             case StreamRecord.EffectResolved resolved -> !resolved.status().isReversed();
             case StreamRecord.Withheld withheld ->
                 withheld.kind().needsSignOff() || withheld.kind() == WithheldKind.UNCHANGED_EFFECT;

@@ -69,6 +69,19 @@ public record StepDetails(
         return new StepDetails(0, null, List.of(), true, null, null, pairedEmits, keyedRun, null);
     }
 
+    /** Returns whether {@code op} is an emit that relies on the attempted effect of an aborted run, whose id it has. */
+    public boolean isRepetition(Op op) {
+        return !pairedEmits.isEmpty()
+                && op instanceof Op.Emit emit
+                && pairedEmits.stream().anyMatch(paired -> paired.effectId == emit.effectId() && paired.isRepetition());
+    }
+
+    public List<Op> omitRepetitions(List<Op> ops) {
+        return pairedEmits.isEmpty()
+                ? ops
+                : ops.stream().filter(op -> !isRepetition(op)).toList();
+    }
+
     /** The deferred emit at {@code pairedIndex} in {@link #pairedEmits} follows {@code opCount} of the step's ops. */
     public record DeferredOp(int pairedIndex, int opCount) {}
 
@@ -97,6 +110,11 @@ public record StepDetails(
 
         public long getPartnerId() {
             return pairing == null ? effectId : pairing.partnerId;
+        }
+
+        /** Returns whether the ops have the emit, under its partner's id. It creates no effect. */
+        public boolean isRepetition() {
+            return !withheld && pairing != null && effectId == pairing.partnerId;
         }
 
         /** Returns whether the emit is on the worklist, under {@code effectId}, or is deferred. */

@@ -260,7 +260,11 @@ public final class StepExecutor implements StepContext {
             long replacementId = sink.withholdEmit(op);
             if (replacementId != Ids.NONE) {
                 countOp(op, sink.getWithholdingBytes(op));
-                withheldOpCounts.add(ops.size());
+                if (sink.isRepetition()) {
+                    ops.add(new Op.Emit(replacementId, type, payload, delayMillis));
+                } else {
+                    withheldOpCounts.add(ops.size());
+                }
                 return replacementId;
             }
             ops.add(op);

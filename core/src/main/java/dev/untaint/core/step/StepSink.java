@@ -23,6 +23,11 @@ public interface StepSink {
         return Ids.NONE;
     }
 
+    /** Returns whether the ops get the emit for which {@link #withholdEmit} has just returned an id, under that id. */
+    default boolean isRepetition() {
+        return false;
+    }
+
     /** Returns the size of what the log gets beside {@code emit}, if that is withheld. */
     default long getWithholdingBytes(Op.Emit emit) {
         return 0;

@@ -199,7 +199,7 @@ public final class JournalLayout {
 
     private static void addEffects(StreamRecord.Step step, KeyedRun run, Consumer<Mutation> sink) {
         for (Op op : step.ops()) {
-            if (op instanceof Op.Emit emit) {
+            if (op instanceof Op.Emit emit && !step.details().isRepetition(emit)) {
                 long digest = Rerun.PriorEffect.computeDigest(emit.payload());
                 addEffect(
                         run,

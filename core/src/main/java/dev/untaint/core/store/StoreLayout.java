@@ -188,6 +188,7 @@ public final class StoreLayout {
                             step.request(), step.epoch(), send, step.details().keyedRun()));
                     sink.accept(new Mutation(Table.SEND.createKey(send.childId()), value));
                 }
+                case Op.Emit emit when step.details().isRepetition(emit) -> {}
                 case Op.Emit emit ->
                     sink.accept(new Mutation(
                             Table.EFFECT.createKey(emit.effectId()),

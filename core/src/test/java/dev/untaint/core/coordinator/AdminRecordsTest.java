@@ -20,7 +20,8 @@ class AdminRecordsTest {
         applyAudited("token.create", new MetadataCommand.AddToken(token));
         applyAudited(
                 "worklist.sign_off",
-                new MetadataCommand.AddSignOff(new SignOff(1, "alice", 2, "paid", new long[] {7}, List.of())));
+                new MetadataCommand.AddSignOff(
+                        new SignOff(1, "alice", 2, "paid", new long[] {7}, List.of(), null, new long[1])));
 
         Codec<MetadataSnapshot> codec = Codecs.get(MetadataSnapshot.class);
         AdminRecords restored =

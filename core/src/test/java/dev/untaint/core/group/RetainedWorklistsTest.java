@@ -2,15 +2,11 @@ package dev.untaint.core.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.untaint.core.cluster.LayoutChange;
-import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.history.History;
 import dev.untaint.core.history.MemoryHistory;
-import dev.untaint.core.history.OwnedHistory;
-import dev.untaint.core.history.StoredStream;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
@@ -19,11 +15,8 @@ import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Selector;
-import dev.untaint.faults.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class RetainedWorklistsTest {
     private static final long REQUEST_ID = 7;
@@ -51,12 +44,10 @@ class RetainedWorklistsTest {
     }
 
     @Test
-    void keepsARepetitionWithTheTimeOfItsStep() {
-        RetainedWorklists worklists = collectRepetition(1);
-
-        assertThat(worklists.entries())
-                .extracting(RetainedWorklists.Entry::timeMillis)
-                .containsExactly(STEP_MILLIS);
+    void keepsARepetition() {
+        assertThat(collectRepetition(1).entries())
+                .extracting(RetainedWorklists.Entry::record)
+                .containsExactly(StreamRecord.CODEC.encode(REPETITION));
     }
 
     @Test
@@ -99,56 +90,6 @@ class RetainedWorklistsTest {
     }
 
     /** The stream has its original id, or that of a copy after a later move. */
-    @ParameterizedTest
-    @ValueSource(ints = {0, NodeIds.MAX_SHARDS})
-    void keepsTheTimeOfAStepWhoseKeyASplitHasMoved(int streamId) {
-        Topology topology =
-                TOPOLOGY.withChanges(List.of(new LayoutChange.SplitShard(0, 1, 1, 0, Topology.getSplitHash("k"))));
-        var history = new MemoryHistory(() -> topology);
-        history.registerStream(NodeIds.MAX_SHARDS, "shop");
-        appendRecord(history, streamId, 1, createStep(STEP_MILLIS));
-        appendRecord(history, streamId, 2, REPETITION);
-        var stream = new StoredStream(0, streamId, 0, 0, 0, 2);
-
-        assertThat(collectAll(new OwnedHistory(history, topology, List.of(stream), _ -> true), 1)
-                        .entries())
-                .extracting(RetainedWorklists.Entry::timeMillis)
-                .containsExactly(STEP_MILLIS);
-    }
-
-    @Test
-    void ignoresACopiedStepBetweenARepetitionAndItsStep() {
-        var history = new MemoryHistory(() -> TOPOLOGY);
-        history.registerStream(NodeIds.MAX_SHARDS, "shop");
-        appendRecord(history, 0, 1, createStep(STEP_MILLIS));
-        appendRecord(history, NodeIds.MAX_SHARDS, 1, createStep(STEP_MILLIS - 1_000));
-        appendRecord(history, 0, 2, REPETITION);
-
-        assertThat(collectAll(new OwnedHistory(history, TOPOLOGY, List.of(), _ -> true), 1)
-                        .entries())
-                .extracting(RetainedWorklists.Entry::timeMillis)
-                .containsExactly(STEP_MILLIS);
-    }
-
-    /** Each page of a stream's copy has its own append time, and one can end between a step and its record. */
-    @Test
-    @ExpectedFailure(message = "the times of the repetitions")
-    void keepsTheTimeOfAStepThatExpiresBeforeItsRepetition() {
-        var history = new MemoryHistory(() -> TOPOLOGY);
-        long pageMillis = STEP_MILLIS + History.TIME_RESOLUTION_MILLIS;
-        appendRecord(history, 0, 1, createStep(STEP_MILLIS));
-        history.append(0, 2, encodeFrame(REPETITION), pageMillis);
-        long offset = history.findFirstOffset(pageMillis);
-
-        RetainedWorklists first = RetainedWorklists.collectRecords(history, 1, 0, offset);
-        history.expire(offset);
-
-        assertThat(first.addRecords(collectAll(history, 1)).entries())
-                .extracting(RetainedWorklists.Entry::timeMillis)
-                .as("the times of the repetitions")
-                .containsExactly(STEP_MILLIS);
-    }
-
     private static RetainedWorklists collectRepetition(int lastEpoch) {
         var history = new MemoryHistory(() -> TOPOLOGY);
         appendRecord(history, 0, 1, createStep(STEP_MILLIS));

@@ -369,7 +369,7 @@ class IdempotencyKeyTest extends ShardFixture {
     private Stream<Op.Emit> streamEmits(long requestId) {
         return getSteps().stream()
                 .filter(step -> step.request().id() == requestId)
-                .flatMap(step -> step.ops().stream())
+                .flatMap(step -> step.details().omitRepetitions(step.ops()).stream())
                 .filter(Op.Emit.class::isInstance)
                 .map(Op.Emit.class::cast);
     }

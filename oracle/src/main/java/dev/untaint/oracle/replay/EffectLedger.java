@@ -57,6 +57,9 @@ final class EffectLedger {
         Group group = new Group(emit);
         if (effectsById.containsKey(id)) {
             groupsWithLatePairs.add(group);
+            // The new run may have computed another delay.
+            groups.values().forEach(effects -> effects.removeIf(effect -> effect.id == id));
+            getEffects(emit).add(effectsById.get(id));
         } else if (heldByGroup.containsKey(group)) {
             heldByGroup.get(group).remove(emit);
         }

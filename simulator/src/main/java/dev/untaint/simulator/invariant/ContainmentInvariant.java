@@ -82,7 +82,7 @@ final class ContainmentInvariant implements Invariant {
                     && taint.isCertain(requestId, false, sendTimestamp, durable.timestamp())) {
                 report.accept("the child request " + step.request() + " started during " + periods);
             }
-            for (Op op : step.ops()) {
+            for (Op op : step.details().omitRepetitions(step.ops())) {
                 if (op instanceof Op.Send send) {
                     sendTimestamps.put(send.childId(), durable.timestamp());
                 } else if (op instanceof Op.Emit emit

@@ -1,9 +1,12 @@
 package dev.untaint.simulator.invariant;
 
 import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.record.StepDetails;
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.simulator.workload.EffectSink;
 import dev.untaint.simulator.workload.EffectType;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * P5: each status of an effect agrees with the outside world, which gets each effect under one id and with one payload.
@@ -27,18 +31,24 @@ final class EffectInvariant implements Invariant {
     public void check(RunRecord run, Consumer<String> report) {
         Map<Long, List<EffectSink.Delivery>> deliveries =
                 run.deliveries().stream().collect(Collectors.groupingBy(EffectSink.Delivery::effectId));
+        // A repair does not wait for a shard that is down and has only a deferred emit, which it never attempts.
+        Set<Long> undecidedIds = UndecidedEmit.listEmits(run).stream()
+                .map(undecided -> undecided.emit().effectId())
+                .collect(Collectors.toSet());
         Map<Long, List<EffectRow>> rowsByEffect = new TreeMap<>();
         for (EffectRow row : EffectRow.listAll(run)) {
             if (row.hasEffect() && row.isListed() && !row.endsReconciliation()) {
                 List<EffectRow> rows = rowsByEffect.computeIfAbsent(row.effectId(), _ -> new ArrayList<>());
                 if (!row.isLate()
                         && (rows.stream().anyMatch(other -> other.epoch() == row.epoch())
-                                || row.timestamp() > run.getDurableState().getDoneTimestamp(row.epoch()))) {
+                                || (row.timestamp() > run.getDurableState().getDoneTimestamp(row.epoch())
+                                        && !undecidedIds.contains(row.effectId())))) {
                     report.accept("an effect is reported twice, or after its repair was done: " + row);
                 }
                 rows.add(row);
             }
         }
+        Map<Long, List<Long>> repeatingIds = listRepeatingRequests(run);
         Set<Long> effectIds = new HashSet<>();
         for (EmittedEffect effect : EmittedEffect.listAll(run)) {
             long id = effect.emit().effectId();
@@ -48,22 +58,39 @@ final class EffectInvariant implements Invariant {
             List<EffectSink.Delivery> attempts = deliveries.getOrDefault(id, List.of());
             List<EffectRow> rows = Objects.requireNonNullElse(rowsByEffect.remove(id), List.of());
             if (!isConsistent(run, EffectType.valueOf(effect.emit().type()), rows, attempts)
-                    || !agreesWithClosures(run, effect, rows)) {
+                    || !agreesWithClosures(run, effect, repeatingIds.getOrDefault(id, List.of()), rows)) {
                 report.accept(effect + " has the reports " + rows + " and " + attempts);
             }
         }
         rowsByEffect.values().forEach(rows -> report.accept("no step emitted " + rows));
     }
 
-    /** In a run with nothing but removals, only the repair that removes its request reports an effect. */
-    private static boolean agreesWithClosures(RunRecord run, EmittedEffect effect, List<EffectRow> rows) {
+    /**
+     * In a run with nothing but removals, only the repairs that remove its request, or a new run that has repeated it,
+     * report an effect.
+     */
+    private static boolean agreesWithClosures(
+            RunRecord run, EmittedEffect effect, List<Long> repeatingIds, List<EffectRow> rows) {
         List<Integer> epochs =
                 rows.stream().filter(row -> !row.isLate()).map(EffectRow::epoch).toList();
         return run.model().hasCorrectedHistory()
-                || epochs.equals(
-                        run.model().isMember(effect.requestId())
-                                ? List.of(run.model().getRemovalEpoch(effect.requestId()))
-                                : List.of());
+                || epochs.equals(Stream.concat(Stream.of(effect.requestId()), repeatingIds.stream())
+                        .filter(run.model()::isMember)
+                        .map(run.model()::getRemovalEpoch)
+                        .toList());
+    }
+
+    /** Returns the requests that have repeated each effect, in order. */
+    private static Map<Long, List<Long>> listRepeatingRequests(RunRecord run) {
+        Map<Long, List<Long>> requestIdsByEffect = new HashMap<>();
+        run.forEachRecord(
+                StreamRecord.Step.class,
+                (_, step) -> step.details().pairedEmits().stream()
+                        .filter(StepDetails.PairedEmit::isRepetition)
+                        .forEach(paired -> requestIdsByEffect
+                                .computeIfAbsent(paired.effectId(), _ -> new ArrayList<>())
+                                .add(step.request().id())));
+        return requestIdsByEffect;
     }
 
     private static boolean isConsistent(

@@ -13,7 +13,7 @@ record EmittedEffect(Key key, long requestId, Op.Emit emit) {
     static List<EmittedEffect> listAll(RunRecord run) {
         List<EmittedEffect> effects = new ArrayList<>();
         run.forEachRecord(StreamRecord.Step.class, (durable, step) -> {
-            for (Op op : step.ops()) {
+            for (Op op : step.details().omitRepetitions(step.ops())) {
                 if (op instanceof Op.Emit emit) {
                     effects.add(new EmittedEffect(
                             new Key(durable.shard().service(), step.key()),

@@ -142,7 +142,7 @@ final class IdempotencyInvariant implements Invariant {
                 var step = (StreamRecord.Step) durable.record();
                 for (StepDetails.PairedEmit paired : step.details().pairedEmits()) {
                     StepDetails.PairedEmit.Pairing pairing = Objects.requireNonNull(paired.pairing());
-                    if (paired.withheld() && !paired.isListed()) {
+                    if (paired.isRepetition() || (paired.withheld() && !paired.isListed())) {
                         repeatedIds.add(paired.effectId());
                     } else if (paired.withheld() && attemptedIds.contains(paired.effectId())) {
                         Content content = createContent(durable, pairing.type(), pairing.payloadDigest());
@@ -153,7 +153,7 @@ final class IdempotencyInvariant implements Invariant {
                         }
                     }
                 }
-                for (Op op : step.ops()) {
+                for (Op op : step.details().omitRepetitions(step.ops())) {
                     if (op instanceof Op.Emit emit) {
                         var effect = new Effect(
                                 emit.effectId(),

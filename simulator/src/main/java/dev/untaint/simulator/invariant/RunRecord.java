@@ -50,7 +50,8 @@ public record RunRecord(
     <O extends Op> void forEachOp(Class<O> type, BiConsumer<StreamRecord.Step, O> action) {
         forEachRecord(
                 StreamRecord.Step.class,
-                (_, step) ->
-                        step.ops().stream().filter(type::isInstance).forEach(op -> action.accept(step, type.cast(op))));
+                (_, step) -> step.details().omitRepetitions(step.ops()).stream()
+                        .filter(type::isInstance)
+                        .forEach(op -> action.accept(step, type.cast(op))));
     }
 }

@@ -44,7 +44,8 @@ final class SurvivingEmitInvariant implements Invariant {
         });
         run.forEachRecord(StreamRecord.Step.class, (durable, step) -> {
             for (StepDetails.PairedEmit paired : step.details().pairedEmits()) {
-                if (paired.withheld() && !run.model().isMember(step.request().id())) {
+                if ((paired.withheld() || paired.isRepetition())
+                        && !run.model().isMember(step.request().id())) {
                     StepDetails.PairedEmit.Pairing pairing = Objects.requireNonNull(paired.pairing());
                     var content =
                             new Content(durable.shard().service(), step.key(), pairing.type(), pairing.payloadDigest());
@@ -78,7 +79,7 @@ final class SurvivingEmitInvariant implements Invariant {
     private static Map<Long, Content> collectEffects(RunRecord run) {
         Map<Long, Content> contentsById = new HashMap<>();
         run.forEachRecord(StreamRecord.Step.class, (durable, step) -> {
-            for (Op op : step.ops()) {
+            for (Op op : step.details().omitRepetitions(step.ops())) {
                 if (op instanceof Op.Emit emit) {
                     contentsById.put(emit.effectId(), new Content(durable, step.key(), emit.type(), emit.payload()));
                 }

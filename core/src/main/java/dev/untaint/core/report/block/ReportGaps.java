@@ -22,13 +22,17 @@ public final class ReportGaps {
                 if (shardName == null) {
                     addReason(gap.reason());
                 } else {
-                    reasons.add(gap.reason());
-                    unresponsiveShardNames.add(shardName);
+                    addUnresponsiveShard(shardName, gap.reason());
                 }
             } else {
                 sink.accept(block);
             }
         });
+    }
+
+    public void addUnresponsiveShard(String shardName, String reason) {
+        reasons.add(reason);
+        unresponsiveShardNames.add(shardName);
     }
 
     public void addReason(String reason) {

@@ -5,24 +5,19 @@ import dev.untaint.core.report.scan.ReportMemory;
 import dev.untaint.core.trace.collection.PageAllocator;
 import dev.untaint.core.trace.collection.PagedLongs;
 import dev.untaint.core.trace.collection.RequestSet;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.stream.LongStream;
 
 /**
  * Holds the sets of effect ids of one worklist: on the heap up to half of the free budget, and beyond that in a spill
  * file. Calls may still read a worklist that has been replaced, so the file ends only once it is unreachable.
  */
-public final class EffectIdStorage {
-    private static final int MAX_SMALL_SET_SIZE = 1_024;
-
-    private final ReportMemory memory;
+final class EffectIdStorage {
     private final PageAllocator allocator;
     private final ReportMemory.Allocation allocation;
     private final long maxHeapBytes;
     private long totalBytes;
 
-    public EffectIdStorage(ReportMemory memory) {
-        this.memory = memory;
+    EffectIdStorage(ReportMemory memory) {
         SpillFile file = memory.createSpillFile();
         allocator = new PageAllocator(file);
         allocation = memory.createAllocation();
@@ -30,70 +25,38 @@ public final class EffectIdStorage {
         allocator.setHeapAllowance(maxHeapBytes);
     }
 
-    /** Only a set that {@code isListed} supports {@link IdSet#streamIds}. */
-    public IdSet createSet(boolean isListed) {
-        return new IdSet(isListed);
-    }
-
-    /** For a structure that cannot spill. */
-    ReportMemory.Allocation createAllocation() {
-        return memory.createAllocation();
-    }
-
-    /** Returns an array with one element for each id of a set. */
-    PagedLongs createValues() {
-        return new PagedLongs(allocator);
+    IdSet createSet() {
+        return new IdSet();
     }
 
     /** Threads may read while none writes. */
-    public final class IdSet {
+    final class IdSet {
         private final RequestSet ids = new RequestSet(allocator);
         private final PagedLongs listedIds = new PagedLongs(allocator);
-        private final LongArrayList firstIds = new LongArrayList();
-        private final boolean isListed;
         private int size;
 
-        private IdSet(boolean isListed) {
-            this.isListed = isListed;
-        }
-
         /** Returns false if the set already has {@code id}. */
-        public boolean add(long id) {
+        boolean add(long id) {
             if (!ids.add(id)) {
                 return false;
             }
-            if (isListed) {
-                listedIds.ensureCapacity(size + 1L);
-                listedIds.set(size, id);
-            } else if (size < MAX_SMALL_SET_SIZE) {
-                firstIds.add(id);
-            }
-            size++;
-            totalBytes += RequestSet.BYTES_PER_ID + (isListed ? Long.BYTES : 0);
+            listedIds.ensureCapacity(size + 1L);
+            listedIds.set(size++, id);
+            totalBytes += RequestSet.BYTES_PER_ID + Long.BYTES;
             allocation.growTo(Math.min(totalBytes, maxHeapBytes));
             return true;
         }
 
-        public boolean contains(long id) {
+        boolean contains(long id) {
             return ids.contains(id);
         }
 
-        public int size() {
+        int size() {
             return size;
         }
 
-        boolean isListed() {
-            return isListed;
-        }
-
-        /** Returns no id if the set {@link #isListed}, or has more than {@link #MAX_SMALL_SET_SIZE}. */
-        LongStream streamIdsIfSmall() {
-            return size <= MAX_SMALL_SET_SIZE ? firstIds.longStream() : LongStream.empty();
-        }
-
-        /** Returns no id unless the set {@link #isListed}. */
         LongStream streamIds() {
-            return LongStream.range(0, isListed ? size : 0).map(listedIds::get);
+            return LongStream.range(0, size).map(listedIds::get);
         }
     }
 }

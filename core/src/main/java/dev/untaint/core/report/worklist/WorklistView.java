@@ -2,12 +2,8 @@ package dev.untaint.core.report.worklist;
 
 import dev.untaint.core.coordinator.SignOff;
 import dev.untaint.core.coordinator.SignOff.Category;
-import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.coordinator.SignOff.CategorySize;
 import dev.untaint.core.record.Ids;
-import dev.untaint.core.report.block.ReportRow;
-import dev.untaint.core.report.worklist.EffectIdStorage.IdSet;
-import dev.untaint.core.trace.collection.RequestSet;
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -17,376 +13,246 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * A {@link Worklist} with its sign-offs, of which an effect may have several. Immutable.
+ * A {@link Worklist} with its sign-offs. A sign-off closes only the versions of rows that it names. Immutable.
  *
- * <p>Each repair that undoes a repetition lists the effect again, and the last such row supersedes the others. Once the
- * effect is repeated again, the last row with a sign-off before that repetition does, or else the first row.
- * The first row of a withheld effect always does until it is signed off.
+ * <pre>
+ * state        without a sign-off of its present version, the row is open
+ * ACTIVE       always
+ * SUPERSEDED   never, since a later worklist has it
+ * SETTLED      if its last sign-off is of a version that was not settled: a person may have to take an action back
+ * </pre>
  */
 public final class WorklistView {
-    /** Limits {@link SignOff#repeatedIds} to 512 KiB. */
-    static final int MAX_REPEATED_IDS = 65_536;
+    /** A sign-off names up to this many rows of a category, and beyond that the shorter of two lists. */
+    private static final int MAX_NAMED_ROWS = 1_024;
 
-    private final Map<Category, IdSet> idsByCategory;
-    private final IdSet suspendedIds;
-    private final Long2ObjectOpenHashMap<List<Entry>> entriesById = new Long2ObjectOpenHashMap<>();
+    /** Of a sign-off that may or may not have covered a row. It equals no version, and is not settled. */
+    private static final long VOID_VERSION = Long.MIN_VALUE;
 
-    /** Only for the categories that cannot grow. */
-    private final Map<Category, List<Entry>> entriesByCategory = new HashMap<>();
-
-    private final Repetitions repetitions;
-
-    /** The effects whose sign-offs all precede their repetition: a person may have reversed what is needed again. */
-    private final RequestSet reopenedIds = new RequestSet();
-
-    /** The repeated effects that were signed off on a later worklist before their repetition. */
-    private final RequestSet laterSignedIds;
-
-    private final Map<Category, Integer> reopenedCounts = new HashMap<>();
-
-    /** {@code index} is the order of the sign-offs in the log. */
-    private record Entry(
-            int index, Review review, boolean includesSigned, LongSet omittedIds, LongPredicate closesReopened) {}
-
-    /** A sign-off, with a lookup in its {@link SignOff#repeatedIds}. */
-    private record Review(SignOff signOff, LongPredicate wasRepeated) {
-        boolean precedesRepetition(long effectId, long timeMillis) {
-            return signOff.timeMillis() < timeMillis || !wasRepeated.test(effectId);
-        }
+    /** How much of a category its signer has confirmed to have listed. */
+    public enum Review {
+        /** Nothing, so only the rows that the repair itself has listed, and that never changed. */
+        NONE,
+        /** The number of its rows, so all that never changed. */
+        TOTAL,
+        /** Its digest, so all. */
+        DIGEST
     }
 
-    WorklistView(
-            Map<Category, IdSet> idsByCategory,
-            IdSet suspendedIds,
-            Repetitions repetitions,
-            List<SignOff> signOffs,
-            List<SignOff> laterSignOffs,
-            IntFunction<List<SignOff>> signOffsByEpoch) {
-        this.repetitions = repetitions;
-        this.idsByCategory = idsByCategory;
-        this.suspendedIds = suspendedIds;
+    /** One version of a row that the sign-off at {@code index} closes. */
+    private record Entry(int index, SignOff signOff, long version) {}
+
+    /** Closes the initial version of all rows of a category, except {@code omittedIds}. */
+    private record CategoryEntry(Entry entry, boolean includesSigned, LongSet omittedIds) {}
+
+    private final Worklist worklist;
+    private final Long2ObjectOpenHashMap<List<Entry>> entriesById = new Long2ObjectOpenHashMap<>();
+    private final Map<Category, List<CategoryEntry>> entriesByCategory = new HashMap<>();
+
+    WorklistView(Worklist worklist, List<SignOff> signOffs) {
+        this.worklist = worklist;
         for (int index = 0; index < signOffs.size(); index++) {
             SignOff signOff = signOffs.get(index);
-            Review review = createReview(signOff);
-            addEntries(signOff.effectIds(), new Entry(index, review, true, LongSet.of(), _ -> true));
-            for (SignOff.CategorySize signed : signOff.categories()) {
-                LongPredicate closesReopened = signed.reopenedIds() == null
-                        ? repetitions::isRepeated
-                        : new LongOpenHashSet(signed.reopenedIds())::contains;
-                Entry entry = new Entry(
-                        index,
-                        review,
-                        signed.includesSigned(),
-                        new LongOpenHashSet(signed.omittedIds()),
-                        closesReopened);
-                IdSet ids = idsByCategory.get(signed.category());
-                if (signed.effectIds().length == 0 && (ids == null || !ids.isListed())) {
-                    if (ids != null && !hasGrownSince(signed, ids)) {
-                        entriesByCategory
-                                .computeIfAbsent(signed.category(), _ -> new ArrayList<>())
-                                .add(entry);
-                    }
-                } else if (ids != null) {
-                    addEntries(listSignedIds(signed, signOff.timeMillis(), ids), entry);
+            var initial = new Entry(index, signOff, RowVersion.INITIAL_NUMBER);
+            addEntries(initial, signOff.effectIds(), signOff.versions() == null ? new long[0] : signOff.versions());
+            for (CategorySize signed : signOff.categories()) {
+                addEntries(initial, signed.effectIds(), signed.versions() == null ? new long[0] : signed.versions());
+                if (worklist.rowsByCategory.containsKey(signed.category())) {
+                    addCategory(initial, signed);
+                }
+            }
+            addUnversionedRepetitions(initial);
+        }
+    }
+
+    /** The rows beyond {@code versions} have the version of {@code initial}. */
+    private void addEntries(Entry initial, long[] effectIds, long[] versions) {
+        for (int index = 0; index < effectIds.length; index++) {
+            entriesById
+                    .computeIfAbsent(effectIds[index], _ -> new ArrayList<>(1))
+                    .add(
+                            index < versions.length
+                                    ? new Entry(initial.index, initial.signOff, versions[index])
+                                    : initial);
+        }
+    }
+
+    private void addCategory(Entry initial, CategorySize signed) {
+        Worklist.Rows rows = worklist.getRows(signed.category());
+        SignOff.RowSet signedRows = signed.rows();
+        boolean isUnversioned = signed.versions() == null && signed.effectIds().length == 0;
+        if (isUnversioned && rows.canGrow) {
+            // Schema version 3 has only a count. It covers the rows from before its time if they are that many.
+            long[] earlierIds = rows.ids
+                    .streamIds()
+                    .filter(id -> rows.ids.size() == signed.effectCount()
+                            || Ids.getTimeMillis(id) <= initial.signOff.timeMillis())
+                    .toArray();
+            addEntries(initial, earlierIds.length == signed.effectCount() ? earlierIds : new long[0], new long[0]);
+        } else if (signedRows != null || isUnversioned) {
+            boolean isValid = signedRows != null
+                    ? hasNoNewRow(rows, signedRows, initial.signOff.timeMillis())
+                    : !hasGrownSince(signed);
+            Entry entry = isValid ? initial : new Entry(initial.index, initial.signOff, VOID_VERSION);
+            entriesByCategory
+                    .computeIfAbsent(signed.category(), _ -> new ArrayList<>())
+                    .add(new CategoryEntry(entry, signed.includesSigned(), new LongOpenHashSet(signed.omittedIds())));
+        }
+    }
+
+    /** After an accepted loss, nothing says which rows are new, so the sign-off covers none that it does not name. */
+    private boolean hasNoNewRow(Worklist.Rows rows, SignOff.RowSet signed, long timeMillis) {
+        return rows.idDigest == signed.idDigest()
+                || (worklist.isOnlyTruncatedSince(timeMillis) && rows.ids.size() < signed.rowCount());
+    }
+
+    /** For a sign-off of an earlier release, which has counted only open rows. The later ones must not be added yet. */
+    private boolean hasGrownSince(CategorySize signed) {
+        Category category = signed.category();
+        LongSet uncountedIds = listSpecialIds(category);
+        Arrays.stream(signed.omittedIds()).forEach(uncountedIds::add);
+        if (signed.includesSigned()) {
+            uncountedIds.removeAll(entriesById.keySet());
+        }
+        return !areOthersSigned(category)
+                && worklist.getRows(category).ids.size() > signed.effectCount() + uncountedIds.size();
+    }
+
+    /** An earlier release has stored which rows its signer saw as repeated. That identifies a single event. */
+    private void addUnversionedRepetitions(Entry initial) {
+        long[] repeatedIds = initial.signOff.repeatedIds();
+        for (long effectId : repeatedIds == null ? new long[0] : repeatedIds) {
+            for (Category category : worklist.listCategories(effectId)) {
+                RowVersion version = worklist.getVersion(effectId, category);
+                if (version.isRepeated() && version.events().size() == 1) {
+                    addEntries(initial, new long[] {effectId}, new long[] {version.number()});
                 }
             }
         }
-        laterSignedIds = findSignedBeforeRepetition(laterSignOffs, repetitions::hasUndoneRepetition);
-        if (!signOffs.isEmpty()) {
-            List<LongPredicate> unsignedFilters = new ArrayList<>();
-            repetitions.getWithheldIdsByEpoch().forEach((epoch, ids) -> {
-                RequestSet signedIds = findSignedBeforeRepetition(signOffsByEpoch.apply(epoch), ids::contains);
-                unsignedFilters.add(id -> ids.contains(id) && !signedIds.contains(id));
-            });
-            repetitions.forEachRepetition((effectId, timeMillis) -> {
-                if (unsignedFilters.stream().noneMatch(filter -> filter.test(effectId))) {
-                    reopenIfSignedBefore(effectId, timeMillis);
-                }
-            });
-        }
-    }
-
-    private Review createReview(SignOff signOff) {
-        long[] repeatedIds = signOff.repeatedIds();
-        if (repeatedIds == null) {
-            return new Review(signOff, _ -> true);
-        }
-        LongSet resolvedIds = LongOpenHashSet.toSet(Arrays.stream(repeatedIds).map(repetitions::resolveAlias));
-        return new Review(signOff, resolvedIds::contains);
-    }
-
-    /** Returns the new {@code signOff} with its {@link SignOff#repeatedIds} in this view. */
-    public SignOff addRepeatedIds(SignOff signOff) {
-        LongSet listedIds = LongOpenHashSet.toSet(signOff.streamListedIds());
-        LongPredicate isClosedByCategory = id -> signOff.categories().stream()
-                .map(SignOff.CategorySize::category)
-                .anyMatch(category ->
-                        Objects.requireNonNull(idsByCategory.get(category)).contains(id) && isOpen(id, category));
-        long[] repeatedIds = repetitions
-                .streamRepeatedIds()
-                .filter(id -> listedIds.contains(id) || isClosedByCategory.test(id))
-                .limit(MAX_REPEATED_IDS + 1L)
-                .toArray();
-        return repeatedIds.length > MAX_REPEATED_IDS ? signOff : signOff.withRepeatedIds(repeatedIds);
-    }
-
-    /**
-     * Returns whether {@code ids} has more effects than were open or closed at {@code signed}, as after an accepted
-     * loss. Nothing says which ones are new, so it then covers none. Only the earlier sign-offs must have been added.
-     */
-    private boolean hasGrownSince(SignOff.CategorySize signed, IdSet ids) {
-        if (ids.size() <= signed.effectCount() || entriesByCategory.containsKey(signed.category())) {
-            return false;
-        }
-        LongSet uncountedIds = new LongOpenHashSet(signed.omittedIds());
-        long[] countedIds = signed.reopenedIds();
-        if (!signed.includesSigned()) {
-            uncountedIds.addAll(entriesById.keySet());
-        }
-        if (countedIds == null) { // An earlier release stored no omittedIds.
-            repetitions.streamUndoneIds().forEach(uncountedIds::add);
-        } else {
-            Arrays.stream(countedIds).forEach(uncountedIds::remove);
-        }
-        return ids.size()
-                > signed.effectCount()
-                        + uncountedIds.longStream().filter(ids::contains).count();
-    }
-
-    /** {@code signOffs} are of another worklist. There the effects are in categories whose sign-offs list them. */
-    private RequestSet findSignedBeforeRepetition(List<SignOff> signOffs, LongPredicate effectFilter) {
-        var reviewsById = new Long2ObjectOpenHashMap<List<Review>>();
-        for (SignOff signOff : signOffs) {
-            List<Review> reviews = List.of(createReview(signOff));
-            signOff.streamListedIds()
-                    .map(repetitions::resolveAlias)
-                    .filter(effectFilter)
-                    .forEach(effectId -> reviewsById.merge(effectId, reviews, WorklistView::concatLists));
-        }
-        var signedIds = new RequestSet();
-        if (!reviewsById.isEmpty()) {
-            repetitions.forEachRepetition((effectId, timeMillis) -> {
-                if (reviewsById.getOrDefault(effectId, List.of()).stream()
-                        .anyMatch(review -> review.precedesRepetition(effectId, timeMillis))) {
-                    signedIds.add(effectId);
-                }
-            });
-        }
-        return signedIds;
-    }
-
-    /** The sign-off of a withheld effect has executed or refused it, which a repetition does not change. */
-    private static boolean isReversalCategory(Category category, IdSet ids) {
-        return !ids.isListed() || category.status().equals(Worklist.UNDONE_STATUS);
-    }
-
-    /** Returns whether the effect's row on a later worklist replaces this one. */
-    private boolean isSuperseded(long effectId, Category category) {
-        return repetitions.hasUndoneRepetition(effectId)
-                && isReversalCategory(category, Objects.requireNonNull(idsByCategory.get(category)))
-                && (!isRepeated(effectId) || laterSignedIds.contains(effectId));
-    }
-
-    private boolean isOutdated(long effectId, Category category) {
-        return repetitions.laterStatuses.findStatus(effectId) != null || isSuperseded(effectId, category);
-    }
-
-    private void reopenIfSignedBefore(long effectId, long timeMillis) {
-        idsByCategory.forEach((category, ids) -> {
-            if (isReversalCategory(category, ids)
-                    && ids.contains(effectId)
-                    && !isSuperseded(effectId, category)
-                    && isSignedOnlyBefore(effectId, category, timeMillis)) {
-                reopenedIds.add(effectId);
-                reopenedCounts.merge(category, 1, Integer::sum);
-            }
-        });
-    }
-
-    private boolean isSignedOnlyBefore(long effectId, Category category, long timeMillis) {
-        List<Review> reviews = listReviews(effectId, category, false);
-        return !reviews.isEmpty()
-                && reviews.stream().allMatch(review -> review.precedesRepetition(effectId, timeMillis));
-    }
-
-    private Stream<Entry> streamEntries(long effectId, Category category) {
-        return Stream.concat(
-                entriesById.getOrDefault(effectId, List.of()).stream(),
-                entriesByCategory.getOrDefault(category, List.of()).stream()
-                        .filter(entry -> !entry.omittedIds.contains(effectId)));
-    }
-
-    /**
-     * A sign-off of schema version 3 has only a count. It covers the effects from before its time if they are that
-     * many, and otherwise none, so that a person sees them again.
-     */
-    private static long[] listSignedIds(SignOff.CategorySize signed, long timeMillis, IdSet ids) {
-        if (signed.effectIds().length > 0) {
-            return signed.effectIds();
-        }
-        long[] earlierIds = ids.streamIds()
-                .filter(id -> ids.size() == signed.effectCount() || Ids.getTimeMillis(id) <= timeMillis)
-                .toArray();
-        return earlierIds.length == signed.effectCount() ? earlierIds : new long[0];
-    }
-
-    private void addEntries(long[] effectIds, Entry entry) {
-        List<Entry> entries = List.of(entry);
-        for (long effectId : effectIds) {
-            entriesById.merge(repetitions.resolveAlias(effectId), entries, WorklistView::concatLists);
-        }
-    }
-
-    private static <T> List<T> concatLists(List<T> first, List<T> second) {
-        return Stream.concat(first.stream(), second.stream()).toList();
     }
 
     public Worklist.Summary createSummary() {
         List<Worklist.CategoryCounts> categories = new ArrayList<>();
-        idsByCategory.forEach((category, ids) -> categories.add(new Worklist.CategoryCounts(
-                category.service(),
-                category.type(),
-                category.status(),
-                ids.size(),
-                countOpen(category, ids),
-                ids.isListed(),
-                computeDigest(category, ids))));
+        worklist.rowsByCategory.forEach((category, rows) -> {
+            LongSet specialIds = listSpecialIds(category);
+            long openCount =
+                    specialIds.longStream().filter(id -> isOpen(id, category)).count()
+                            + (areOthersSigned(category) ? 0 : rows.ids.size() - specialIds.size());
+            long digest = rows.idDigest
+                    + worklist.streamChangedIds(category)
+                            .map(id -> worklist.getDigest(id, category))
+                            .sum();
+            categories.add(new Worklist.CategoryCounts(
+                    category.service(),
+                    category.type(),
+                    category.status(),
+                    rows.ids.size(),
+                    (int) openCount,
+                    rows.canGrow,
+                    Integer.toUnsignedLong((int) digest)));
+        });
         return new Worklist.Summary(
                 categories.stream().mapToLong(Worklist.CategoryCounts::total).sum(),
                 categories.stream().mapToLong(Worklist.CategoryCounts::open).sum(),
                 categories);
     }
 
-    private long computeDigest(Category category, IdSet ids) {
-        return Integer.toUnsignedLong(repetitions
-                .streamRepeatedIds()
-                .filter(id -> ids.contains(id) && isOpen(id, category))
-                .mapToInt(id -> (int) HashCommon.murmurHash3(id))
-                .sum());
+    /** Returns whether the rows that {@link #listSpecialIds} omits are signed off. */
+    private boolean areOthersSigned(Category category) {
+        return entriesByCategory.getOrDefault(category, List.of()).stream()
+                .anyMatch(signed -> signed.entry.version != VOID_VERSION);
     }
 
-    /** Returns what signs off the open effects of a category as it is now, or with {@code includesSigned} all. */
-    public SignOff.CategorySize selectEffects(Worklist.CategoryCounts counts, boolean includesSigned) {
-        Category category = counts.toCategory();
-        IdSet ids = Objects.requireNonNull(idsByCategory.get(category));
-        LongPredicate isSelected = id -> isOpen(id, category) || (includesSigned && hasSignOff(id, category));
-        // An accepted loss, or a shard that was down, can add unknown effects.
-        boolean isUnknown =
-                !ids.isListed() && category.status().equals(ReportRow.Effect.formatStatus(EffectStatus.UNKNOWN));
-        long[] effectIds = (isUnknown ? ids.streamIdsIfSmall() : ids.streamIds())
-                .filter(isSelected)
-                .toArray();
-        long[] omittedIds = counts.canGrow()
-                ? new long[0]
-                : repetitions
-                        .streamUndoneIds()
-                        .filter(ids::contains)
-                        .filter(isSelected.negate())
-                        .toArray();
-        int effectCount = counts.canGrow()
-                ? effectIds.length
-                : includesSigned ? counts.total() - omittedIds.length : counts.open();
-        return new SignOff.CategorySize(
-                category,
-                effectCount,
-                effectIds,
-                includesSigned,
-                omittedIds,
-                counts.canGrow() && !includesSigned ? null : listReopenedIds(ids));
-    }
-
-    private long[] listReopenedIds(IdSet ids) {
-        return repetitions
-                .streamRepeatedIds()
-                .filter(id -> reopenedIds.contains(id) && ids.contains(id))
-                .toArray();
+    /** Returns the rows of {@code category} that have an event, or that a sign-off names. All others are alike. */
+    private LongSet listSpecialIds(Category category) {
+        LongStream omittedIds = entriesByCategory.getOrDefault(category, List.of()).stream()
+                .flatMapToLong(entry -> entry.omittedIds.longStream());
+        return LongOpenHashSet.toSet(LongStream.concat(
+                worklist.streamChangedIds(category),
+                LongStream.concat(entriesById.keySet().longStream(), omittedIds)
+                        .filter(worklist.getRows(category).ids::contains)));
     }
 
     /**
-     * Returns whether a sign-off of {@code effectIds} may close a repeated effect that its signer saw as not repeated.
-     *
-     * @param reviewedRepeatedCount how many of {@code effectIds} the signer saw as repeated
+     * Returns what signs off the open rows of {@code category}, or with {@code includesSigned} also the signed ones.
      */
-    public boolean hasUnreviewedRepetition(long[] effectIds, long reviewedRepeatedCount) {
-        long[] repeatedIds = Arrays.stream(effectIds).filter(this::isRepeated).toArray();
-        // A count identifies the reviewed effects only if it covers all of effectIds.
-        if (reviewedRepeatedCount == effectIds.length && repeatedIds.length == effectIds.length) {
-            return false;
-        }
-        // A repetition closes a suspended or superseded row, which the signer may have seen as open.
-        return idsByCategory.entrySet().stream()
-                .anyMatch(entry -> Arrays.stream(repeatedIds)
-                        .filter(entry.getValue()::contains)
-                        .anyMatch(id -> isOpen(id, entry.getKey()) || !hasSignOff(id, entry.getKey())));
+    public CategorySize selectRows(Category category, Review review, boolean includesSigned) {
+        Worklist.Rows rows = worklist.getRows(category);
+        LongPredicate isInitial = id -> worklist.getVersion(id, category).number() == RowVersion.INITIAL_NUMBER;
+        LongPredicate isSelected = id -> (review == Review.DIGEST
+                        || (isInitial.test(id) && (review == Review.TOTAL || !rows.canGrow)))
+                && (isOpen(id, category)
+                        || (includesSigned && !listSignOffs(id, category).isEmpty()));
+        LongSet specialIds = listSpecialIds(category);
+        boolean selectsOthers = includesSigned || !areOthersSigned(category);
+        long[] omittedIds = specialIds
+                .longStream()
+                .filter(isSelected.and(isInitial).negate())
+                .sorted()
+                .toArray();
+        int initialCount = rows.ids.size() - omittedIds.length;
+        boolean namesRows =
+                !selectsOthers || rows.canGrow || initialCount <= Math.max(MAX_NAMED_ROWS, omittedIds.length);
+        long[] effectIds = (selectsOthers && namesRows ? rows.ids.streamIds() : specialIds.longStream())
+                .filter(namesRows ? isSelected : isSelected.and(isInitial.negate()))
+                .sorted()
+                .toArray();
+        return new CategorySize(
+                category,
+                effectIds.length + (namesRows ? 0 : initialCount),
+                effectIds,
+                includesSigned,
+                namesRows ? new long[0] : omittedIds,
+                null,
+                Arrays.stream(effectIds)
+                        .map(id -> worklist.getVersion(id, category).number())
+                        .toArray(),
+                namesRows ? null : new SignOff.RowSet(rows.ids.size(), rows.idDigest));
     }
 
     public boolean isOpen(long effectId, Category category) {
-        return reopenedIds.contains(effectId)
-                || (!suspendedIds.contains(effectId)
-                        && !isOutdated(effectId, category)
-                        && !hasSignOff(effectId, category));
+        RowVersion version = worklist.getVersion(effectId, category);
+        List<Entry> entries = listEntries(effectId, category);
+        return entries.stream().noneMatch(entry -> entry.version == version.number())
+                && switch (version.state()) {
+                    case ACTIVE -> true;
+                    case SUPERSEDED -> false;
+                    case SETTLED -> !entries.isEmpty() && !RowVersion.isSettled(entries.getLast().version);
+                };
     }
 
-    private boolean hasSignOff(long effectId, Category category) {
-        return entriesById.containsKey(effectId)
-                || (entriesByCategory.containsKey(category)
-                        && streamEntries(effectId, category).findAny().isPresent());
+    /** Returns whether the row is open only because an earlier release has not recorded enough about it. */
+    public boolean isAmbiguous(long effectId, Category category) {
+        List<Entry> entries = listEntries(effectId, category);
+        return worklist.getVersion(effectId, category).isAmbiguous()
+                || (!entries.isEmpty() && entries.getLast().signOff.versions() == null && isOpen(effectId, category));
     }
 
-    public boolean isRepeated(long effectId) {
-        return repetitions.isRepeated(effectId);
-    }
-
-    /** Returns the sign-offs of an effect, oldest first. */
+    /** Returns the sign-offs of a row, oldest first. */
     public List<SignOff> listSignOffs(long effectId, Category category) {
-        return listReviews(effectId, category, true).stream()
-                .map(Review::signOff)
+        return listEntries(effectId, category).stream()
+                .filter(entry -> entry.version != VOID_VERSION)
+                .map(Entry::signOff)
+                .distinct()
                 .toList();
     }
 
-    /** With {@code includesNotes}, also those of a category that have only added their note to the closed row. */
-    private List<Review> listReviews(long effectId, Category category, boolean includesNotes) {
-        List<Review> reviews = new ArrayList<>();
-        streamEntries(effectId, category)
-                .sorted(Comparator.comparingInt(Entry::index))
-                .forEachOrdered(entry -> {
-                    if ((includesNotes && entry.includesSigned)
-                            || reviews.isEmpty()
-                            || entry.closesReopened.test(effectId)) {
-                        reviews.add(entry.review);
-                    }
-                });
-        return reviews;
-    }
-
-    private int countOpen(Category category, IdSet ids) {
-        if (ids.isListed()) {
-            return (int) ids.streamIds().filter(id -> isOpen(id, category)).count();
+    private List<Entry> listEntries(long effectId, Category category) {
+        List<Entry> entries = new ArrayList<>(entriesById.getOrDefault(effectId, List.of()));
+        for (CategoryEntry signed : entriesByCategory.getOrDefault(category, List.of())) {
+            Stream<Entry> earlier = entries.stream().filter(entry -> entry.index < signed.entry.index);
+            if (!signed.omittedIds.contains(effectId)
+                    && (signed.includesSigned
+                            || earlier.noneMatch(entry -> entry.version == RowVersion.INITIAL_NUMBER))) {
+                entries.addFirst(signed.entry);
+            }
         }
-        int reopenedCount = reopenedCounts.getOrDefault(category, 0);
-        List<Entry> entries = entriesByCategory.get(category);
-        if (entries != null) {
-            return reopenedCount
-                    + (int) entries.getFirst()
-                            .omittedIds
-                            .longStream()
-                            .filter(id -> ids.contains(id) && !reopenedIds.contains(id) && isOpen(id, category))
-                            .count();
-        }
-        long signedCount =
-                entriesById.keySet().longStream().filter(ids::contains).count();
-        long supersededCount = LongStream.concat(
-                        repetitions.streamUndoneIds().filter(id -> repetitions.laterStatuses.findStatus(id) == null),
-                        repetitions.laterStatuses.streamIds())
-                .filter(id -> ids.contains(id) && !entriesById.containsKey(id) && isOutdated(id, category))
-                .count();
-        return (int) (ids.size() - signedCount - supersededCount) + reopenedCount;
+        entries.sort(Comparator.comparingInt(Entry::index));
+        return entries;
     }
 }

@@ -110,9 +110,14 @@ final class ActiveStep implements StepSink {
     }
 
     @Override
+    public boolean isRepetition() {
+        return getPairedEmits().getLast().isRepetition();
+    }
+
+    @Override
     public long getWithholdingBytes(Op.Emit emit) {
         return WITHHOLDING_OVERHEAD_BYTES
-                + (pairing == null ? 0 : pairing.getLatePairingBytes(emit))
+                + (pairing == null ? 0 : pairing.getLatePairingBytes())
                 + (call.key + emit.type()).getBytes(StandardCharsets.UTF_8).length;
     }
 

@@ -34,8 +34,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides about the emits of new runs after their steps, so that no step waits for another shard. An emit is executed
  * once all shards of the service report that its run has repeated the attempted effects of its type. It goes on the
- * worklist if its request ends without that. A repair that undoes its request first cancels it, unless it has not
- * waited for this shard.
+ * worklist if its request ends without that. A repair that undoes its request first cancels it.
  *
  * <p>An emit is in {@link Table#DEFERRED_EMIT} from its step until the append that has its decision, so there is
  * exactly one. Until then, all other runs treat it as listed. Memory has no payloads. Owner thread only.
@@ -307,8 +306,7 @@ public final class DeferredEffects {
         }
         Op.Emit emit = record.emits().getFirst().emit();
         session.stream.append(new StreamRecord.EntriesDeleted(List.of(entryKey), 0));
-        // Once the repair is done, a resubmission may have taken the emit for attempted, and would not execute it.
-        if (state.isMember && parts.repair.isAwaitedByRepair()) {
+        if (state.isMember) {
             appendResolution(record, emit);
         } else if (decision.executable && !state.undone) {
             appendEmitStep(record, emit, decision.hasOtherAttempts);

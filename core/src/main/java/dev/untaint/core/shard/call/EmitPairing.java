@@ -56,30 +56,39 @@ final class EmitPairing {
         return latePairings;
     }
 
-    /** Returns the size of the pairing of {@code emit}, which must be the last withheld one, or 0 without one. */
-    long getLatePairingBytes(Op.Emit emit) {
-        EffectPairing.Emit last =
-                latePairings.isEmpty() ? null : latePairings.getLast().emit();
-        return last != null && last.index() == emit.effectId()
-                ? latePairings.getLast().estimateBytes()
-                : 0;
+    /** Returns the size of the pairing of the last withheld emit, or 0 without one. */
+    long getLatePairingBytes() {
+        return pairedEmits.getLast().isRepetition() ? latePairings.getLast().estimateBytes() : 0;
     }
 
-    /** The repair has reconciled the effect as one without an emit, so {@code emit} needs a reconciler's run too. */
-    private void addLatePairing(Op.Emit emit, long effectId) {
+    /**
+     * Pairs {@code emit} with the equal effect {@code partner}, which a repair has left without an emit, so that later
+     * repairs take it for one of this request. Returns false if the emit of another request has taken the effect since.
+     */
+    private boolean addLatePairing(Op.Emit emit, PriorEffect partner) {
+        long effectId = partner.effectId();
         EffectPairing previous = PairingLayout.readEffectPairing(context.store, call.key, effectId);
-        if (previous == null || previous.emit() != null) {
-            return;
+        if (previous != null && previous.emit() != null) {
+            return false;
         }
-        long reconcilerId = context.ids.createId(timeMillis, false);
-        if (reconcilerId == Ids.NONE) {
-            throw new StepException(Outcome.UNAVAILABLE, "the shard has used up its reserved ids");
+        EffectPairing.Reconciliation reconciliation = null;
+        // A repair that has run the reconciler has left a pairing.
+        if (previous != null && context.code.hasReconciler(emit.type())) {
+            reconciliation = new EffectPairing.Reconciliation(context.ids.createId(timeMillis, false), null);
+            if (reconciliation.requestId() == Ids.NONE) {
+                throw new StepException(Outcome.UNAVAILABLE, "the shard has used up its reserved ids");
+            }
         }
+        PairingLayout.StatusMarker marker = PairingLayout.readMarker(context.store, effectId);
         latePairings.add(new EffectPairing(
                 call.key,
                 new EffectPairing.Source(call.epoch, timeMillis, true),
-                previous.kind(),
-                previous.effect(),
+                new EffectPairing.Kind(emit.type(), emit.delayMillis()),
+                new EffectPairing.Effect(
+                        effectId,
+                        call.request.id(),
+                        emit.payload(),
+                        marker != null && marker.status() == EffectStatus.UNKNOWN),
                 new EffectPairing.Emit(
                         call.request,
                         call.path,
@@ -90,7 +99,8 @@ final class EmitPairing {
                         Ids.NONE),
                 EffectStatus.UNCHANGED,
                 false,
-                new EffectPairing.Reconciliation(reconcilerId, null)));
+                reconciliation));
+        return true;
     }
 
     List<StreamRecord.Withheld> getRecords() {
@@ -101,7 +111,7 @@ final class EmitPairing {
         return deferredEmits;
     }
 
-    /** Returns {@link Ids#NONE} if the step's ops get {@code emit}, and otherwise the id that the handler gets. */
+    /** Returns {@link Ids#NONE} if {@code emit} creates its effect now, and otherwise the id that the handler gets. */
     long withholdEmit(Op.Emit emit, int outputIndex) {
         if (rule == null) {
             rule = loadRule();
@@ -124,6 +134,12 @@ final class EmitPairing {
                 ? WithheldKind.CHANGED_EFFECT
                 : verdict.kind();
         PriorEffect partner = verdict.partner();
+        // A partner without a due time is on a worklist, and was never attempted by the service.
+        boolean isRepetition = false;
+        if (kind == WithheldKind.UNCHANGED_EFFECT && partner != null && partner.dueMillis() != 0) {
+            isRepetition = addLatePairing(emit, partner);
+            kind = isRepetition ? kind : WithheldKind.CHANGED_EFFECT;
+        }
         // An emit that repeats an effect without an id stands for that effect from now on.
         long partnerId = partner != null
                 ? partner.effectId()
@@ -135,7 +151,7 @@ final class EmitPairing {
             pairedEmits.add(new PairedEmit(
                     outputIndex,
                     effectId,
-                    isWithheld,
+                    isWithheld && !isRepetition,
                     partner != null && partner.payloadDigest() == effect.payloadDigest(),
                     new PairedEmit.Pairing(
                             emit.type(),
@@ -144,11 +160,8 @@ final class EmitPairing {
                             partner == null ? 0 : partner.payloadDigest(),
                             kind == WithheldKind.CHANGED_EFFECT)));
         }
-        if (kind != null) {
+        if (kind != null && !isRepetition) {
             records.add(createRecord(kind, emit, effectId));
-            if (kind == WithheldKind.UNCHANGED_EFFECT && context.code.hasReconciler(emit.type())) {
-                addLatePairing(emit, effectId);
-            }
         } else if (isDeferred) {
             deferredEmits.add(
                     new StreamRecord.DeferredEmit(emit, runIdsByCancelledId.getOrDefault(partnerId, Ids.NONE)));

@@ -76,6 +76,7 @@ final class StepRecorder {
                 context.count(Counter.EFFECTS_NOT_REPEATED);
             }
             if (!failed && !step.getLatePairings().isEmpty()) {
+                step.getLatePairings().forEach(_ -> context.count(Counter.EFFECTS_NOT_REPEATED));
                 call.writePosition = parts.repair.pairings.appendAttached(
                         new StreamRecord.EffectsPaired(call.epoch, step.getLatePairings()));
             }
@@ -328,7 +329,11 @@ final class StepRecorder {
                 }
                 case Op.Send send ->
                     parts.outbox.add(new StoredSend(record.request(), call.epoch, send, call.keyedRun), position);
-                case Op.Emit emit -> parts.effects.add(new StoredEffect(call.key, call.request, emit), position);
+                case Op.Emit emit -> {
+                    if (!record.details().isRepetition(emit)) {
+                        parts.effects.add(new StoredEffect(call.key, call.request, emit), position);
+                    }
+                }
                 case Op.Get _, Op.GetAll _, Op.AtLeast _, Op.DerivedRead _ -> {
                     continue;
                 }

@@ -83,10 +83,6 @@ public final class RepairFollower {
     private boolean awaitingLostRepairs;
 
     private boolean workStarted;
-    /** That of this session's first directive. A repair up to it may have been done while the stream was closed. */
-    private int firstDirectiveEpoch;
-
-    private boolean hasFeedWork;
     /** The feed may lack compensations that another shard has already made visible. */
     private boolean feedRestarted;
 
@@ -129,11 +125,6 @@ public final class RepairFollower {
     /** Returns whether the shard has restarted in mid-sweep, and lacks the new feed. */
     public boolean isLoadingEpoch() {
         return epoch > loadedEpoch;
-    }
-
-    /** Returns whether the activated repair cannot be done before a record that is appended now, if that is durable. */
-    public boolean isAwaitedByRepair() {
-        return work != null && (hasFeedWork || firstDirectiveEpoch < epoch);
     }
 
     public boolean isCaughtUp() {
@@ -240,7 +231,6 @@ public final class RepairFollower {
         Feed nextFeed = next.feed();
         Stamp nextFeedId = nextFeed == null || nextFeed.epoch() <= loadedEpoch ? null : nextFeed.id();
         boolean feedChanged = !Objects.equals(feedId, nextFeedId);
-        firstDirectiveEpoch = directive == null ? next.epoch() : firstDirectiveEpoch;
         feedRestarted |= directive == null || (feedChanged && feedId != null);
         if (feedChanged) {
             feedId = nextFeedId;
@@ -329,8 +319,7 @@ public final class RepairFollower {
         }
         Feed announced = current.feed();
         StagedFeed committed = new StagedFeed(this);
-        hasFeedWork = announced != null && announced.epoch() == next;
-        if (announced != null && hasFeedWork) {
+        if (announced != null && announced.epoch() == next) {
             if (announced.finalChunkCount() != feed.getChunkCount()) {
                 return;
             }

@@ -7,361 +7,171 @@ import dev.untaint.core.cluster.SpillFile;
 import dev.untaint.core.coordinator.SignOff;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.report.scan.ReportMemory;
-import dev.untaint.faults.ExpectedFailure;
+import dev.untaint.core.report.worklist.WorklistView.Review;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+/** Single cases of sign-offs, and those of earlier releases. {@link SignOffInvariantTest} has random ones. */
 class WorklistViewTest {
-    private static final SignOff.Category CATEGORY = new SignOff.Category("ledger", "payout", "changed_effect");
+    private static final SignOff.Category EXECUTED = new SignOff.Category("ledger", "payout", "irreversible");
+    private static final SignOff.Category WITHHELD = new SignOff.Category("ledger", "payout", "changed_effect");
+    private static final RowEvent REPETITION = new RowEvent(1, true, RowEvent.Kind.PAIRED, "unchanged");
+    private static final RowEvent RELISTING = new RowEvent(2, false, RowEvent.Kind.LISTED, "irreversible");
+    private static final RowEvent SECOND_REPETITION = new RowEvent(2, true, RowEvent.Kind.PAIRED, "unchanged");
+
+    private final List<SignOff> signOffs = new ArrayList<>();
+
+    @ParameterizedTest
+    @CsvSource({"2, false", "2, true", "70000, false", "70000, true"})
+    void pairedEffectsAreOpenOnlyIfTheyWereSignedOff(int rowCount, boolean isSigned) {
+        Worklist worklist = createWorklist(EXECUTED, 1, rowCount);
+        if (isSigned) {
+            signOff(worklist, EXECUTED, Review.NONE);
+        }
+        IntStream.rangeClosed(1, rowCount).forEach(index -> worklist.addEvent(createId(index), REPETITION));
+
+        signOff(worklist, EXECUTED, Review.NONE);
+        assertThat(countOpen(worklist)).isEqualTo(isSigned ? rowCount : 0);
+        signOff(worklist, EXECUTED, Review.DIGEST);
+        assertThat(countOpen(worklist)).isZero();
+    }
+
+    @Test
+    void rowStaysClosedIfItsSignerHasTakenTheReversalBack() {
+        Worklist worklist = createWorklist(EXECUTED, 1, 1);
+        signOff(worklist, EXECUTED, Review.NONE);
+        worklist.addEvent(createId(1), REPETITION);
+        signOff(worklist, EXECUTED, Review.DIGEST);
+
+        worklist.addEvent(createId(1), RELISTING);
+        assertThat(countOpen(worklist)).isZero();
+        worklist.addEvent(createId(1), SECOND_REPETITION);
+        assertThat(countOpen(worklist)).isZero();
+    }
+
+    @Test
+    void withheldEmitIsOpenWhileARequestReliesOnIt() {
+        Worklist worklist = createWorklist(WITHHELD, 1, 1);
+        worklist.addEvent(createId(1), RELISTING);
+        assertThat(countOpen(worklist)).isZero();
+
+        worklist.addEvent(createId(1), SECOND_REPETITION);
+
+        signOff(worklist, WITHHELD, Review.NONE);
+        assertThat(countOpen(worklist)).isOne();
+        signOff(worklist, WITHHELD, Review.TOTAL);
+        assertThat(countOpen(worklist)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 2_000})
+    void signOffOmitsAnEffectThatReplacesALostOne(int rowCount) {
+        signOff(createWorklist(EXECUTED, 1, rowCount), EXECUTED, Review.DIGEST);
+
+        Worklist afterLoss = createWorklist(EXECUTED, 3, rowCount + 1);
+        afterLoss.markTruncated(Ids.START_MILLIS + 2);
+
+        assertThat(afterLoss.createView(signOffs).isOpen(createId(rowCount + 1), EXECUTED))
+                .isTrue();
+    }
+
+    @Test
+    void signOffOutlastsTheExpiryOfSomeRows() {
+        signOff(createWorklist(EXECUTED, 1, 2_000), EXECUTED, Review.NONE);
+
+        Worklist truncated = createWorklist(EXECUTED, 500, 2_000);
+        truncated.markTruncated(0);
+
+        assertThat(countOpen(truncated)).isZero();
+    }
 
     @Test
     void storedSignOffWithoutIdsKeepsItsEffectsWhenTheCategoryGrows() {
-        Worklist worklist = createWorklist(new MemoryBudget(1 << 20));
-        for (int index = 1; index <= 60; index++) {
-            worklist.addResubmissionEffect(CATEGORY, createId(index), false);
-        }
+        Worklist worklist = createWorklist(WITHHELD, 1, 60);
         // At 20 ms, two more effects existed than the signer saw, and nothing says which.
         Map.of(18, 42L, 20, 60L).forEach((signedMillis, expectedOpenCount) -> {
-            var signed = new SignOff.CategorySize(CATEGORY, 18, new long[0], false, new long[0], null);
-            var signOff =
-                    new SignOff(1, "alice", Ids.START_MILLIS + signedMillis, "paid", new long[0], List.of(signed));
-            var view = worklist.createView(List.of(signOff), List.of(), _ -> List.of());
-            assertThat(view.createSummary().open()).isEqualTo(expectedOpenCount);
+            SignOff signOff = createUnversioned(WITHHELD, 18, signedMillis, null);
+            assertThat(worklist.createView(List.of(signOff)).createSummary().open())
+                    .isEqualTo(expectedOpenCount);
         });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 0", "4, 4"})
+    void storedSignOffCoversNothingOfACategoryThatHasGrown(int rowCount, int expectedOpenCount) {
+        signOffs.add(createUnversioned(EXECUTED, 3, 10, null));
+
+        assertThat(countOpen(createWorklist(EXECUTED, 1, rowCount))).isEqualTo(expectedOpenCount);
+    }
+
+    @Test
+    void storedSignOffThatMayPrecedeARepetitionIsAmbiguous() {
+        Worklist worklist = createWorklist(EXECUTED, 1, 3);
+        worklist.addEvent(createId(1), REPETITION);
+        worklist.addEvent(createId(2), REPETITION);
+
+        WorklistView view = worklist.createView(List.of(createUnversioned(EXECUTED, 3, 10, new long[] {createId(1)})));
+
+        assertThat(IntStream.rangeClosed(1, 3).filter(index -> view.isOpen(createId(index), EXECUTED)))
+                .containsExactly(2);
+        assertThat(IntStream.rangeClosed(1, 3).filter(index -> view.isAmbiguous(createId(index), EXECUTED)))
+                .containsExactly(2);
+    }
+
+    @Test
+    void rowThatAnAliasMayStandForNeedsAReviewedSignOff() {
+        Worklist worklist = createWorklist(EXECUTED, 1, 1);
+        signOffs.add(createUnversioned(EXECUTED, 1, 10, null));
+        worklist.addEvent(createId(1), new RowEvent(0, true, RowEvent.Kind.AMBIGUOUS, ""));
+
+        signOff(worklist, EXECUTED, Review.TOTAL);
+        assertThat(countOpen(worklist)).isOne();
+        signOff(worklist, EXECUTED, Review.DIGEST);
+        assertThat(countOpen(worklist)).isZero();
     }
 
     @Test
     void worklistBeyondTheMemoryBudgetHasAllItsEffects() {
-        Worklist worklist = createWorklist(new MemoryBudget(64 << 10, HeapSpillFile::new));
-        var executed = new SignOff.Category("ledger", "payout", "irreversible");
+        var worklist = new Worklist(new ReportMemory(new MemoryBudget(64 << 10, HeapSpillFile::new)));
         for (int index = 1; index <= 100_000; index++) {
-            worklist.addEffect(executed, createId(2 * index));
-            worklist.addResubmissionEffect(CATEGORY, createId(2 * index + 1), false);
+            worklist.addRow(EXECUTED, createId(2 * index));
+            worklist.addRow(WITHHELD, createId(2 * index + 1));
         }
 
-        assertThat(worklist.createView(List.of(), List.of(), _ -> List.of())
-                        .createSummary()
-                        .open())
-                .isEqualTo(200_000);
-        assertThat(worklist.findCategory(createId(200_000))).isEqualTo(executed);
-        assertThat(worklist.findCategory(createId(200_001))).isEqualTo(CATEGORY);
+        assertThat(countOpen(worklist)).isEqualTo(200_000);
+        assertThat(worklist.listCategories(createId(200_000))).containsExactly(EXECUTED);
+        assertThat(worklist.listCategories(createId(200_001))).containsExactly(WITHHELD);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void signOffOfACategoryOmitsASuspendedEffect(boolean includesSigned) {
-        Worklist worklist = createWorklist(new MemoryBudget(1 << 20));
-        worklist.addResubmissionEffect(CATEGORY, createId(1), true);
-        worklist.addResubmissionEffect(CATEGORY, createId(2), false);
-        WorklistView view = worklist.createView(List.of(), List.of(), _ -> List.of());
-        Worklist.CategoryCounts counts = view.createSummary().categories().getFirst();
-
-        assertThat(counts).extracting("total", "open").containsExactly(2, 1);
-        assertThat(view.selectEffects(counts, includesSigned).effectIds()).containsExactly(createId(2));
+    private long countOpen(Worklist worklist) {
+        return worklist.createView(signOffs).createSummary().open();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void signOffOfACategoryOmitsASupersededEffect(boolean includesSigned) {
-        Worklist worklist = createWorklist(new MemoryBudget(1 << 20));
-        var executed = new SignOff.Category("ledger", "payout", "irreversible");
-        worklist.addEffect(executed, createId(1));
-        worklist.addEffect(executed, createId(2));
-        worklist.getRepetitions().addUndoneRepetition(createId(1), 1, 2);
-        WorklistView view = worklist.createView(List.of(), List.of(), _ -> List.of());
-        SignOff.CategorySize selected =
-                view.selectEffects(view.createSummary().categories().getFirst(), includesSigned);
-        List<SignOff> signOffs = List.of(new SignOff(1, "alice", 10, "reversed", new long[0], List.of(selected)));
-
-        view = worklist.createView(signOffs, List.of(), _ -> List.of());
-        assertThat(selected.effectCount()).isOne();
-        assertThat(view.listSignOffs(createId(1), executed)).isEmpty();
-        assertThat(view.listSignOffs(createId(2), executed)).isEqualTo(signOffs);
-        assertThat(view.createSummary().open()).isZero();
-
-        worklist.getRepetitions().addRepetition(createId(1), 5);
-        view = worklist.createView(signOffs, List.of(), _ -> List.of());
-        assertThat(view.isOpen(createId(1), executed))
-                .as("open once it is repeated again")
-                .isTrue();
-        assertThat(view.createSummary().open()).isOne();
+    private void signOff(Worklist worklist, SignOff.Category category, Review review) {
+        SignOff.CategorySize selected = worklist.createView(signOffs).selectRows(category, review, false);
+        signOffs.add(new SignOff(
+                1, "alice", Ids.START_MILLIS + 1, "handled", new long[0], List.of(selected), null, new long[0]));
     }
 
-    @Test
-    void signOffOfAnAliasCoversItsEffect() {
-        Worklist worklist = createWorklist(new MemoryBudget(1 << 20));
-        var undone = new SignOff.Category("ledger", "payout", Worklist.UNDONE_STATUS);
-        worklist.addResubmissionEffect(undone, createId(1), false);
-        worklist.getRepetitions().addAlias(createId(2), createId(1));
-        var signOff = new SignOff(2, "alice", 10, "reversed", new long[] {createId(2)}, List.of());
-
-        WorklistView view = worklist.createView(List.of(signOff), List.of(), _ -> List.of());
-
-        assertThat(view.isOpen(createId(1), undone)).isFalse();
+    private static SignOff createUnversioned(
+            SignOff.Category category, int effectCount, int millis, long @Nullable [] repeatedIds) {
+        var signed = new SignOff.CategorySize(category, effectCount, new long[0], false, new long[0], null, null, null);
+        return new SignOff(
+                1, "alice", Ids.START_MILLIS + millis, "paid", new long[0], List.of(signed), repeatedIds, null);
     }
 
-    @ParameterizedTest
-    @CsvSource({"irreversible, false", "irreversible, true", "undone_effect, false", "undone_effect, true"})
-    void rowThatWasClosedAtACategorySignOffReopens(String status, boolean includesSigned) {
-        var category = new SignOff.Category("ledger", "payout", status);
-        Worklist worklist = createTwoRowWorklist(category);
-        List<SignOff> signOffs = new ArrayList<>();
-        signOffs.add(new SignOff(1, "alice", 10, "reversed", new long[] {createId(1), createId(2)}, List.of()));
-        if (!includesSigned) {
-            worklist.getRepetitions().addRepetition(createId(1), 21);
-        }
-        signOffs.add(createCategorySignOff(worklist, signOffs, 30, includesSigned));
-        // The computation that the sign-off was based on lacked this repetition.
-        worklist.getRepetitions().addRepetition(createId(2), 20);
-
-        WorklistView view = worklist.createView(signOffs, List.of(), _ -> List.of());
-        assertThat(view.isOpen(createId(1), category)).isFalse();
-        assertThat(view.isOpen(createId(2), category)).isTrue();
-        assertThat(view.createSummary().open()).isOne();
-
-        signOffs.add(createCategorySignOff(worklist, signOffs, 40, false));
-        view = worklist.createView(signOffs, List.of(), _ -> List.of());
-        assertThat(view.createSummary().open()).isZero();
-        assertThat(view.listSignOffs(createId(1), category)).isEqualTo(signOffs.subList(0, 2));
-        assertThat(view.listSignOffs(createId(2), category)).endsWith(signOffs.getLast());
-    }
-
-    @Test
-    void signOffOfACategoryOmitsAClosedRepeatedRow() {
-        var executed = new SignOff.Category("ledger", "payout", "irreversible");
-        Worklist worklist = createTwoRowWorklist(executed);
-        worklist.getRepetitions().addRepetition(createId(1), 5);
-        var kept = new SignOff(1, "alice", 10, "kept", new long[] {createId(1)}, List.of());
-        SignOff remaining = createCategorySignOff(worklist, List.of(kept), 20, false);
-
-        WorklistView view = worklist.createView(List.of(kept, remaining), List.of(), _ -> List.of());
-        assertThat(view.listSignOffs(createId(1), executed)).containsExactly(kept);
-        assertThat(view.listSignOffs(createId(2), executed)).containsExactly(remaining);
-    }
-
-    @Test
-    void storedSignOffWithoutReopenedIdsClosesAReopenedRow() {
-        var executed = new SignOff.Category("ledger", "payout", "irreversible");
-        Worklist worklist = createTwoRowWorklist(executed);
-        worklist.getRepetitions().addRepetition(createId(1), 20);
-        var stored = new SignOff.CategorySize(executed, 2, new long[0], false, new long[0], null);
-        List<SignOff> signOffs = List.of(
-                new SignOff(1, "alice", 10, "reversed", new long[] {createId(1)}, List.of()),
-                new SignOff(1, "alice", 30, "paid", new long[0], List.of(stored)));
-
-        WorklistView view = worklist.createView(signOffs, List.of(), _ -> List.of());
-        assertThat(view.createSummary().open()).isZero();
-    }
-
-    @ParameterizedTest
-    @CsvSource({"unknown, 2, 1", "unknown, 2000, 2000", "irreversible, 2, 2"})
-    void signOffOfACategoryOmitsALaterEffect(String status, int rowCount, int expectedOpenCount) {
-        var category = new SignOff.Category("ledger", "payout", status);
-        Worklist worklist = createWorklist(new MemoryBudget(1 << 20));
-        for (int index = 1; index <= rowCount; index++) {
-            worklist.addEffect(category, createId(index));
-        }
-        List<SignOff> signOffs = new ArrayList<>();
-        signOffs.add(new SignOff(1, "alice", 5_000, "reversed", new long[] {createId(1)}, List.of()));
-        signOffs.add(createCategorySignOff(worklist, signOffs, 5_010, false));
-        signOffs.add(createCategorySignOff(worklist, signOffs, 5_020, true));
-        long laterId = createId(rowCount + 1);
-        worklist.addEffect(category, laterId);
-
-        WorklistView view = worklist.createView(signOffs, List.of(), _ -> List.of());
-        assertThat(view.isOpen(laterId, category)).isTrue();
-        assertThat(view.createSummary().open()).isEqualTo(expectedOpenCount);
-
-        signOffs.add(createCategorySignOff(worklist, signOffs, 5_030, false));
-        view = worklist.createView(signOffs, List.of(), _ -> List.of());
-        assertThat(view.createSummary().open()).isZero();
-        assertThat(view.listSignOffs(laterId, category)).containsExactly(signOffs.getLast());
-    }
-
-    @ParameterizedTest
-    @CsvSource({"unknown, 2000", "irreversible, 2"})
-    @ExpectedFailure(message = "whether the new effect is open")
-    void signOffOfACategoryOmitsAnEffectThatReplacesALostOne(String status, int rowCount) {
-        var category = new SignOff.Category("ledger", "payout", status);
-        Worklist beforeLoss = createWorklist(new MemoryBudget(1 << 20));
-        Worklist afterLoss = createWorklist(new MemoryBudget(1 << 20));
-        for (int index = 1; index <= rowCount; index++) {
-            beforeLoss.addEffect(category, createId(index));
-            afterLoss.addEffect(category, createId(index + 1));
-        }
-        SignOff signOff = createCategorySignOff(beforeLoss, List.of(), 5_000, false);
-
-        WorklistView view = afterLoss.createView(List.of(signOff), List.of(), _ -> List.of());
-
-        assertThat(view.isOpen(createId(rowCount + 1), category))
-                .as("whether the new effect is open")
-                .isTrue();
-    }
-
-    @ParameterizedTest
-    @CsvSource({
-        "irreversible, false",
-        "irreversible, true",
-        "unknown, false",
-        "undone_effect, false",
-        "undone_effect, true"
-    })
-    void repetitionThatTheSignedViewLackedReopensItsRow(String status, boolean isById) {
-        var category = new SignOff.Category("ledger", "payout", status);
-        Worklist worklist = createTwoRowWorklist(category);
-        worklist.getRepetitions().addRepetition(createId(1), 21);
-        List<SignOff> signOffs = new ArrayList<>();
-        Runnable signOffRows = () -> signOffs.add(
-                isById
-                        ? createIdSignOff(worklist, createId(1), createId(2))
-                        : createCategorySignOff(worklist, signOffs, 30, false));
-        signOffRows.run();
-        worklist.getRepetitions().addRepetition(createId(2), 20);
-
-        WorklistView view = worklist.createView(signOffs, List.of(), _ -> List.of());
-        assertThat(view.isOpen(createId(1), category)).isFalse();
-        assertThat(view.isOpen(createId(2), category)).isTrue();
-        assertThat(view.createSummary().open()).isOne();
-
-        signOffRows.run();
-        view = worklist.createView(signOffs, List.of(), _ -> List.of());
-        assertThat(view.createSummary().open()).isZero();
-    }
-
-    @Test
-    void signOffOfAStaleLaterWorklistReopensOnlyItsRow() {
-        var executed = new SignOff.Category("ledger", "payout", "irreversible");
-        var undone = new SignOff.Category("ledger", "payout", Worklist.UNDONE_STATUS);
-        Worklist earlier = createTwoRowWorklist(executed);
-        Worklist later = createTwoRowWorklist(undone);
-        earlier.getRepetitions().addUndoneRepetition(createId(1), 1, 2);
-        List<SignOff> signOffs = List.of(createIdSignOff(later, createId(1)));
-        earlier.getRepetitions().addRepetition(createId(1), 20);
-        later.getRepetitions().addRepetition(createId(1), 20);
-
-        assertThat(later.createView(signOffs, List.of(), _ -> List.of()).isOpen(createId(1), undone))
-                .isTrue();
-        assertThat(earlier.createView(List.of(), signOffs, _ -> List.of()).isOpen(createId(1), executed))
-                .isFalse();
-    }
-
-    @Test
-    @ExpectedFailure(message = "whether the repeated effect is open")
-    void repetitionReopensItsRowAfterASignOffOfManyRepeatedEffects() {
-        var executed = new SignOff.Category("ledger", "payout", "irreversible");
-        Worklist worklist = createWorklist(new MemoryBudget(64 << 20));
-        for (int index = 1; index <= WorklistView.MAX_REPEATED_IDS + 1; index++) {
-            worklist.addEffect(executed, createId(index));
-            worklist.getRepetitions().addRepetition(createId(index), 10);
-        }
-        long lastId = createId(WorklistView.MAX_REPEATED_IDS + 2);
-        worklist.addEffect(executed, lastId);
-        SignOff signOff = createCategorySignOff(worklist, List.of(), 30, false);
-        worklist.getRepetitions().addRepetition(lastId, 20);
-
-        assertThat(worklist.createView(List.of(signOff), List.of(), _ -> List.of())
-                        .isOpen(lastId, executed))
-                .as("whether the repeated effect is open")
-                .isTrue();
-    }
-
-    @Test
-    void signOffByIdMustConfirmItsOpenRepeatedEffects() {
-        Worklist worklist = createTwoRowWorklist(new SignOff.Category("ledger", "payout", "irreversible"));
-        worklist.getRepetitions().addRepetition(createId(1), 20);
-        long[] effectIds = {createId(1), createId(2)};
-
-        WorklistView view = worklist.createView(List.of(), List.of(), _ -> List.of());
-        assertThat(view.hasUnreviewedRepetition(effectIds, 0)).isTrue();
-        assertThat(view.hasUnreviewedRepetition(new long[] {createId(1)}, 1)).isFalse();
-        assertThat(view.hasUnreviewedRepetition(new long[] {createId(2)}, 0)).isFalse();
-
-        view = worklist.createView(List.of(createIdSignOff(worklist, createId(1))), List.of(), _ -> List.of());
-        assertThat(view.hasUnreviewedRepetition(effectIds, 0)).isFalse();
-    }
-
-    @Test
-    void signOffByIdMustConfirmARowThatItsRepetitionHasClosed() {
-        var undone = new SignOff.Category("ledger", "payout", Worklist.UNDONE_STATUS);
-        Worklist worklist = createWorklist(new MemoryBudget(1 << 20));
-        worklist.addResubmissionEffect(undone, createId(1), true);
-        worklist.getRepetitions().addRepetition(createId(1), 20);
-        long[] effectIds = {createId(1)};
-
-        WorklistView view = worklist.createView(List.of(), List.of(), _ -> List.of());
-        assertThat(view.isOpen(createId(1), undone)).isFalse();
-        assertThat(view.hasUnreviewedRepetition(effectIds, 0)).isTrue();
-        assertThat(view.hasUnreviewedRepetition(effectIds, 1)).isFalse();
-
-        view = worklist.createView(List.of(createIdSignOff(worklist, effectIds)), List.of(), _ -> List.of());
-        assertThat(view.hasUnreviewedRepetition(effectIds, 0)).isFalse();
-    }
-
-    @Test
-    void undoneRepetitionDoesNotOffsetANewOne() {
-        Worklist worklist = createTwoRowWorklist(new SignOff.Category("ledger", "payout", "irreversible"));
-        worklist.getRepetitions().addUndoneRepetition(createId(1), 1, 2);
-        worklist.getRepetitions().addRepetition(createId(2), 20);
-        long[] effectIds = {createId(1), createId(2)};
-
-        WorklistView view = worklist.createView(List.of(), List.of(), _ -> List.of());
-        assertThat(view.hasUnreviewedRepetition(effectIds, 1)).isTrue();
-        assertThat(view.hasUnreviewedRepetition(effectIds, 2)).isTrue();
-
-        worklist.getRepetitions().addRepetition(createId(1), 21);
-        view = worklist.createView(List.of(), List.of(), _ -> List.of());
-        assertThat(view.hasUnreviewedRepetition(effectIds, 2)).isFalse();
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void effectThatALaterRepairPairsIsOpenOnlyIfItWasSignedOff(boolean isSigned) {
-        var category = new SignOff.Category("ledger", "charge", "irreversible");
-        Worklist worklist = createTwoRowWorklist(category);
-        List<SignOff> signOffs = isSigned ? List.of(createCategorySignOff(worklist, List.of(), 10, false)) : List.of();
-        LaterStatuses statuses = worklist.getRepetitions().laterStatuses;
-        statuses.addEntry(createId(1), new LaterStatuses.Entry(2, "unchanged", true, 20));
-        statuses.addRepetitions(worklist.getRepetitions());
-
-        WorklistView view = worklist.createView(signOffs, List.of(), _ -> List.of());
-        assertThat(view.isOpen(createId(1), category)).isEqualTo(isSigned);
-        assertThat(view.isOpen(createId(2), category)).isEqualTo(!isSigned);
-        assertThat(view.createSummary().open()).isOne();
-    }
-
-    private static SignOff createIdSignOff(Worklist worklist, long... effectIds) {
-        return worklist.createView(List.of(), List.of(), _ -> List.of())
-                .addRepeatedIds(new SignOff(1, "alice", 30, "handled", effectIds, List.of()));
-    }
-
-    private static Worklist createTwoRowWorklist(SignOff.Category category) {
-        Worklist worklist = createWorklist(new MemoryBudget(1 << 20));
-        for (int index = 1; index <= 2; index++) {
-            if (category.status().equals(Worklist.UNDONE_STATUS)) {
-                worklist.addResubmissionEffect(category, createId(index), false);
-            } else {
-                worklist.addEffect(category, createId(index));
-            }
-        }
+    private static Worklist createWorklist(SignOff.Category category, int firstIndex, int lastIndex) {
+        var worklist = new Worklist(new ReportMemory(new MemoryBudget(64 << 20)));
+        IntStream.rangeClosed(firstIndex, lastIndex).forEach(index -> worklist.addRow(category, createId(index)));
         return worklist;
-    }
-
-    private static SignOff createCategorySignOff(
-            Worklist worklist, List<SignOff> earlier, long timeMillis, boolean includesSigned) {
-        WorklistView view = worklist.createView(earlier, List.of(), _ -> List.of());
-        SignOff.CategorySize selected =
-                view.selectEffects(view.createSummary().categories().getFirst(), includesSigned);
-        return view.addRepeatedIds(new SignOff(1, "alice", timeMillis, "handled", new long[0], List.of(selected)));
-    }
-
-    private static Worklist createWorklist(MemoryBudget budget) {
-        return new Worklist(new EffectIdStorage(new ReportMemory(budget)));
     }
 
     private static long createId(int index) {

@@ -82,11 +82,8 @@ public final class Report implements AutoCloseable {
         worklist = new ReportSection<>(
                 sources.directory(),
                 sources.budget(),
-                (files, memory) -> WorklistSection.build(sources.groups(), subject, files.call(), memory));
-        versionedWorklist = new VersionedSection<>(
-                worklist,
-                outdated -> new WorklistSection(
-                        outdated.worklist(), outdated.rows(), outdated.gaps().withReason(OUTDATED_REASON)));
+                (files, memory) -> new WorklistBuilder(sources, subject, files.call(), memory).build());
+        versionedWorklist = new VersionedSection<>(worklist, outdated -> outdated.withGap(OUTDATED_REASON));
     }
 
     Subject getSubject() {
@@ -138,7 +135,9 @@ public final class Report implements AutoCloseable {
                 getFile.apply(section.value), needsShards ? section.gaps : section.gaps.withoutUnresponsiveShards());
     }
 
-    /** Returns the worklist, or throws 202 while it is being computed. A resubmission changes {@code version}. */
+    /**
+     * Returns the worklist, or throws 202 while it is being computed. It is computed again for another {@code version}.
+     */
     public ResultLease<WorklistSection> getWorklist(List<Object> version, @Nullable String callId)
             throws InterruptedException {
         retryUnresponsiveShards(worklist, WorklistSection::gaps);

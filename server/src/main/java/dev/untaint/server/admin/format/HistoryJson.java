@@ -54,7 +54,7 @@ public final class HistoryJson {
     /** Writes a line for a step with ops and for an activation, and nothing for other records. */
     public void writeRecord(StoredRecord stored) {
         if (stored.record() instanceof StreamRecord.Step step) {
-            List<Op> ops = detailed ? step.ops() : step.listProgramOps();
+            List<Op> ops = detailed ? step.ops() : step.details().omitRepetitions(step.listProgramOps());
             if (detailed || !(ops.isEmpty() || step.callPath().equals(StreamRecord.EmitsDeferred.EMIT_PATH))) {
                 writeStep(stored, step, ops);
             }

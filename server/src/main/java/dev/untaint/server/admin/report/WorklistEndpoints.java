@@ -1,17 +1,17 @@
 package dev.untaint.server.admin.report;
 
 import dev.untaint.core.coordinator.AuditEntry;
-import dev.untaint.core.coordinator.Coordinator;
 import dev.untaint.core.coordinator.MetadataCommand;
-import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.coordinator.RepairStatus;
 import dev.untaint.core.coordinator.SignOff;
 import dev.untaint.core.record.Ids;
+import dev.untaint.core.report.worklist.RowEvent;
 import dev.untaint.core.report.worklist.Worklist;
 import dev.untaint.core.report.worklist.WorklistView;
 import dev.untaint.server.admin.cache.RepairList;
 import dev.untaint.server.admin.cache.Reports;
 import dev.untaint.server.admin.cache.ResultLease;
+import dev.untaint.server.admin.cache.WorklistBuilder;
 import dev.untaint.server.admin.cache.WorklistSection;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
@@ -29,6 +29,7 @@ import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,18 +42,15 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** The calls that list and sign off the effects that need a person. The coordinator answers them. */
+/** The calls that list, release and sign off the rows that need a person. The coordinator answers them. */
 public final class WorklistEndpoints {
     private static final String PATH = "/v1/repairs/{id}/worklist";
     private static final int MAX_EFFECT_IDS = 10_000;
     private static final int MAX_NOTE_LENGTH = 1_000;
     private static final int MAX_NAMED_IDS = 10;
 
-    /**
-     * {@code reviewedRepeated} is how many of {@code effectIds} the signer saw as repeated. Each other {@code reviewed}
-     * member is the sum over the chosen categories, as the signer saw them.
-     */
-    record SignOffRequest(
+    /** Each {@code reviewed} member is the sum over the chosen categories or rows, as the signer saw them. */
+    private record SignOffRequest(
             @Nullable String note,
             @Nullable List<String> effectIds,
             @Nullable String service,
@@ -61,14 +59,15 @@ public final class WorklistEndpoints {
             boolean all,
             @Nullable Long reviewedTotal,
             @Nullable Long reviewedOpen,
-            @Nullable Long reviewedDigest,
-            @Nullable Long reviewedRepeated) {
+            @Nullable Long reviewedDigest) {
         boolean matches(SignOff.Category category) {
             return (service == null || service.equals(category.service()))
                     && (type == null || type.equals(category.type()))
                     && (status == null || status.equals(category.status()));
         }
     }
+
+    private record Row(long effectId, SignOff.Category category) {}
 
     private final AdminServices services;
     private final LocalReplicas local;
@@ -88,7 +87,7 @@ public final class WorklistEndpoints {
                 routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::listItems),
                 QueryCheck.acceptList(RepairList.EFFECTS.getFilters()).add("open"));
         routes.get(PATH + "/summary", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::getSummary));
-        routes.post(PATH + "/releases", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::releaseEffects));
+        routes.post(PATH + "/releases", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::releaseRows));
         routes.post(PATH + "/sign-offs", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::signOff));
     }
 
@@ -98,32 +97,18 @@ public final class WorklistEndpoints {
         if (local.getStatus(repairId).phase() != RepairStatus.Phase.DONE) {
             throw ApiException.createConflict("repair " + repairId + " has no worklist until it is done");
         }
-        return reports.getReport(repairId, false)
-                .getWorklist(local.readPolicy(policy -> policy.getWorklistVersion(repairId)), callId);
+        // Only the groups know whether they have new rows.
+        int lastEpoch = Collections.max(WorklistBuilder.listDoneEpochs(local).values());
+        List<String> versions = services.groups()
+                .getFromAll(
+                        WorklistParts.VERSION_PATH + "?last_epoch=" + lastEpoch,
+                        String.class,
+                        LeaderClient.LONG_TIMEOUT);
+        return reports.getReport(repairId, false).getWorklist(List.of(lastEpoch, versions), callId);
     }
 
     private WorklistView createView(Context context, Worklist worklist) {
-        return createView(worklist, listSignOffs(Parameters.getRepairId(context)));
-    }
-
-    private WorklistView createView(Worklist worklist, List<SignOff> signOffs) {
-        return worklist.createView(
-                signOffs,
-                worklist.getRepetitions()
-                        .streamUndoingRepairIds()
-                        .mapToObj(this::listSignOffs)
-                        .flatMap(List::stream)
-                        .toList(),
-                this::listSignOffsOfEpoch);
-    }
-
-    private List<SignOff> listSignOffsOfEpoch(int epoch) {
-        return local.readCoordinator(Coordinator::listStatuses).stream()
-                .map(RepairStatus::repair)
-                .filter(repair -> repair.state() instanceof Repair.Done done
-                        && done.commit().epoch() == epoch)
-                .flatMap(repair -> listSignOffs(repair.id()).stream())
-                .toList();
+        return worklist.createView(listSignOffs(Parameters.getRepairId(context)));
     }
 
     private List<SignOff> listSignOffs(long repairId) {
@@ -170,7 +155,10 @@ public final class WorklistEndpoints {
                                 "sign_off/note",
                                 "later_sign_offs",
                                 RequestRows.UNDOING_REPAIR_COLUMN,
+                                "later_status",
                                 "repeated",
+                                "ambiguous",
+                                "digest",
                                 "open"))
                 .toList();
         if (Lists.isPaged(context)) {
@@ -207,9 +195,13 @@ public final class WorklistEndpoints {
         }
     }
 
-    private void releaseEffects(Context context) throws InterruptedException, IOException {
+    private void releaseRows(Context context) throws InterruptedException, IOException {
         SignOffRequest request = Json.readBody(context, SignOffRequest.class);
         String note = validate(request, "release");
+        if (request.reviewedTotal != null || request.reviewedOpen != null || request.reviewedDigest != null) {
+            throw ApiException.createInvalid(
+                    "reviewed_digest, reviewed_total and reviewed_open apply only to a sign-off");
+        }
         try (ResultLease<WorklistSection> lease = getComputedWorklist(context)) {
             submitRelease(context, request, note, lease.result());
         }
@@ -224,14 +216,23 @@ public final class WorklistEndpoints {
                 ? Set.of()
                 : parseEffectIds(request.effectIds, worklist).boxed().collect(Collectors.toSet());
         for (long id : ids) {
-            SignOff.Category category = Objects.requireNonNull(worklist.findCategory(id));
-            if (!category.status().equals(EffectReleases.HELD)
+            SignOff.Category category = worklist.listCategories(id).getFirst();
+            RowEvent last = worklist.getVersion(id, category).findLastEvent();
+            if (!HeldReleases.STATUSES.contains(category.status())
+                    || (last != null && !last.status().equals(WorklistBuilder.RELEASED_STATUS))
                     || !view.listSignOffs(id, category).isEmpty()) {
                 throw ApiException.createConflict(
-                        "nothing is released: effect " + Ids.formatEffectId(id) + " is not held, or is signed off");
+                        "nothing is released: " + formatRowId(worklist, id) + " is not held, or is signed off");
             }
         }
-        String scope = Stream.of(request.effectIds, request.service, request.type)
+        if (ids.isEmpty()
+                && !request.all
+                && view.createSummary().categories().stream()
+                        .noneMatch(counts -> HeldReleases.STATUSES.contains(counts.status())
+                                && request.matches(counts.toCategory()))) {
+            throw ApiException.createInvalid("no held row of the worklist has that service, type and status");
+        }
+        String scope = Stream.of(request.effectIds, request.service, request.type, request.status)
                 .filter(Objects::nonNull)
                 .map(String::valueOf)
                 .collect(Collectors.joining(" "));
@@ -241,8 +242,8 @@ public final class WorklistEndpoints {
                 "repair " + Parameters.getRepairId(context),
                 note + ": " + (scope.isEmpty() ? "all" : scope),
                 new MetadataCommand.Barrier());
-        long releasedCount = new EffectReleases(services, section, view)
-                .releaseEffects(row -> ids.isEmpty()
+        long releasedCount = new HeldReleases(services, section, view)
+                .releaseRows(row -> ids.isEmpty()
                         ? request.matches(WorklistSection.getCategory(row))
                         : ids.contains(WorklistSection.getEffectId(row)));
         Json.respond(context, Map.of("released", releasedCount));
@@ -254,44 +255,41 @@ public final class WorklistEndpoints {
         Worklist worklist = section.worklist();
         String actor = AccessControl.getIdentity(context).name();
         List<SignOff> earlier = listSignOffs(Parameters.getRepairId(context));
-        WorklistView view = createView(worklist, earlier);
+        WorklistView view = worklist.createView(earlier);
         // A client repeats a call whose response was lost, and that must add nothing.
         Predicate<SignOff> isSame =
                 other -> other.actor().equals(actor) && other.note().equals(note);
         long[] requestedIds = request.effectIds == null
                 ? new long[0]
                 : parseEffectIds(request.effectIds, worklist).toArray();
-        long reviewedRepeatedCount = Objects.requireNonNullElse(request.reviewedRepeated, 0L);
-        if (view.hasUnreviewedRepetition(requestedIds, reviewedRepeatedCount)) {
-            throw ApiException.createStaleReview(("nothing is signed off: %d of these %d effects are repeated, and"
-                            + " reviewed_repeated (--reviewed-repeated) is %d. A restored request"
-                            + " relies on a repeated effect: review the rows again, and execute it"
-                            + " if you have reversed it. Then sign off the repeated effects separately from"
-                            + " the others, with their number as reviewed_repeated")
-                    .formatted(
-                            Arrays.stream(requestedIds).filter(view::isRepeated).count(),
-                            requestedIds.length,
-                            reviewedRepeatedCount));
-        }
-        long[] effectIds = Arrays.stream(requestedIds)
-                .filter(id -> {
-                    SignOff.Category category = Objects.requireNonNull(worklist.findCategory(id));
-                    return view.isOpen(id, category)
-                            || view.listSignOffs(id, category).stream().noneMatch(isSame);
-                })
-                .toArray();
+        List<Row> rows = selectRows(request, requestedIds, worklist).stream()
+                .filter(row -> view.isOpen(row.effectId, row.category)
+                        || view.listSignOffs(row.effectId, row.category).stream()
+                                .noneMatch(isSame))
+                .toList();
+        long[] effectIds = rows.stream().mapToLong(Row::effectId).toArray();
         List<SignOff.CategorySize> categories = request.effectIds == null
                 ? selectCategories(request, view, earlier.stream().filter(isSame))
                 : List.of();
         if (effectIds.length > 0 || !categories.isEmpty()) {
             long repairId = Parameters.getRepairId(context);
-            SignOff signOff = view.addRepeatedIds(
-                    new SignOff(repairId, actor, local.getClusterTimeMillis(), note, effectIds, categories));
+            SignOff signOff = new SignOff(
+                    repairId,
+                    actor,
+                    local.getClusterTimeMillis(),
+                    note,
+                    effectIds,
+                    categories,
+                    null,
+                    rows.stream()
+                            .mapToLong(row -> worklist.getVersion(row.effectId, row.category)
+                                    .number())
+                            .toArray());
             local.submit(
                     context,
                     "worklist.sign_off",
                     "repair " + repairId,
-                    describe(signOff),
+                    describe(signOff, worklist),
                     new MetadataCommand.AddSignOff(signOff));
         }
         ObjectNode summary =
@@ -306,6 +304,31 @@ public final class WorklistEndpoints {
                                         .sum()));
     }
 
+    /** Returns the rows of {@code effectIds}, if their signer has seen their present versions. */
+    private static List<Row> selectRows(SignOffRequest request, long[] effectIds, Worklist worklist) {
+        List<Row> rows = Arrays.stream(effectIds)
+                .boxed()
+                .flatMap(id -> worklist.listCategories(id).stream().map(category -> new Row(id, category)))
+                .toList();
+        long digest = rows.stream()
+                .mapToLong(row -> worklist.getDigest(row.effectId, row.category))
+                .sum();
+        if (!rows.isEmpty() && digest != Objects.requireNonNullElse(request.reviewedDigest, 0L)) {
+            throw ApiException.createStaleReview(
+                    "nothing is signed off: a row has changed since its repair, and the sum"
+                            + " of the rows' digests differs from reviewed_digest"
+                            + " (--reviewed-digest). List them again: a request"
+                            + " may now rely on an effect");
+        }
+        return rows;
+    }
+
+    private static String formatRowId(Worklist worklist, long id) {
+        return worklist.listCategories(id).getFirst().status().equals(Worklist.HELD_CHILD_STATUS)
+                ? Ids.formatRequestId(id)
+                : Ids.formatEffectId(id);
+    }
+
     /** Returns the note. */
     private static String validate(SignOffRequest request, String action) {
         boolean byCategory = request.service != null || request.type != null || request.status != null;
@@ -316,13 +339,8 @@ public final class WorklistEndpoints {
             throw ApiException.createInvalid(
                     "a " + action + " needs exactly one of: effect_ids; service, type and status; all");
         }
-        if (request.effectIds != null
-                && (request.reviewedTotal != null || request.reviewedOpen != null || request.reviewedDigest != null)) {
-            throw ApiException.createInvalid(
-                    "reviewed_digest, reviewed_total and reviewed_open do not apply to effect_ids");
-        }
-        if (request.effectIds == null && request.reviewedRepeated != null) {
-            throw ApiException.createInvalid("reviewed_repeated applies only to effect_ids");
+        if (request.effectIds != null && (request.reviewedTotal != null || request.reviewedOpen != null)) {
+            throw ApiException.createInvalid("reviewed_total and reviewed_open do not apply to effect_ids");
         }
         if (request.note == null || request.note.isBlank() || request.note.length() > MAX_NOTE_LENGTH) {
             throw ApiException.createInvalid(
@@ -338,13 +356,14 @@ public final class WorklistEndpoints {
         }
         List<String> unknownIds = ids.stream()
                 .map(String::valueOf)
-                .filter(id -> worklist.findCategory(Ids.parseEffectId(id)) == null)
+                .filter(id ->
+                        worklist.listCategories(WorklistSection.parseRowId(id)).isEmpty())
                 .limit(MAX_NAMED_IDS)
                 .toList();
         if (!unknownIds.isEmpty()) {
             throw ApiException.createInvalid("effect_ids has ids that are not on the worklist, such as " + unknownIds);
         }
-        return ids.stream().mapToLong(Ids::parseEffectId).sorted().distinct();
+        return ids.stream().mapToLong(WorklistSection::parseRowId).sorted().distinct();
     }
 
     /**
@@ -352,7 +371,7 @@ public final class WorklistEndpoints {
      *
      * @param sameSignOffs the earlier sign-offs with the request's actor and note
      */
-    static List<SignOff.CategorySize> selectCategories(
+    private static List<SignOff.CategorySize> selectCategories(
             SignOffRequest request, WorklistView view, Stream<SignOff> sameSignOffs) {
         List<Worklist.CategoryCounts> matches = view.createSummary().categories().stream()
                 .filter(counts -> request.matches(counts.toCategory()))
@@ -378,18 +397,20 @@ public final class WorklistEndpoints {
         long digest =
                 matches.stream().mapToLong(Worklist.CategoryCounts::digest).sum();
         if (Objects.requireNonNullElse(request.reviewedDigest, digest) != digest) {
-            throw ApiException.createStaleReview(
-                    "nothing is signed off: the worklist has changed since it was reviewed,"
-                            + " and other effects are now open and repeated");
+            throw ApiException.createStaleReview("nothing is signed off: the worklist has changed since it was"
+                    + " reviewed, and has other rows or other versions of them");
         }
+        WorklistView.Review review = request.reviewedDigest != null
+                ? WorklistView.Review.DIGEST
+                : request.reviewedTotal != null ? WorklistView.Review.TOTAL : WorklistView.Review.NONE;
         return matches.stream()
                 .filter(counts -> open == 0 || counts.open() > 0)
-                .map(counts -> view.selectEffects(counts, open == 0))
+                .map(counts -> view.selectRows(counts.toCategory(), review, open == 0))
                 .filter(selected -> selected.effectCount() > 0)
                 .toList();
     }
 
-    private static String describe(SignOff signOff) {
+    private static String describe(SignOff signOff, Worklist worklist) {
         Stream<String> categories = signOff.categories().stream()
                 .map(signed -> "%d %s %s of %s"
                         .formatted(
@@ -398,7 +419,9 @@ public final class WorklistEndpoints {
                                 signed.category().type(),
                                 signed.category().service()));
         return signOff.note() + ": "
-                + Stream.concat(categories, Arrays.stream(signOff.effectIds()).mapToObj(Ids::formatEffectId))
+                + Stream.concat(
+                                categories,
+                                Arrays.stream(signOff.effectIds()).mapToObj(id -> formatRowId(worklist, id)))
                         .collect(Collectors.joining(", "));
     }
 }

@@ -5,22 +5,21 @@ import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.group.LogGroup;
 import dev.untaint.core.group.RetainedWorklists;
-import dev.untaint.core.group.StepTimes;
 import dev.untaint.core.history.History;
+import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.history.Index;
 import dev.untaint.core.history.Terms;
 import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Ids;
-import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.repair.EffectBatch;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.report.block.ReportRow;
-import dev.untaint.core.report.worklist.LaterStatuses;
+import dev.untaint.core.report.worklist.RowEvent;
 import dev.untaint.core.selection.GroupHistory;
-import dev.untaint.server.admin.cache.WorklistSection;
+import dev.untaint.server.admin.cache.WorklistBuilder;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.RequestRows;
 import dev.untaint.server.admin.format.RowJson;
@@ -28,107 +27,112 @@ import dev.untaint.server.admin.routing.AccessControl;
 import dev.untaint.server.admin.routing.AdminServices;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A group's parts of a worklist. They need no closure of the repair, and also have the records that have expired. */
 final class WorklistParts {
+    /** Returns a text that changes with the group's parts of the worklists up to {@code last_epoch}. */
+    static final String VERSION_PATH = AccessControl.INTERNAL_PATH + "worklist-version";
+
     private interface RecordVisitor {
-        /** {@code retained} is null for a record of the history. */
-        void visitRecord(ShardInfo shard, StreamRecord record, long offset, RetainedWorklists.@Nullable Entry retained);
+        /** {@code undoingRepairId} is 0 unless an expired closure has the request of a withheld effect. */
+        void visitRecord(ShardInfo shard, StreamRecord record, long undoingRepairId);
     }
 
     private final AdminServices services;
+    private final HeldChildRows heldChildren;
 
     WorklistParts(AdminServices services) {
         this.services = services;
+        heldChildren = new HeldChildRows(services);
     }
 
     void register(RoutesConfig routes) {
-        registerWithheld(routes, WorklistSection.RESUBMISSION_PART, false, WithheldKind::needsSignOff);
-        registerWithheld(routes, WorklistSection.REPEATED_PART, true, WithheldKind.UNCHANGED_EFFECT::equals);
-        routes.get(getPath(WorklistSection.LATER_PART), services.routing().asGroupList(context -> {
+        routes.get(
+                VERSION_PATH,
+                services.routing().onGroup(context -> Json.respond(context, computeVersion(getLastEpoch(context)))));
+        routes.get(getPath(WorklistBuilder.CHANGES_PART), services.routing().asGroupList(context -> {
             int epoch = getEpoch(context);
-            int lastEpoch = services.local().readGroup(LogGroup::getEpoch);
-            return json -> forEachRecord(
-                    epoch,
-                    lastEpoch,
-                    (_, record, _, _) -> streamLaterRows(record, epoch).forEach(row -> Json.writeLine(json, row)));
+            int lastEpoch = getLastEpoch(context);
+            GroupHistory repairs = services.openHistory();
+            return json -> {
+                forEachRecord(1, lastEpoch, (shard, record, undoingRepairId) -> {
+                    if (record instanceof StreamRecord.Withheld withheld
+                            && withheld.kind().isEffect()) {
+                        long repairId = undoingRepairId != 0
+                                ? undoingRepairId
+                                : repairs.findUndoingRepairId(withheld.requestId());
+                        Json.writeLine(json, RequestRows.addUndoingRepair(convertWithheld(shard, withheld), repairId));
+                    }
+                    streamEvents(record, epoch).forEach(row -> Json.writeLine(json, row));
+                });
+                heldChildren.forEachRow(epoch, row -> Json.writeLine(json, row));
+            };
         }));
-        routes.get(getPath(WorklistSection.EXPIRED_PART), services.routing().asGroupList(context -> {
+        routes.get(getPath(WorklistBuilder.EXPIRED_PART), services.routing().asGroupList(context -> {
             int epoch = getEpoch(context);
             return json -> {
                 forEachRecord(
                         epoch,
                         epoch,
-                        (shard, record, _, _) -> forEachRow(shard, record, row -> Json.writeLine(json, row)));
+                        (shard, record, _) -> forEachRow(shard, record, row -> Json.writeLine(json, row)));
                 if (services.local().readGroup(group -> group.mayLackWorklistRecords(epoch))) {
-                    Json.writeLine(json, Json.createObject().put(WorklistSection.INCOMPLETE_MEMBER, true));
+                    long lossMillis = services.local().readGroup(LogGroup::getLossMillis);
+                    Json.writeLine(json, Json.createObject().put(WorklistBuilder.INCOMPLETE_MEMBER, lossMillis));
                 }
             };
         }));
     }
 
-    private void registerWithheld(
-            RoutesConfig routes, String name, boolean listsRepetitions, Predicate<WithheldKind> kindFilter) {
-        routes.get(getPath(name), services.routing().asGroupList(context -> {
-            int lastEpoch = listsRepetitions ? services.local().readGroup(LogGroup::getEpoch) : getEpoch(context);
-            GroupHistory repairs = services.openHistory();
-            StepTimes times = new StepTimes(services.local().readGroup(LogGroup::getHistory));
-            return json -> forEachRecord(1, lastEpoch, (shard, record, offset, retained) -> {
-                if (!(record instanceof StreamRecord.Withheld withheld)) {
-                    return;
-                }
-                if (kindFilter.test(withheld.kind())) {
-                    long timeMillis = retained != null
-                            ? retained.timeMillis()
-                            : listsRepetitions ? times.findTimeMillis(withheld, offset) : 0;
-                    ObjectNode row = convertWithheld(shard, withheld)
-                            .put("status", Json.formatConstant(withheld.kind()))
-                            .put(WorklistSection.EPOCH_MEMBER, withheld.epoch())
-                            .put(WorklistSection.TIME_MEMBER, timeMillis);
-                    if (listsRepetitions && mayHaveAlias(withheld)) {
-                        addEarlierRequests(row, withheld, retained == null ? times.getLastRerun() : null);
-                    }
-                    long repairId = retained != null && retained.undoingRepairId() != 0
-                            ? retained.undoingRepairId()
-                            : repairs.findUndoingRepairId(withheld.requestId());
-                    Json.writeLine(json, RequestRows.addUndoingRepair(row, repairId));
-                }
-            });
-        }));
+    /** A shard can add a record to any earlier epoch. After an accepted loss, offsets are used again. */
+    private String computeVersion(int lastEpoch) {
+        History history = services.local().readGroup(LogGroup::getHistory);
+        HistoryReader reader = history.createReader();
+        long lastOffset = HistoryReader.NONE;
+        for (int epoch = lastEpoch; epoch >= 1; epoch--) {
+            lastOffset = findLastOffset(reader, Terms.ofRepair(epoch), lastOffset, history.getEndOffset());
+        }
+        List<Object> parts = new ArrayList<>(heldChildren.listCounts());
+        parts.add(lastOffset);
+        parts.add(services.local().readGroup(LogGroup::getLossMillis));
+        return parts.toString();
     }
 
-    /** An alias is an id that the repeating request has created. An earlier run's effect precedes that request. */
-    private static boolean mayHaveAlias(StreamRecord.Withheld withheld) {
-        return Ids.getTimeMillis(withheld.effectId()) + ClusterClock.MAX_SKEW_MILLIS
-                >= Ids.getTimeMillis(withheld.requestId());
+    /** Bisects the offsets after {@code knownOffset}, which it returns if {@code term} has none. */
+    private static long findLastOffset(HistoryReader reader, long term, long knownOffset, long endOffset) {
+        long lastOffset = knownOffset;
+        long toOffset = endOffset;
+        LongArrayList offsets = new LongArrayList();
+        for (long fromOffset = lastOffset + 1; fromOffset < toOffset; fromOffset = (lastOffset + 1 + toOffset) >>> 1) {
+            offsets.clear();
+            reader.findOffsets(Index.REPAIR, term, false, fromOffset, toOffset, 1, offsets);
+            lastOffset = offsets.isEmpty() ? lastOffset : offsets.getLong(0);
+            toOffset = offsets.isEmpty() ? fromOffset : toOffset;
+        }
+        return lastOffset;
     }
 
     private static ObjectNode convertWithheld(ShardInfo shard, StreamRecord.Withheld record) {
-        boolean effect = record.kind().isEffect();
+        // An alias is an id that the repeating request has created. An earlier run's effect precedes that request.
+        boolean mayHaveAlias = record.kind() == WithheldKind.UNCHANGED_EFFECT
+                && Ids.getTimeMillis(record.effectId()) + ClusterClock.MAX_SKEW_MILLIS
+                        >= Ids.getTimeMillis(record.requestId());
         return Json.createObject()
+                .put(WorklistBuilder.EPOCH_MEMBER, record.epoch())
+                .put(WorklistBuilder.ALIAS_MEMBER, mayHaveAlias)
+                .put("effect_id", Ids.formatEffectId(record.effectId()))
                 .put("original_request_id", Json.formatRequestId(record.originalId()))
                 .put("request_id", Json.formatRequestId(record.requestId()))
                 .put("service", shard.service())
                 .put("key", record.key())
-                .put("kind", Json.formatConstant(record.kind()))
-                .put("field", effect ? null : record.name())
-                .put("effect_id", effect ? Ids.formatEffectId(record.effectId()) : null)
-                .put("type", effect ? record.name() : null)
+                .put("type", record.name())
+                .put("status", Json.formatConstant(record.kind()))
                 .set("payload", Json.parseDocument(record.payload()));
-    }
-
-    private static void addEarlierRequests(ObjectNode row, StreamRecord.Withheld withheld, @Nullable Rerun rerun) {
-        ArrayNode ids = row.putArray(WorklistSection.EARLIER_REQUESTS_MEMBER).add(withheld.originalId());
-        if (rerun != null) {
-            rerun.earlierIds().forEach(ids::add);
-            rerun.descendantIds().forEach(ids::add);
-        }
     }
 
     /** A record is retained before it expires, so this order omits none. It may visit one twice. */
@@ -137,14 +141,14 @@ final class WorklistParts {
         Topology topology = services.local().readGroup(LogGroup::getTopology);
         for (int epoch = firstEpoch; epoch <= lastEpoch; epoch++) {
             history.find(Index.REPAIR, Terms.ofRepair(epoch), 0, history.getEndOffset(), stored -> {
-                visitor.visitRecord(topology.getShard(stored.shardId()), stored.record(), stored.offset(), null);
+                visitor.visitRecord(topology.getShard(stored.shardId()), stored.record(), 0);
                 return true;
             });
         }
         for (RetainedWorklists.Entry entry :
                 services.local().readGroup(LogGroup::getRetainedWorklists).entries()) {
             if (firstEpoch <= entry.epoch() && entry.epoch() <= lastEpoch) {
-                visitor.visitRecord(topology.getShard(entry.shardId()), entry.decodeRecord(), entry.offset(), entry);
+                visitor.visitRecord(topology.getShard(entry.shardId()), entry.decodeRecord(), entry.undoingRepairId());
             }
         }
     }
@@ -160,31 +164,51 @@ final class WorklistParts {
         }
     }
 
-    private static Stream<ObjectNode> streamLaterRows(StreamRecord record, int epoch) {
+    /** Returns the events of {@code record} that follow the repair of {@code epoch}. */
+    private static Stream<ObjectNode> streamEvents(StreamRecord record, int epoch) {
         return switch (record) {
-            case StreamRecord.EffectReleased released ->
-                Stream.of(createLaterRow(released.epoch(), released.pairing(), LaterStatuses.RELEASED, false));
-            case StreamRecord.EffectsPaired paired
-            when paired.epoch() > epoch ->
+            case StreamRecord.EffectReleased released
+            when released.pairing().source().epoch() >= epoch ->
+                Stream.of(convertEvent(released.pairing(), RowEvent.Kind.RESOLVED, WorklistBuilder.RELEASED_STATUS));
+            case StreamRecord.EffectsPaired paired ->
                 paired.pairings().stream()
-                        .filter(EffectPairing::isReported)
-                        .map(pairing -> createLaterRow(
-                                paired.epoch(),
-                                pairing,
-                                Json.formatConstant(pairing.status()),
-                                pairing.status() == EffectStatus.UNCHANGED
-                                        || pairing.status() == EffectStatus.CHANGED));
+                        .filter(pairing -> pairing.source().isLate()
+                                ? paired.epoch() >= epoch
+                                : paired.epoch() > epoch && pairing.isReported())
+                        .map(pairing -> convertEvent(
+                                pairing, getEventKind(pairing.status()), Json.formatConstant(pairing.status())));
+            // The request of an expired_request_effect is undone after all.
+            case StreamRecord.EffectResolved resolved
+            when resolved.epoch() > epoch && resolved.status() == EffectStatus.UNKNOWN ->
+                Stream.of(convertEvent(
+                        resolved.effectId(),
+                        new RowEvent(
+                                resolved.epoch(),
+                                false,
+                                RowEvent.Kind.LISTED,
+                                Json.formatConstant(resolved.status()))));
             default -> Stream.empty();
         };
     }
 
-    private static ObjectNode createLaterRow(int epoch, EffectPairing pairing, String status, boolean isPaired) {
+    private static RowEvent.Kind getEventKind(EffectStatus status) {
+        return switch (status) {
+            case UNCHANGED, CHANGED -> RowEvent.Kind.PAIRED;
+            case CANCELLED, COMPENSATED -> RowEvent.Kind.RESOLVED;
+            case IRREVERSIBLE, UNKNOWN, COMPENSATION_FAILED, HELD -> RowEvent.Kind.LISTED;
+        };
+    }
+
+    private static ObjectNode convertEvent(EffectPairing pairing, RowEvent.Kind kind, String status) {
+        return convertEvent(
+                pairing.getEffectId(),
+                new RowEvent(pairing.source().epoch(), pairing.source().isLate(), kind, status));
+    }
+
+    private static ObjectNode convertEvent(long effectId, RowEvent event) {
         return Json.createObject()
-                .put("effect_id", Ids.formatEffectId(pairing.getEffectId()))
-                .put("status", status)
-                .put(WorklistSection.EPOCH_MEMBER, epoch)
-                .put(WorklistSection.PAIRED_MEMBER, isPaired)
-                .put(WorklistSection.TIME_MEMBER, pairing.source().timeMillis());
+                .put("effect_id", Ids.formatEffectId(effectId))
+                .set(WorklistBuilder.EVENT_MEMBER, Json.MAPPER.valueToTree(event));
     }
 
     private static ObjectNode convertResolved(ShardInfo shard, StreamRecord.EffectResolved resolved) {
@@ -200,5 +224,9 @@ final class WorklistParts {
 
     private static int getEpoch(Context context) {
         return context.queryParamAsClass("epoch", Integer.class).get();
+    }
+
+    private static int getLastEpoch(Context context) {
+        return context.queryParamAsClass("last_epoch", Integer.class).get();
     }
 }

@@ -1,0 +1,263 @@
+package dev.untaint.server.admin.cache;
+
+import dev.untaint.core.coordinator.Coordinator;
+import dev.untaint.core.coordinator.Repair;
+import dev.untaint.core.coordinator.RepairStatus;
+import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.record.Rerun;
+import dev.untaint.core.record.WithheldKind;
+import dev.untaint.core.report.ReportPart;
+import dev.untaint.core.report.block.ReportGaps;
+import dev.untaint.core.report.scan.ReportException;
+import dev.untaint.core.report.scan.ReportMemory;
+import dev.untaint.core.report.worklist.RowEvent;
+import dev.untaint.core.report.worklist.Worklist;
+import dev.untaint.server.admin.format.ApiException;
+import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.format.Lists;
+import dev.untaint.server.admin.format.RequestRows;
+import dev.untaint.server.admin.format.RowFile;
+import dev.untaint.server.admin.format.RowJson;
+import dev.untaint.server.admin.routing.GroupCalls;
+import dev.untaint.server.admin.routing.LocalReplicas;
+import dev.untaint.server.admin.scan.GroupReportEndpoints;
+import io.javalin.http.HttpStatus;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Computes one {@link WorklistSection} from the parts of all log groups. */
+public final class WorklistBuilder {
+    /**
+     * Lists the withheld emits of all epochs up to {@code last_epoch}, the events after the repair of {@code epoch},
+     * and the child requests that it holds.
+     */
+    public static final String CHANGES_PART = "worklist/changes";
+
+    /** Lists the effects of the repair of {@code epoch} after its records have begun to expire. */
+    public static final String EXPIRED_PART = "worklist/expired";
+
+    /** A {@link RowEvent}. */
+    public static final String EVENT_MEMBER = "event";
+
+    /** The epoch of a withheld emit. */
+    public static final String EPOCH_MEMBER = "epoch";
+
+    /** A withheld emit may have repeated an effect under another id, as up to schema version 4. */
+    public static final String ALIAS_MEMBER = "may_have_alias";
+
+    /** Names a shard whose held children are missing. */
+    public static final String UNRESPONSIVE_MEMBER = "unresponsive_shard";
+
+    /** In {@link #EXPIRED_PART}, if the group may lack rows: the time of its last accepted loss. */
+    public static final String INCOMPLETE_MEMBER = "incomplete";
+
+    public static final String RELEASED_STATUS = "released";
+
+    private static final String REPEATED_STATUS = Json.formatConstant(WithheldKind.UNCHANGED_EFFECT);
+    private static final String EXPIRED_REQUEST_STATUS = Json.formatConstant(WithheldKind.EXPIRED_REQUEST_EFFECT);
+    private static final long ENTRY_BYTES = 128;
+
+    private record EffectEvent(long effectId, RowEvent event) {}
+
+    private final GroupCalls groups;
+    private final Report.Subject subject;
+    private final Map<Long, Integer> epochsByRepairId;
+    private final RowFile rows;
+    private final Worklist worklist;
+    private final ReportGaps gaps = new ReportGaps();
+    private final ReportMemory.Allocation allocation;
+
+    /** The events that may precede their rows in {@link #CHANGES_PART}. */
+    private final List<EffectEvent> earlyEvents = new ArrayList<>();
+
+    private final Map<Long, Long> contentDigestsByAlias = new HashMap<>();
+
+    /** The effects whose ids are certainly no aliases. */
+    private final Set<Long> knownIds = new HashSet<>();
+
+    /** The worklist ignores the repairs that are not done yet. */
+    WorklistBuilder(ReportSources sources, Report.Subject subject, RowFile rows, ReportMemory memory) {
+        groups = sources.groups();
+        this.subject = subject;
+        epochsByRepairId = listDoneEpochs(sources.local());
+        this.rows = rows;
+        worklist = new Worklist(memory);
+        allocation = memory.createAllocation();
+    }
+
+    /** Returns the epoch of each repair that is done, by its id. */
+    public static Map<Long, Integer> listDoneEpochs(LocalReplicas local) {
+        Map<Long, Integer> epochs = new HashMap<>();
+        for (RepairStatus status : local.readCoordinator(Coordinator::listStatuses)) {
+            if (status.repair().state() instanceof Repair.Done done) {
+                epochs.put(status.repair().id(), done.commit().epoch());
+            }
+        }
+        return epochs;
+    }
+
+    WorklistSection build() throws Exception {
+        boolean hasExpired = !addRepairEffects();
+        if (hasExpired) {
+            mergePart(EXPIRED_PART).forEachRow(this::addRetainedRow);
+        }
+        mergePart(CHANGES_PART).forEachRow(this::addChange);
+        rows.finish();
+        earlyEvents.stream()
+                .filter(early -> isListed(early.effectId))
+                .forEach(early -> worklist.addEvent(early.effectId, early.event));
+        flagAmbiguousRows();
+        allocation.close();
+        if (hasExpired && rows.getRowCount() == 0) {
+            throw ReportException.createExpired(subject.repairId());
+        }
+        Map<Integer, Long> repairIdsByEpoch = new HashMap<>();
+        epochsByRepairId.forEach((repairId, epoch) -> repairIdsByEpoch.put(epoch, repairId));
+        return new WorklistSection(worklist, rows, gaps, repairIdsByEpoch);
+    }
+
+    /** Returns false if the repair's records have expired. */
+    private boolean addRepairEffects() throws Exception {
+        try {
+            gaps.extractFrom(GroupReportEndpoints.mergeParts(groups, subject.repairId(), ReportPart.EFFECTS))
+                    .forEachRowBlock(block -> block.forEachLine(line -> {
+                        ObjectNode row = Json.parseRow(line);
+                        if (!row.has(RowJson.WITHHELD_MEMBER)
+                                && worklist.addRow(
+                                        WorklistSection.getCategory(row), WorklistSection.getEffectId(row))) {
+                            rows.addLine(line);
+                        }
+                    }));
+            return true;
+        } catch (ApiException error) {
+            if (error.getStatus() != HttpStatus.GONE) {
+                throw error;
+            }
+        } catch (ReportException error) {
+            if (error.getReason() != ReportException.Reason.EXPIRED) {
+                throw error;
+            }
+        }
+        return false;
+    }
+
+    private void addRetainedRow(ObjectNode row) {
+        if (row.has(INCOMPLETE_MEMBER)) {
+            worklist.markTruncated(row.path(INCOMPLETE_MEMBER).asLong());
+            gaps.addReason("the records of repair " + subject.repairId()
+                    + " have expired, and a log group may not have kept all its effects");
+        } else {
+            addRow(row);
+        }
+    }
+
+    private void addChange(ObjectNode row) {
+        if (row.has(UNRESPONSIVE_MEMBER)) {
+            String shardName = Json.getText(row, UNRESPONSIVE_MEMBER);
+            gaps.addUnresponsiveShard(shardName, "shard " + shardName + " has not listed its held child requests");
+        } else if (row.has(EVENT_MEMBER)) {
+            RowEvent event = Json.MAPPER.treeToValue(row.path(EVENT_MEMBER), RowEvent.class);
+            long effectId = WorklistSection.getEffectId(row);
+            if (isListed(effectId)) {
+                worklist.addEvent(effectId, event);
+            } else if (event.kind() == RowEvent.Kind.LISTED
+                    && event.status().equals(Json.formatConstant(EffectStatus.UNKNOWN))) {
+                addEarlyEvent(effectId, event);
+            }
+        } else if (row.has(EPOCH_MEMBER)) {
+            addWithheldEmit(row);
+        } else {
+            addRow(row);
+        }
+    }
+
+    /**
+     * A withheld emit is on the worklist of its epoch, unless it repeats an effect. Either is also on the worklist of
+     * the repair that undoes its request.
+     */
+    private void addWithheldEmit(ObjectNode row) {
+        int epoch = row.remove(EPOCH_MEMBER).asInt();
+        boolean mayHaveAlias = row.remove(ALIAS_MEMBER).asBoolean();
+        long effectId = WorklistSection.getEffectId(row);
+        String status = Json.getText(row, "status");
+        // The repair that undoes an expired request gives its effect a status of its own.
+        Integer undoingEpoch = status.equals(EXPIRED_REQUEST_STATUS)
+                ? null
+                : epochsByRepairId.get(RequestRows.getUndoingRepairId(row));
+        if (!status.equals(REPEATED_STATUS)) {
+            knownIds.add(effectId);
+        } else if (undoingEpoch == null) {
+            // A surviving request relies on the effect, whichever others are undone.
+            addEarlyEvent(
+                    effectId,
+                    new RowEvent(
+                            Integer.MAX_VALUE,
+                            true,
+                            RowEvent.Kind.PAIRED,
+                            Json.formatConstant(EffectStatus.UNCHANGED)));
+        }
+        if (mayHaveAlias && Math.max(epoch, undoingEpoch == null ? 0 : undoingEpoch) >= subject.epoch()) {
+            contentDigestsByAlias.put(effectId, computeContentDigest(row));
+        }
+        if (undoingEpoch != null && undoingEpoch > subject.epoch()) {
+            addEarlyEvent(effectId, new RowEvent(undoingEpoch, false, RowEvent.Kind.LISTED, Worklist.UNDONE_STATUS));
+        }
+        if (epoch == subject.epoch()) {
+            addRow(row);
+        } else if (undoingEpoch != null && undoingEpoch == subject.epoch() && !isListed(effectId)) {
+            addRow(row.put("status", Worklist.UNDONE_STATUS));
+        }
+    }
+
+    private void addEarlyEvent(long effectId, RowEvent event) {
+        earlyEvents.add(new EffectEvent(effectId, event));
+        allocation.growTo(ENTRY_BYTES * (earlyEvents.size() + knownIds.size() + contentDigestsByAlias.size()));
+    }
+
+    /** Nothing says which of the equal effects an alias stands for, so each needs a person. */
+    private void flagAmbiguousRows() throws IOException {
+        contentDigestsByAlias
+                .keySet()
+                .removeIf(id -> knownIds.contains(id)
+                        || worklist.listCategories(id).stream()
+                                .anyMatch(category -> !category.status().equals(Worklist.UNDONE_STATUS)));
+        Set<Long> digests = new HashSet<>(contentDigestsByAlias.values());
+        String cursor = null;
+        for (boolean hasRows = !digests.isEmpty(); hasRows; hasRows = cursor != null) {
+            Lists.Page page =
+                    rows.readPage(cursor, Integer.MAX_VALUE, row -> digests.contains(computeContentDigest(row)));
+            page.items()
+                    .forEach(row -> worklist.addEvent(
+                            WorklistSection.getEffectId(row), new RowEvent(0, true, RowEvent.Kind.AMBIGUOUS, "")));
+            cursor = page.nextCursor();
+        }
+    }
+
+    private void addRow(ObjectNode row) {
+        if (worklist.addRow(WorklistSection.getCategory(row), WorklistSection.getEffectId(row))) {
+            rows.addLine(Json.MAPPER.writeValueAsBytes(row));
+        }
+    }
+
+    private boolean isListed(long effectId) {
+        return !worklist.listCategories(effectId).isEmpty();
+    }
+
+    private Lists.RowSource mergePart(String part) {
+        return groups.merge(GroupReportEndpoints.getPath(subject.repairId(), part) + "?epoch=" + subject.epoch()
+                + "&last_epoch=" + Collections.max(epochsByRepairId.values()));
+    }
+
+    private static long computeContentDigest(JsonNode row) {
+        return Rerun.PriorEffect.computeDigest(
+                Json.MAPPER.writeValueAsBytes(List.of(row.path("service"), row.path("type"), row.path("payload"))));
+    }
+}

@@ -1,0 +1,115 @@
+package dev.untaint.server.admin.report;
+
+import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.message.InspectionMessage;
+import dev.untaint.core.message.InspectionMessage.HeldChildId;
+import dev.untaint.core.message.InspectionMessage.HeldEffect;
+import dev.untaint.core.report.worklist.Worklist;
+import dev.untaint.core.report.worklist.WorklistView;
+import dev.untaint.server.admin.cache.WorklistSection;
+import dev.untaint.server.admin.format.ApiException;
+import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.format.Lists;
+import dev.untaint.server.admin.routing.AdminServices;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Has the shards release held effects and children. A shard releases each once, so a call that fails can be repeated.
+ */
+record HeldReleases(AdminServices services, WorklistSection section, WorklistView view) {
+    static final Set<String> STATUSES = Set.of(Worklist.HELD_STATUS, Worklist.HELD_CHILD_STATUS);
+
+    private static final Duration SHARD_TIMEOUT = Duration.ofSeconds(5);
+    private static final int PAGE_ROWS = 1_000;
+
+    /**
+     * Returns how many of the held rows that pass {@code filter} are released. Effects also count if they were before.
+     */
+    long releaseRows(Predicate<JsonNode> filter) throws IOException {
+        long releasedCount = 0;
+        String cursor = null;
+        do {
+            // Whoever has signed a row off may have carried it out in another way.
+            Lists.Page page = section.readPage(
+                    view,
+                    cursor,
+                    PAGE_ROWS,
+                    row -> STATUSES.contains(Json.getText(row, "status"))
+                            && !row.hasNonNull("sign_off")
+                            && filter.test(row));
+            Map<ShardInfo, List<JsonNode>> rowsByShard = page.items().stream()
+                    .collect(Collectors.groupingBy(this::findOwner, LinkedHashMap::new, Collectors.<JsonNode>toList()));
+            for (Map.Entry<ShardInfo, List<JsonNode>> entry : rowsByShard.entrySet()) {
+                releasedCount += releaseEffects(entry.getKey(), entry.getValue());
+                releasedCount += releaseChildren(entry.getKey(), entry.getValue());
+            }
+            cursor = page.nextCursor();
+        } while (cursor != null);
+        return releasedCount;
+    }
+
+    private ShardInfo findOwner(JsonNode row) {
+        JsonNode source = row.has("sender") ? row.path("sender") : row;
+        return Objects.requireNonNull(
+                services.getTopology().findOwner(Json.getText(source, "service"), Json.getText(source, "key")));
+    }
+
+    private int releaseEffects(ShardInfo shard, List<JsonNode> rows) {
+        List<HeldEffect> effects = rows.stream()
+                .filter(row -> !row.has("sender"))
+                .map(row -> new HeldEffect(Json.getText(row, "key"), WorklistSection.getEffectId(row)))
+                .toList();
+        return effects.isEmpty()
+                ? 0
+                : askShard(
+                                shard,
+                                id -> new InspectionMessage.ReleaseEffects(id, effects),
+                                InspectionMessage.EffectsReleased.class)
+                        .effectIds()
+                        .length;
+    }
+
+    private int releaseChildren(ShardInfo shard, List<JsonNode> rows) {
+        List<JsonNode> childRows =
+                rows.stream().filter(row -> row.has("sender")).toList();
+        if (childRows.isEmpty()) {
+            return 0;
+        }
+        List<HeldChildId> children = childRows.stream()
+                .map(row -> new HeldChildId(Json.getText(row.path("sender"), "key"), WorklistSection.getEffectId(row)))
+                .toList();
+        int epoch = childRows.stream()
+                .mapToInt(row -> row.at("/sender/epoch").asInt())
+                .min()
+                .orElseThrow();
+        if (!askShard(
+                        shard,
+                        id -> new InspectionMessage.ReleaseChildren(id, epoch, children),
+                        InspectionMessage.ChildrenReleased.class)
+                .isComplete()) {
+            throw ApiException.createUnavailable("a repair or a split has changed " + shard.getName()
+                    + "; some rows may be released, so repeat the call");
+        }
+        return children.size();
+    }
+
+    private <T extends InspectionMessage.Answer> T askShard(
+            ShardInfo shard, LongFunction<InspectionMessage> createMessage, Class<T> type) {
+        return services.replicas()
+                .getInspections()
+                .askShard(shard.id(), createMessage, type, SHARD_TIMEOUT)
+                .join()
+                .orElseThrow(() -> ApiException.createUnavailable(
+                        shard.getName() + " does not respond; some rows may be released, so repeat the call"));
+    }
+}
