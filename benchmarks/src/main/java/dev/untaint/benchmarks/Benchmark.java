@@ -338,7 +338,6 @@ public final class Benchmark implements AutoCloseable {
             BenchmarkResult.@Nullable ColdCost cost,
             BenchmarkResult.@Nullable Review review)
             throws InterruptedException {
-        Profile.Timing timing = profile.timing();
         RepairStatus status = repair.status();
         Closure closure = verifier.readClosure(status.getId());
         RepairImpact impact = RepairImpact.compute(log, repair.interval(), closure::contains);

@@ -3,8 +3,10 @@ package dev.untaint.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.client.AdminClient;
+import dev.untaint.client.RepairRequest;
 import dev.untaint.client.RepairStatus;
 import dev.untaint.client.Selector;
+import dev.untaint.core.history.History;
 import dev.untaint.examples.script.ScriptApplication;
 import dev.untaint.launcher.ClusterSpec;
 import java.nio.file.Path;
@@ -15,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A repair and its resubmission reach the history that a containment keeps beyond the retention. */
+/** A removal and a replay reach the history that a containment keeps beyond the retention. */
 @Timeout(value = 5, unit = TimeUnit.MINUTES)
 class ContainedHistoryTest {
     private static final int RETENTION_SECONDS = 15;
@@ -46,6 +48,44 @@ class ContainedHistoryTest {
             }
             assertThat(cluster.getFields("s0", "seller")).isEqualTo(Map.of("rate", 81));
         }
+    }
+
+    @Test
+    void replaysATaintedRequestThatIsPastRetention(@TempDir Path directory) throws InterruptedException {
+        try (ScriptCluster cluster = startCluster(directory)) {
+            cluster.runCommand("attacker", "seller", Op.set("rate", 500));
+            cluster.runCommand("user", "seller", Op.get("rate"), Op.add("sales", 1));
+            cluster.cluster().getAdminClient().post("/v1/containments", Map.of("principal", "attacker"));
+            Thread.sleep(TimeUnit.SECONDS.toMillis(RETENTION_SECONDS + 3));
+
+            assertReplayKeepsTheSale(cluster);
+        }
+    }
+
+    @Test
+    void replaysATaintedRequestAfterTheContainmentsRunHasRestarted(@TempDir Path directory)
+            throws InterruptedException {
+        try (ScriptCluster cluster = startCluster(directory)) {
+            AdminClient admin = cluster.cluster().getAdminClient();
+            cluster.runCommand("user", "buyer", Op.set("rate", 1));
+            Thread.sleep(2 * History.TIME_RESOLUTION_MILLIS); // Then that record can expire without the forgery.
+            cluster.runCommand("attacker", "seller", Op.set("rate", 500));
+            cluster.runCommand("user", "seller", Op.get("rate"), Op.add("sales", 1));
+            admin.post("/v1/containments", Map.of("principal", "attacker", "from", "2020-01-01T00:00:00Z"));
+            Thread.sleep(TimeUnit.SECONDS.toMillis(RETENTION_SECONDS + 1));
+            // Another from restarts the run, so that only its oldest member pins the history.
+            admin.post("/v1/containments", Map.of("principal", "attacker"));
+            Thread.sleep(3_000); // Lets the log groups expire the history up to that pin.
+
+            assertReplayKeepsTheSale(cluster);
+        }
+    }
+
+    private static void assertReplayKeepsTheSale(ScriptCluster cluster) throws InterruptedException {
+        RepairStatus status = cluster.cluster().repair(RepairRequest.replay(Selector.ofPrincipal("attacker")));
+
+        assertThat(status.isDone()).as("%s", status).isTrue();
+        assertThat(cluster.getFields("s0", "seller")).isEqualTo(Map.of("sales", 1));
     }
 
     private static ScriptCluster startCluster(Path directory) throws InterruptedException {

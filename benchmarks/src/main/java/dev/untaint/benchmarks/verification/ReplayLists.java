@@ -49,8 +49,14 @@ final class ReplayLists {
         }
     }
 
-    LongSet parseRerunIds() {
-        return new LongOpenHashSet(parseRows("replayed", _ -> true, ReplayLists::parseRequestId));
+    /** Returns the requests that ran again, and the senders of stopped children, whose sends can start new ones. */
+    LongSet parseScopeIds() {
+        LongSet ids = new LongOpenHashSet(parseRows("replayed", _ -> true, ReplayLists::parseRequestId));
+        ids.addAll(parseRows(
+                "stopped",
+                row -> row.hasNonNull("parent_request_id"),
+                row -> RequestIds.parse(row.required("parent_request_id").stringValue())));
+        return ids;
     }
 
     Map<Long, RepairClaim.Stop> parseStops() {

@@ -56,7 +56,7 @@ final class ReplayVerifier {
                     new LongOpenHashSet(closure.toRepair(Workload.ATTACKER).members()),
                     lists.parseStops());
             var oracle = new ScopedReplayOracle(
-                    ReportChecks::evaluateOperation, claim, lists.parseRerunIds(), storedValues::addKey, violations);
+                    ReportChecks::evaluateOperation, claim, lists.parseScopeIds(), storedValues::addKey, violations);
             timer.finishStage("read the lists");
             timer.finishStage("exported the history, %,d MiB,".formatted(exportHistory(oracle, tasks) >> 20));
             RepairResult expected = oracle.applyRepair();

@@ -110,8 +110,7 @@ final class BenchmarkPrinter {
     }
 
     private void printEffects(Map<String, Map<String, Long>> effects) {
-        out.printf(
-                "%nEffects of these requests. The changed, held and irreversible ones are listed for an administrator:%n%n");
+        out.printf("%nEffects of these requests. Changed, held and irreversible ones need a follow-up:%n%n");
         var table = new Table("EFFECT", "STATUS", "COUNT");
         effects.forEach((type, counts) ->
                 counts.forEach((status, count) -> table.addRow(type, status, "%,d".formatted(count))));

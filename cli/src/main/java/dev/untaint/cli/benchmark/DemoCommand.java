@@ -12,8 +12,7 @@ import picocli.CommandLine.Spec;
 /** {@code untaint demo}: the benchmark on {@code profiles/demo.yaml}. */
 @Command(
         name = "demo",
-        description =
-                "Attacks a small Tamberlo cluster, replays its history without the attack under load, and verifies the result.")
+        description = "Attacks a small Tamberlo cluster, undoes the attack by a replay and verifies the result.")
 public final class DemoCommand implements Callable<Integer> {
     @Spec
     CommandSpec command;
