@@ -13,5 +13,6 @@
   the only failover followed a stall of 11.7 s, in which the loop got 0.46 s of the process's 3.5 s of CPU time. Stalls of up to 7.5 s caused none.
   The first step stalled for 5.6 s in another such run, and for 4.8 s with a count of 4. That the JVM's additional threads make the difference is likely, but unproven.
 - **Failed attempt.** With a `MAX_STALL_MILLIS` of 20 s, the simulated owner keeps its shard. That only moves the threshold, and adds 10 s to the outage after a blocked loop, so it was not adopted.
+- **Second fix.** The process now [tells a starved loop from a blocked one](../process-faults.md#a-long-task).
 - **Cost.** One thread per service process, and a new frame type. A handler that blocks the loop for good causes a failover after 11.3 s instead of 1.3 s. A pause of the whole JVM still counts as a freeze.
-- **Tests.** `StalledOwnerTest`, `StallReporterTest`, `SlowCommitsTest`. `StalledOwnerTest.ownerKeepsItsShardThroughALargeStepOnStarvedCores` is expected to fail.
+- **Tests.** `StalledOwnerTest`, `StallReporterTest`, `SlowCommitsTest`.

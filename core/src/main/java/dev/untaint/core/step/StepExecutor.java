@@ -52,6 +52,7 @@ public final class StepExecutor implements StepContext {
 
     private boolean timeRead;
     private boolean randomUsed;
+    private boolean outOfMemory;
     private boolean closed;
 
     /** {@code blind} if the value does not depend on the field's value before the step. */
@@ -122,6 +123,11 @@ public final class StepExecutor implements StepContext {
 
     public synchronized @Nullable StepException getFailure() {
         return failure;
+    }
+
+    /** Returns whether the step that ends with {@code result} has met a full heap, so that it has no result. */
+    public synchronized boolean isOutOfMemory(StepResult result) {
+        return outOfMemory || StepResult.Defer.OUT_OF_MEMORY.equals(result);
     }
 
     public synchronized @Nullable RuntimeException getStoreError() {
@@ -222,7 +228,7 @@ public final class StepExecutor implements StepContext {
             Op.Apply op = applyOperation(field, operation, readValue(field), argument);
             return addWrite(
                     op,
-                    Long.BYTES * op.schema().size()
+                    (long) Long.BYTES * op.schema().size()
                             + Limits.countUtf8Bytes(operation)
                             + Limits.getValueBytes(argument));
         });
@@ -295,6 +301,9 @@ public final class StepExecutor implements StepContext {
                 return op.get();
             } catch (StepException error) {
                 failure = error;
+            } catch (OutOfMemoryError _) {
+                outOfMemory = true;
+                failure = new StepException(Outcome.UNAVAILABLE, StepResult.Defer.OUT_OF_MEMORY.reason());
             } catch (RuntimeException error) {
                 storeError = error;
                 failure = new StepException(Outcome.UNAVAILABLE, "the store cannot be read: " + error.getMessage());
@@ -313,6 +322,9 @@ public final class StepExecutor implements StepContext {
                     .createApply(field, before, operation, argument, key.findRecordedWrite(field, ops));
         } catch (RuntimeException | Error error) {
             observeField(field);
+            if (error instanceof OutOfMemoryError) {
+                throw error;
+            }
             // The exception's own message may hold the stored value, which the client must not see.
             throw new StepException(
                     Outcome.HANDLER_FAILED,

@@ -12,8 +12,11 @@ public sealed interface StepResult {
     /** The call fails. The step's writes, sends and emits are discarded. */
     record Fail(Outcome outcome, String message) implements StepResult {}
 
-    /** This version of the service cannot start the call of a child request, so it is tried again later. */
-    record Defer(String reason) implements StepResult {}
+    /** This process or version cannot run the step. A resumable call is tried again later. */
+    record Defer(String reason) implements StepResult {
+        /** The handler has got an {@link OutOfMemoryError}, which other code of the process may have caused. */
+        public static final Defer OUT_OF_MEMORY = new Defer("the process ran out of memory in a step");
+    }
 
     /** The calls run in parallel, and the next step starts when all have ended. */
     record Call(List<CallTarget> targets) implements StepResult {}

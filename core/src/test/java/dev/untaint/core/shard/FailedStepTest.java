@@ -37,6 +37,21 @@ class FailedStepTest extends ShardFixture {
     }
 
     @Test
+    void operationThatMeetsAFullHeapIsAnOutageThatObservesItsField() {
+        service.operationError = new OutOfMemoryError("injected failure");
+        service.define("raise", step -> {
+            step.apply("n", "max", new Value.Int(1));
+            return FakeService.DONE;
+        });
+        invoke(createRemoteRequest(false), 0, "k", "raise");
+
+        assertThat(takeMessage(CallMessage.Reply.class).outcome()).isEqualTo(Outcome.UNAVAILABLE);
+        assertThat(getSteps())
+                .singleElement()
+                .satisfies(step -> assertThat(step.ops()).containsExactly(GET));
+    }
+
+    @Test
     void calleeOfKeyedCommandThatThrowsUnavailableRecordsItsReadsAndRunsAgain() {
         service.define("query-price", step -> {
             step.get("n");

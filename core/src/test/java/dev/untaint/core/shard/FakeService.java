@@ -46,6 +46,9 @@ public final class FakeService implements ServiceCode {
     boolean hasReplyMemory = true;
     boolean inExchange;
 
+    /** What each operation throws. */
+    @Nullable Error operationError;
+
     private final Map<String, List<StepBody>> handlers = new HashMap<>();
 
     void define(String name, StepBody... steps) {
@@ -136,7 +139,9 @@ public final class FakeService implements ServiceCode {
     /** "append" throws if the value is an integer. */
     @Override
     public Value applyOperation(String name, Value current, Value argument) {
-        if (name.equals("append")) {
+        if (operationError != null) {
+            throw operationError;
+        } else if (name.equals("append")) {
             byte[] prefix = current instanceof Value.Absent ? new byte[0] : ((Value.Bytes) current).value();
             byte[] suffix = ((Value.Bytes) argument).value();
             return new Value.Bytes(ByteBuffer.allocate(prefix.length + suffix.length)

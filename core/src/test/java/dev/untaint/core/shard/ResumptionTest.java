@@ -88,6 +88,30 @@ class ResumptionTest extends ShardFixture {
         assertValue("k", 11);
     }
 
+    @Test
+    void childRunsAgainAfterItsStepHasMetAFullHeap() {
+        service.define("child", createAdd(1, StepResult.Defer.OUT_OF_MEMORY));
+        receiveFromRemote(delivery);
+        service.define("child", createAdd(10, DONE));
+        receiveFromRemote(delivery);
+
+        assertValue("k", 10);
+    }
+
+    @Test
+    void childThatAlwaysMeetsAFullHeapIsInterrupted() {
+        service.define("child", createAdd(1, StepResult.Defer.OUT_OF_MEMORY));
+        for (int attempt = 0; attempt < 6; attempt++) {
+            advance(30_000);
+            receiveFromRemote(delivery);
+        }
+
+        assertThat(getSteps()).singleElement().satisfies(step -> {
+            assertThat(step.outcome()).isEqualTo(Outcome.OUTCOME_UNKNOWN);
+            assertThat(step.ops()).noneMatch(Op.Write.class::isInstance);
+        });
+    }
+
     static Stream<FakeService.StepBody> createDivergentSteps() {
         return Stream.of(
                 createAdd(2, CALL),

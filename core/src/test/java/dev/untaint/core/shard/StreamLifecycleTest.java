@@ -159,6 +159,19 @@ class StreamLifecycleTest extends ShardFixture {
     }
 
     @Test
+    void fullHeapOnTheOwnerThreadDiscardsTheSession() {
+        service.define("defective", step -> {
+            step.add("n", 100);
+            throw new OutOfMemoryError("injected failure");
+        });
+        assertThatThrownBy(() -> submit("k", "defective")).hasMessage("injected failure");
+
+        advance(100);
+        assertThat(getOutcome(submit("k", "increment"))).isEqualTo(Outcome.OK);
+        assertValue("k", 1);
+    }
+
+    @Test
     void fullDiskRefusesCommandsAndRecovers() {
         Value megabyte = new Value.Bytes(new byte[1 << 20]);
         service.define("fill", step -> {

@@ -14,13 +14,16 @@ import dev.untaint.runtime.json.InputJson;
 import dev.untaint.runtime.json.JsonCodec;
 import dev.untaint.runtime.json.JsonFailures;
 import dev.untaint.runtime.json.StoredJson;
+import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /** Decodes a call's input, runs its handler, and turns the output or the exception into a step result. Thread-safe. */
 final class HandlerInvoker {
     private static final int MAX_MESSAGE_LENGTH = 2_000;
+    private static final int MAX_CAUSE_DEPTH = 16;
     private static final StepResult ABORTED = createFailure(ErrorCode.UNAVAILABLE, "the call was aborted");
 
     /** The input does not fit the type that this version of the handler declares. */
@@ -70,6 +73,9 @@ final class HandlerInvoker {
         } catch (CallAbortedError e) {
             return ABORTED;
         } catch (Exception | Error e) {
+            if (isCausedByOutOfMemory(e)) {
+                return StepResult.Defer.OUT_OF_MEMORY;
+            }
             // The exception's own message may hold data that the client must not see.
             String description = "handler '%s' of service '%s' threw %s"
                     .formatted(
@@ -124,6 +130,13 @@ final class HandlerInvoker {
         return isEmbedded
                 ? EmbeddedOutput.encode(output, definition.ref().outputType())
                 : JsonCodec.encodeResponse(output);
+    }
+
+    /** Libraries wrap it, such as a future that the handler joins. */
+    private static boolean isCausedByOutOfMemory(Throwable failure) {
+        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+                .limit(MAX_CAUSE_DEPTH)
+                .anyMatch(OutOfMemoryError.class::isInstance);
     }
 
     private static StepResult createFailure(ErrorCode code, String message) {

@@ -27,7 +27,6 @@ import dev.untaint.core.step.Execution;
 import dev.untaint.core.step.Invocation;
 import dev.untaint.core.step.LaterVersionException;
 import dev.untaint.core.step.StepResult;
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.runtime.json.EarlierMapping;
 import dev.untaint.transport.NodeEventLoop;
 import java.sql.Timestamp;
@@ -222,13 +221,12 @@ class DeploymentTest {
     }
 
     @Test
-    @ExpectedFailure(message = "threw java.lang.OutOfMemoryError")
     void doesNotFailAChildForGoodWhileTheHeapIsFull() {
         StepResult result = runStep(createExecution(true, (_, _) -> {
             throw new OutOfMemoryError("Java heap space");
         }));
 
-        assertThat(result).isNotInstanceOf(StepResult.Fail.class);
+        assertThat(result).isEqualTo(StepResult.Defer.OUT_OF_MEMORY);
     }
 
     @Test

@@ -120,7 +120,9 @@ abstract class HandlerRun implements CodeRun, StepDriver, StepSink, Operations {
         CallOutput end = failure != null ? failure.toOutput() : StepEnds.findOutput(result, hasOutputs, false);
         hasOutputs |= ended.hasOutputs() || result instanceof StepResult.Call;
         byteCount += STEP_OVERHEAD_BYTES + ended.getRecordBytes();
-        if (result instanceof StepResult.Defer || needsOtherVersion) {
+        if (ended.isOutOfMemory(result)) {
+            stopReason = StopReason.LIMIT_EXCEEDED;
+        } else if (result instanceof StepResult.Defer || needsOtherVersion) {
             stopReason = StopReason.NOT_REPRODUCIBLE;
         } else if (end != null) {
             output = new RecordedOutput(end.outcome(), end.body());

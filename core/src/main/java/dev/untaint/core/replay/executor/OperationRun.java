@@ -75,6 +75,8 @@ final class OperationRun implements ItemRun, CodeRun {
             }
         } catch (LaterVersionException thrown) {
             fail("it needs another version: %.500s".formatted(thrown.getMessage()), true);
+        } catch (OutOfMemoryError _) {
+            fail("the process ran out of memory", true);
         } catch (RuntimeException | Error thrown) {
             fail("it threw " + thrown.getClass().getName(), false);
         }

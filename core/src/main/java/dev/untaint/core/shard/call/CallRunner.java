@@ -138,6 +138,8 @@ public final class CallRunner {
         if (storeError != null) {
             // The shard failed, not the handler. Nothing is recorded, so a child request is delivered again.
             abortOnStoreError(call, storeError);
+        } else if (step.executor.isOutOfMemory(result)) {
+            abortFailedAttempt(step, StepResult.Defer.OUT_OF_MEMORY.reason());
         } else if (failure != null && failure.getOutcome() == Outcome.UNAVAILABLE) {
             abortStep(step, String.valueOf(failure.getMessage()));
         } else if (result instanceof StepResult.Defer(String reason)) {
@@ -189,6 +191,19 @@ public final class CallRunner {
         recorder.recordAbortedStep(step);
         parts.admission.releaseStep(step);
         parts.confirmations.awaitSubtree(call, () -> abort(call, Outcome.UNAVAILABLE, reason));
+    }
+
+    /** Aborts a step that may fail in each attempt. A child request is interrupted after a number of those. */
+    private void abortFailedAttempt(ActiveStep step, String reason) {
+        Call call = step.call;
+        if (!call.isInChildRequest() || !parts.crashGuard.isLastAttempt(call)) {
+            abortStep(step, reason);
+            return;
+        }
+        step.executor.close();
+        call.enterState(Call.State.WAITING);
+        var result = new StepResult.Fail(Outcome.OUTCOME_UNKNOWN, reason + ", in each of its attempts");
+        commitStep(step, false, result, StepEnds.findOutput(result, true, true));
     }
 
     private void commitStep(ActiveStep step, boolean hasOutputs, StepResult result, @Nullable CallOutput output) {
@@ -471,12 +486,8 @@ public final class CallRunner {
                 String reason = "a call on " + context.info.getName() + " timed out " + describeWait(call);
                 if (step == null || call.getState() != Call.State.RUNNING) {
                     abort(call, Outcome.UNAVAILABLE, reason);
-                } else if (nowMillis >= call.deadlineMillis
-                        && call.isInChildRequest()
-                        && parts.crashGuard.isLastTimeout(call)) {
-                    abortExecution(call);
-                    onStepEnded(
-                            step, new StepResult.Fail(Outcome.OUTCOME_UNKNOWN, reason + ", in each of its attempts"));
+                } else if (nowMillis >= call.deadlineMillis) {
+                    abortFailedAttempt(step, reason);
                 } else {
                     abortStep(step, reason);
                 }

@@ -163,8 +163,8 @@ final class CrashLoopGuard {
         }
     }
 
-    /** Counts a timeout of the running step of a child request's call. Returns whether it must not run again. */
-    boolean isLastTimeout(Call call) {
+    /** Counts a timeout or a full heap in the running step of a child's call. Returns whether it must not run again. */
+    boolean isLastAttempt(Call call) {
         StepId id = new StepId(call.request.id(), call.path, call.transcript.recordCount);
         long now = context.getMonotonicMillis();
         Timeouts timeouts = timeoutsByStep.merge(

@@ -28,7 +28,7 @@ public final class CleanValues {
     public static final class EvaluationException extends Exception {
         private static final long serialVersionUID = 1;
 
-        /** The running version lacks the operation, or cannot handle its value. A deployment may change that. */
+        /** The process lacks the operation or the memory, or cannot handle the value. A deployment may change that. */
         final boolean isOperationMissing;
 
         private final String problem;
@@ -146,6 +146,8 @@ public final class CleanValues {
                     compensation,
                     "needs operation %s of another version: %.500s".formatted(call.operation(), error.getMessage()),
                     true);
+        } catch (OutOfMemoryError _) {
+            throw new EvaluationException(compensation, "needs more memory for operation " + call.operation(), true);
         } catch (RuntimeException | Error error) {
             throw new EvaluationException(
                     compensation,

@@ -24,7 +24,7 @@ public final class EventQueue {
             for (Runnable next = tasks.poll(); next != null; next = tasks.poll()) {
                 next.run();
             }
-        } catch (RuntimeException error) {
+        } catch (RuntimeException | VirtualMachineError error) {
             recovery.run();
             throw error;
         } finally {
