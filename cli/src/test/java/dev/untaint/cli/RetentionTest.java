@@ -89,6 +89,10 @@ class RetentionTest {
             assertThat(error.lines())
                     .anyMatch(line -> line.endsWith("untaint repair apply --dir " + directory + " " + planId))
                     .anyMatch(line -> line.endsWith("untaint repair cancel --dir " + directory + " " + planId));
+            assertThat(cluster.getAdminClient().getList("/v1/repairs/" + planId + "/expired-work"))
+                    .map(row -> row.path("decision").asString() + " "
+                            + row.path("name").asString())
+                    .containsExactly("stop email");
             assertThat(cluster.apply(planId).getMarkedRequests()).isZero();
             assertThat(cluster.getAdminClient().getList("/v1/repairs/" + planId + "/worklist"))
                     .map(row -> row.path("status").asString())
@@ -98,6 +102,43 @@ class RetentionTest {
                             .path("starts_at_retention")
                             .asBoolean())
                     .isTrue();
+        }
+    }
+
+    @Test
+    void planListsTheWaitingChildOfAnExpiredRequest() throws Exception {
+        try (TestCluster cluster = startCluster()) {
+            for (String principal : List.of("attacker", "ada")) {
+                callScript(
+                        cluster,
+                        principal,
+                        "command",
+                        Map.of(
+                                "op",
+                                "send",
+                                "service",
+                                "s0",
+                                "key",
+                                principal,
+                                "ops",
+                                List.of(),
+                                "delay_ms",
+                                3_600_000));
+            }
+            await().atMost(Duration.ofMinutes(1)).until(() -> countHistorySteps(cluster) == 0);
+            String planId = cluster.plan(Selector.ofPrincipal("attacker")).getId();
+            String path = "/v1/repairs/" + planId + "/expired-work";
+
+            assertThat(cluster.getAdminClient().getList(path))
+                    .map(row -> row.path("decision").asString() + " "
+                            + row.path("kind").asString() + " "
+                            + row.path("key").asString())
+                    .containsExactly("stop child attacker");
+            cluster.apply(planId);
+            assertThat(cluster.getAdminClient().getList("/v1/children"))
+                    .map(row ->
+                            row.path("state").asString() + " " + row.path("key").asString())
+                    .containsExactly("interrupted attacker");
         }
     }
 

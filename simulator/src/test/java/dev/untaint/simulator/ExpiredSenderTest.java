@@ -7,13 +7,8 @@ import static dev.untaint.simulator.Scenario.B;
 import static dev.untaint.simulator.Scenario.FORGER;
 import static dev.untaint.simulator.Scenario.USER;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
-import dev.untaint.core.cluster.ShardInfo;
-import dev.untaint.core.cluster.Topology;
-import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.message.CallMessage;
-import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
@@ -24,26 +19,13 @@ import dev.untaint.core.record.TraceId;
 import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.selection.FoundRequest;
-import dev.untaint.core.selection.GroupHistory;
-import dev.untaint.core.selection.RequestSource;
-import dev.untaint.core.selection.RetentionWindow;
 import dev.untaint.core.selection.RootCallFilter;
 import dev.untaint.core.selection.Selection;
-import dev.untaint.core.selection.SelectorResolver;
-import dev.untaint.faults.ExpectedFailure;
-import dev.untaint.simulator.cluster.DurableRecord;
-import dev.untaint.simulator.cluster.ShardNode;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.EffectType;
 import dev.untaint.simulator.workload.Instruction;
-import dev.untaint.simulator.workload.Responder;
-import dev.untaint.simulator.workload.ServiceKey;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -51,42 +33,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A repair without {@code from} meets pending work of a request that is past the retention. */
-class ExpiredSenderTest {
-    private static final long RETENTION_MILLIS = 20_000;
-    private static final long DELAY_MILLIS = 40_000;
-    private static final Instruction EMIT = emitPayout("receipt", 0);
-
-    enum Event {
-        NONE,
-        RESTART,
-        SPLIT
-    }
-
-    /** A history in which all requests of the selected principal but {@code retained} have expired. */
-    private record ExpiredSource(List<FoundRequest> retained) implements RequestSource {
-        @Override
-        public void forEachMatch(Selector selector, GroupHistory.MatchVisitor visitor) {
-            retained.forEach(found -> visitor.visit(found, GroupHistory.NO_REPAIR));
-        }
-
-        @Override
-        public long[] selectWriterIds(long[] sortedIds) {
-            return sortedIds;
-        }
-
-        @Override
-        public long findCoveredFromMillis(long retainedFromMillis) {
-            return retainedFromMillis;
-        }
-
-        @Override
-        public void awaitRecords(long toMillis) {}
-    }
-
-    private final Scenario scenario = new Scenario(RETENTION_MILLIS);
-    private final List<FoundRequest> retainedRequests = new ArrayList<>();
-    private final Responder responder = scenario.getSimulation().getResponder();
-
+class ExpiredSenderTest extends ExpiredSenderTestBase {
     /** At the repair, the child is not yet due, due, or due for longer than the retention. */
     @ParameterizedTest
     @ValueSource(longs = {0, 15_000, 60_000})
@@ -220,7 +167,14 @@ class ExpiredSenderTest {
     void secondRepairReportsACancelledEffectAsUnknown(EffectType type, Event event) {
         scenario.runCommand(FORGER, A, sendChild(B, DELAY_MILLIS, new Instruction.Emit(type, DELAY_MILLIS, "receipt")));
         scenario.runFor(DELAY_MILLIS + 2_000);
-        createRepair(true, new long[0]);
+        // The child has started before this default start, but is still retained.
+        scenario.getSimulation()
+                .getAdministrator()
+                .createRepair(
+                        nowMillis -> new Selector(
+                                FORGER, nowMillis - 500, nowMillis, null, null, null, null, nowMillis - 500),
+                        true,
+                        _ -> {});
         scenario.waitForDone();
         runEvent(event);
 
@@ -313,6 +267,34 @@ class ExpiredSenderTest {
         assertThat(countDeliveriesAfterResolvedRepair()).isZero();
     }
 
+    /** The effect belongs to the root call on {@code A}, although a callee emits it. */
+    @ParameterizedTest
+    @CsvSource({"true, 0", "false, 1"})
+    void serviceOfTheRootCallDecidesOnACalleesEffect(boolean selectsRoot, int deliveryCount) {
+        scenario.runCommand(FORGER, A, EffectScenario.callKey(B, emitPayout("receipt", DELAY_MILLIS)));
+        containForgerAfterTheRetention();
+        runEvent(Event.RESTART);
+
+        runRepair(resolveSelector(new RootCallFilter((selectsRoot ? A : B).service(), null), null));
+
+        assertThat(liftAndCountDeliveries()).isEqualTo(deliveryCount);
+    }
+
+    @Test
+    void repairKeepsTheDelayedEffectOfAnExcludedChild() {
+        scenario.runCommand(FORGER, A, sendChild(B, DELAY_MILLIS, emitPayout("receipt", DELAY_MILLIS)));
+        StreamRecord.Step sender = getFirstStep();
+        var send = (Op.Send) sender.ops().getLast();
+        retainedRequests.add(FoundRequest.ofChild(sender.request(), send));
+        scenario.runFor(DELAY_MILLIS + 2_000);
+
+        runRepair(resolveSelector(
+                RootCallFilter.NONE, new Selection.Exclusions(new long[] {send.childId()}, List.of(), List.of())));
+        scenario.runFor(DELAY_MILLIS);
+
+        assertThat(countDeliveries()).isOne();
+    }
+
     @Test
     void repairThatIsResolvedToIdsDropsAHeldChild() {
         scenario.runCommand(FORGER, A, sendChild(B, DELAY_MILLIS, EMIT));
@@ -373,7 +355,6 @@ class ExpiredSenderTest {
     }
 
     @Test
-    @ExpectedFailure(message = "the effects of the child")
     void repairThatExcludesAnUnrelatedHandlerDropsAHeldChild() {
         scenario.runCommand(FORGER, A, sendChild(B, DELAY_MILLIS, EMIT));
 
@@ -408,7 +389,6 @@ class ExpiredSenderTest {
     }
 
     @Test
-    @ExpectedFailure(message = "the effects of the child")
     void repairByTheServiceOfAnExpiredSenderDropsItsChild() {
         scenario.runCommand(FORGER, A, sendChild(B, DELAY_MILLIS, EMIT));
         containForgerAfterTheRetention();
@@ -434,165 +414,5 @@ class ExpiredSenderTest {
         assertThat(streamRecords(StreamRecord.Withheld.class))
                 .extracting(StreamRecord.Withheld::kind)
                 .containsExactly(WithheldKind.EXPIRED_REQUEST_EFFECT);
-    }
-
-    @Test
-    @ExpectedFailure(message = "the members")
-    void planHasADroppedChild() {
-        scenario.runCommand(FORGER, A, sendChild(B, DELAY_MILLIS, EMIT));
-        containForgerAfterTheRetention();
-
-        repairForger(true);
-
-        assertThat(countMembers()).as("the members").isOne();
-    }
-
-    /** Adds a retained command of {@code handler} on the service of {@code A}, since an exclusion must match one. */
-    private void repairWithExcludedHandler(String handler) {
-        containForgerAfterTheRetention();
-        long id = Ids.create(getFirstStep().timeMillis() + RETENTION_MILLIS, 0, false, 0);
-        retainedRequests.add(new FoundRequest(
-                new RequestInfo(id, Ids.NONE, FORGER, TraceId.NONE),
-                new FoundRequest.RootCall(A.service(), A.key(), handler, new byte[0])));
-        var exclusions = new Selection.Exclusions(new long[0], List.of(), List.of(A.service() + "/" + handler));
-        runRepair(resolveSelector(RootCallFilter.NONE, exclusions));
-    }
-
-    private StreamRecord.Step getFirstStep() {
-        return streamRecords(StreamRecord.Step.class).findFirst().orElseThrow();
-    }
-
-    private Selector resolveSelector(RootCallFilter rootCall, Selection.@Nullable Exclusions exclusions) {
-        scenario.runCommand(USER, A, Scenario.set(1));
-        long nowMillis = streamRecords(StreamRecord.Step.class)
-                .mapToLong(StreamRecord.Step::timeMillis)
-                .max()
-                .orElseThrow();
-        long retainedFromMillis = nowMillis - RETENTION_MILLIS;
-        var resolver = new SelectorResolver(
-                new ExpiredSource(retainedRequests),
-                new RetentionWindow(retainedFromMillis, retainedFromMillis + 3_000));
-        return assertDoesNotThrow(() -> resolver.createSelector(
-                new Selection(new Selector(FORGER, 0, nowMillis, null, null), rootCall, exclusions)));
-    }
-
-    private void runRepair(Selector selector) {
-        int epoch = scenario.getCluster().getDurableState().getDoneEpoch() + 1;
-        scenario.getSimulation().getAdministrator().createRepair(_ -> selector, true, _ -> {});
-        waitForDoneEpoch(epoch);
-    }
-
-    private void waitForDoneEpoch(int epoch) {
-        scenario.waitUntil(
-                "the repair is done",
-                () -> scenario.getCluster().getDurableState().getDoneEpoch() == epoch);
-    }
-
-    private long countMembers() {
-        return Objects.requireNonNull(scenario.getCluster()
-                        .getDurableState()
-                        .getRepairs()
-                        .getFirst()
-                        .findCommit())
-                .counts()
-                .taintedRequests();
-    }
-
-    private Scenario.Hold holdLookups(ServiceKey key) {
-        int nodeId = scenario.getShard(key).getNodeId();
-        return scenario.holdMessages(
-                envelope -> envelope.sender() == nodeId && envelope.message() instanceof StreamMessage.Lookup);
-    }
-
-    private void runEvent(Event event) {
-        ShardNode shard = scenario.getShard(B);
-        switch (event) {
-            case NONE -> {}
-            case RESTART -> {
-                shard.getProcess().crash();
-                shard.restart(SimulatedStore.Recovery.INTACT);
-            }
-            case SPLIT -> {
-                while (scenario.getShard(B).equals(shard)) {
-                    splitShard(shard);
-                }
-            }
-        }
-        scenario.waitUntilServing(B);
-    }
-
-    private void splitShard(ShardNode shard) {
-        Topology topology = scenario.getCluster().getDurableState().getTopology();
-        ShardInfo source = topology.getShard(shard.getNodeId());
-        ShardInfo target = scenario.getCluster()
-                .startShard(source.service(), 1 - source.group())
-                .getInfo();
-        scenario.getSimulation()
-                .getAdministrator()
-                .submitAfter(0, new MetadataCommand.ChangeLayout(topology.createSplit(source.id(), target)));
-        scenario.waitUntil(
-                "the split is complete",
-                () -> scenario.getCluster().getDurableState().getTopology().getVersion() > topology.getVersion());
-    }
-
-    private int countDeliveriesAfterResolvedRepair() {
-        containForgerAfterTheRetention();
-        createRepair(true, new long[0]);
-        scenario.waitForDone();
-        return liftAndCountDeliveries();
-    }
-
-    private <R extends StreamRecord> Stream<R> streamRecords(Class<R> type) {
-        return scenario.getCluster().getDurableState().getRecords().stream()
-                .map(DurableRecord::record)
-                .filter(type::isInstance)
-                .map(type::cast);
-    }
-
-    private void containForgerAfterTheRetention() {
-        containForgerAfterTheRetention(() -> {});
-    }
-
-    private void containForgerAfterTheRetention(Runnable onDurable) {
-        scenario.runFor(RETENTION_MILLIS + 10_000);
-        responder.confirmContainment(FORGER, 0, onDurable);
-        scenario.waitUntil("the containment is in force", () -> responder.isInForce(FORGER));
-    }
-
-    private void repairForger(boolean hasDefaultStart) {
-        int epoch = scenario.getCluster().getDurableState().getDoneEpoch() + 1;
-        createRepair(hasDefaultStart, null);
-        waitForDoneEpoch(epoch);
-        scenario.runFor(1_000);
-    }
-
-    private void createRepair(boolean hasDefaultStart, long @Nullable [] requestIds) {
-        scenario.getSimulation()
-                .getAdministrator()
-                .createRepair(
-                        nowMillis -> {
-                            long fromMillis = nowMillis - RETENTION_MILLIS + 1_000;
-                            return new Selector(
-                                    FORGER,
-                                    fromMillis,
-                                    nowMillis,
-                                    requestIds,
-                                    null,
-                                    null,
-                                    null,
-                                    hasDefaultStart ? fromMillis : 0);
-                        },
-                        true,
-                        _ -> {});
-    }
-
-    private int liftAndCountDeliveries() {
-        scenario.getSimulation().getAdministrator().submitAfter(0, new MetadataCommand.Lift(FORGER));
-        scenario.runFor(2 * DELAY_MILLIS);
-        return countDeliveries();
-    }
-
-    private int countDeliveries() {
-        return scenario.getSimulation().getSink().getDeliveries().size();
     }
 }

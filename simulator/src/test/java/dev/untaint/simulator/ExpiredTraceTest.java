@@ -7,10 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.TraceId;
-import dev.untaint.core.repair.ExpiredScope;
 import dev.untaint.core.repair.Inclusion;
 import dev.untaint.core.repair.Selector;
-import dev.untaint.faults.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -60,10 +58,8 @@ class ExpiredTraceTest {
     }
 
     @Test
-    @ExpectedFailure(message = "the executed effects")
     void selectorWithManyTraceIdsCancelsTheEffect() {
-        Stream<TraceId> otherIds =
-                IntStream.range(0, ExpiredScope.MAX_TRACE_IDS).mapToObj(index -> new TraceId(-1, index));
+        Stream<TraceId> otherIds = IntStream.range(0, 5_000).mapToObj(index -> new TraceId(-1, index));
         List<TraceId> traceIds =
                 Stream.concat(Stream.of(traceId), otherIds).sorted().toList();
 

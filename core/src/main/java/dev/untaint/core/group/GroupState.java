@@ -13,7 +13,6 @@ import dev.untaint.core.loss.LineageState;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.RecordView;
 import dev.untaint.core.repair.Closure;
-import dev.untaint.core.repair.ExpiredScope;
 import dev.untaint.core.repair.FieldBase;
 import dev.untaint.core.repair.FoldBases;
 import dev.untaint.core.repair.MemberBatch;
@@ -358,11 +357,12 @@ final class GroupState {
         return List.copyOf(commits.subList(Math.min(epoch, commits.size()), commits.size()));
     }
 
-    List<ExpiredScope> listExpiredScopes(int fromEpoch) {
+    long findLastDefaultStartMillis(int fromEpoch) {
         return getSavedClosures().stream()
                 .filter(closure -> closure.epoch() >= fromEpoch)
-                .flatMap(closure -> Stream.ofNullable(ExpiredScope.create(closure)))
-                .toList();
+                .mapToLong(closure -> closure.selector().defaultFromMillis())
+                .max()
+                .orElse(0);
     }
 
     /** Returns the retained closures, in epoch order. */

@@ -183,7 +183,7 @@ final class ShardSession {
                     term.state.getPolicy(),
                     workShare,
                     term.state.getStreamLineages().getLossMillis(shard.id()),
-                    term.state.listExpiredScopes(state.summary().finishedEpoch()),
+                    term.state.findLastDefaultStartMillis(state.summary().finishedEpoch()),
                     term.state.getObsoleteEpoch(),
                     replay);
             directiveMillis = now;

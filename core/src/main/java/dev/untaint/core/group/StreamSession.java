@@ -1,6 +1,5 @@
 package dev.untaint.core.group;
 
-import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.codec.MalformedDataException;
@@ -11,6 +10,7 @@ import dev.untaint.core.message.StreamMessage.Append;
 import dev.untaint.core.message.StreamMessage.OpenStream;
 import dev.untaint.core.record.RecordView;
 import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.Match;
 import dev.untaint.core.repair.MemberBatch;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.HashSet;
@@ -337,15 +337,10 @@ final class StreamSession {
     }
 
     /**
-     * The tracer cannot find a child request that has no step and whose sender has expired. If such a child matches by
-     * its earliest start, it is either a member or has no step, so dropping it never leaves a part of it.
+     * The tracer cannot find the pending work of an expired request. If a child matches by its earliest start, it is
+     * either a member or has no step, so dropping it never leaves a part of it.
      */
     private static boolean isDropped(Closure closure, StreamMessage.LookupItem item) {
-        return closure.selector()
-                .matchesDelayedChild(
-                        item.request(),
-                        item.earliestStartMillis() - ClusterClock.MAX_SKEW_MILLIS,
-                        item.service(),
-                        item.handler());
+        return closure.selector().matches(item.origin()) == Match.YES;
     }
 }

@@ -1,6 +1,7 @@
 package dev.untaint.core.message;
 
 import dev.untaint.core.codec.Tag;
+import dev.untaint.core.record.Ancestry;
 import dev.untaint.core.record.CallId;
 import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.Outcome;
@@ -52,8 +53,39 @@ public sealed interface CallMessage extends ShardMessage {
             byte[] input,
             int callBudget,
             long timestamp,
-            boolean replayable)
-            implements Request {}
+            boolean replayable,
+            Ancestry ancestry)
+            implements Request {
+        /** Creates a call of a request whose ancestry is unknown. */
+        public Invoke(
+                long callId,
+                RequestInfo request,
+                int epoch,
+                String callPath,
+                String key,
+                String handler,
+                boolean queryHandler,
+                boolean callerConfirmed,
+                byte[] input,
+                int callBudget,
+                long timestamp,
+                boolean replayable) {
+            this(
+                    callId,
+                    request,
+                    epoch,
+                    callPath,
+                    key,
+                    handler,
+                    queryHandler,
+                    callerConfirmed,
+                    input,
+                    callBudget,
+                    timestamp,
+                    replayable,
+                    Ancestry.NONE);
+        }
+    }
 
     /**
      * The end of a synchronous call. In a query, {@code REQUEST_UNDONE} means that it must restart in {@code epoch}.
@@ -119,8 +151,23 @@ public sealed interface CallMessage extends ShardMessage {
             long dueMillis,
             long watermarkMillis,
             long timestamp,
-            @Nullable KeyedRun keyedRun)
-            implements Request {}
+            @Nullable KeyedRun keyedRun,
+            Ancestry ancestry)
+            implements Request {
+        /** Creates the delivery of a child whose ancestry is unknown. */
+        public Deliver(
+                RequestInfo request,
+                int epoch,
+                String key,
+                String handler,
+                byte[] input,
+                long dueMillis,
+                long watermarkMillis,
+                long timestamp,
+                @Nullable KeyedRun keyedRun) {
+            this(request, epoch, key, handler, input, dueMillis, watermarkMillis, timestamp, keyedRun, Ancestry.NONE);
+        }
+    }
 
     /** The child request has ended, and will never start again. */
     @Tag(71)

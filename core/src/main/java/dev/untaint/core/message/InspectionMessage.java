@@ -8,6 +8,7 @@ import dev.untaint.core.record.InterruptedRequest;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.Finding;
+import dev.untaint.core.repair.RequestOrigin;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -105,6 +106,18 @@ public sealed interface InspectionMessage extends ShardMessage {
     /** If not {@code isComplete}, a repair or a split has outdated the list, and some children may still be held. */
     @Tag(143)
     record ChildrenReleased(long inspectionId, boolean isComplete) implements Answer {}
+
+    /** Asks for the pending children or effects after {@code afterId}, of requests before {@code beforeMillis}. */
+    @Tag(190)
+    record ListExpiredWork(long inspectionId, boolean listsEffects, long beforeMillis, long afterId)
+            implements InspectionMessage {}
+
+    /** {@code nextAfterId} is 0 in the last page. */
+    @Tag(191)
+    record ExpiredWorkPage(long inspectionId, List<ExpiredWork> work, long nextAfterId) implements Answer {}
+
+    /** {@code name} is an effect's type, or without an {@code effectId} a child's handler. */
+    record ExpiredWork(RequestOrigin origin, long effectId, String service, String key, String name, long dueMillis) {}
 
     record WaitingChild(ChildSummary child, CallMessage.WaitCause cause, String reason) {}
 

@@ -8,16 +8,17 @@ import dev.untaint.core.codec.Tag;
 import dev.untaint.core.history.StreamPage;
 import dev.untaint.core.lineage.Lineage;
 import dev.untaint.core.lineage.StreamReceipt;
+import dev.untaint.core.record.Ancestry;
 import dev.untaint.core.record.RecordedOutput;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Clearance;
 import dev.untaint.core.repair.Evaluation;
-import dev.untaint.core.repair.ExpiredScope;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.Finding;
 import dev.untaint.core.repair.LiveLoad;
 import dev.untaint.core.repair.Policy;
+import dev.untaint.core.repair.RequestOrigin;
 import dev.untaint.core.repair.WorkShare;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -192,7 +193,7 @@ public sealed interface StreamMessage extends ShardMessage {
      * @param fence the attempt for which the shard must hold commands and effects
      * @param feed absent if the shard has nothing staged. A committed epoch without a feed has no work for the shard.
      * @param lossMillis the time of the group's last accepted loss, or 0
-     * @param expiredScopes those of {@code commits}, and of the repair before them
+     * @param expiredBeforeMillis the latest default start of {@code commits} and of the repair before them, or 0
      * @param expiredEpoch the closures up to it have left the history
      */
     @Tag(8)
@@ -207,7 +208,7 @@ public sealed interface StreamMessage extends ShardMessage {
             Policy policy,
             WorkShare workShare,
             long lossMillis,
-            List<ExpiredScope> expiredScopes,
+            long expiredBeforeMillis,
             int expiredEpoch,
             ReplayDirective replay)
             implements FromGroup {
@@ -233,7 +234,7 @@ public sealed interface StreamMessage extends ShardMessage {
                     policy,
                     workShare,
                     0,
-                    List.of(),
+                    0,
                     0,
                     ReplayDirective.NONE);
         }
@@ -364,13 +365,15 @@ public sealed interface StreamMessage extends ShardMessage {
 
     /**
      * @param epoch the command's own: only later repairs are searched
-     * @param earliestStartMillis for a child request, a time before which it has no step; else 0
-     * @param service with {@code handler}, the child's root call; it is ignored without an earliest start
      */
-    record LookupItem(RequestInfo request, int epoch, long earliestStartMillis, String service, String handler) {
+    record LookupItem(RequestOrigin origin, int epoch) {
         /** Creates the item of a request that is no child, or has a step. */
         public LookupItem(RequestInfo request, int epoch) {
-            this(request, epoch, 0, "", "");
+            this(new RequestOrigin(request, Ancestry.NONE, 0), epoch);
+        }
+
+        public RequestInfo request() {
+            return origin.request();
         }
     }
 
@@ -378,7 +381,8 @@ public sealed interface StreamMessage extends ShardMessage {
      * The closures up to {@code expiredEpoch} may be past retention, so their members may be missing. The last
      * replay has {@code replayEpoch}.
      *
-     * @param droppedChildIds those of {@code undoneRequestIds} that are no members, because their senders have expired
+     * @param droppedChildIds those of {@code undoneRequestIds} that are no members, because they or their senders have
+     *     expired
      */
     @Tag(12)
     record LookupResult(

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param deferredOps in program order; absent up to schema version 6
  * @param randomSeed of the call, if it has first used it since its previous record, or if this is the first of a
  *     resumable call's several records; else 0. Up to schema version 8, only the latter have it.
+ * @param ancestry of the request, if the step sends or emits, or starts a child request; absent up to schema version 8
  * @param mayHaveOrphans a call below this one may still run, because its caller has stopped waiting for it
  */
 public record StepDetails(
@@ -30,7 +31,38 @@ public record StepDetails(
         @Nullable ResumePoint resumePoint,
         boolean mayHaveOrphans,
         List<DeferredOp> deferredOps,
-        long randomSeed) {
+        long randomSeed,
+        Ancestry ancestry) {
+    /** Creates the details of a step without an ancestry. */
+    public StepDetails(
+            int stepIndex,
+            byte @Nullable [] calleeInput,
+            List<Suspension> suspensions,
+            boolean incomplete,
+            @Nullable Outcome callOutcome,
+            byte @Nullable [] output,
+            List<PairedEmit> pairedEmits,
+            @Nullable KeyedRun keyedRun,
+            @Nullable ResumePoint resumePoint,
+            boolean mayHaveOrphans,
+            List<DeferredOp> deferredOps,
+            long randomSeed) {
+        this(
+                stepIndex,
+                calleeInput,
+                suspensions,
+                incomplete,
+                callOutcome,
+                output,
+                pairedEmits,
+                keyedRun,
+                resumePoint,
+                mayHaveOrphans,
+                deferredOps,
+                randomSeed,
+                Ancestry.NONE);
+    }
+
     /** Creates the details of a step without deferred emits, in a call whose callees have all ended. */
     public StepDetails(
             int stepIndex,
@@ -54,7 +86,8 @@ public record StepDetails(
                 resumePoint,
                 false,
                 List.of(),
-                0);
+                0,
+                Ancestry.NONE);
     }
 
     /** The details of a step of format version 1. */

@@ -13,7 +13,8 @@ import java.util.List;
  *
  * <pre>
  * details:      flags, [step index], [callee's input], [count, suspension...], [outcome, unless OK], [output],
- *               [paired emits], [keyed run], [resume point], [random seed (8 bytes)], [deferred ops]
+ *               [paired emits], [keyed run], [resume point], [random seed (8 bytes)], [deferred ops],
+ *               [ancestry]
  * suspension:   4 * reply count + kind, digest (4 bytes), reply...
  * reply:        2 * length + 1 if it is a failure, [outcome], body
  * keyed run:    the step's request id - the run's, the run's request id - the first one
@@ -36,6 +37,8 @@ final class StepDetailsCodec {
     private static final int MAY_HAVE_ORPHANS = 1 << 11;
     private static final int HAS_RANDOM_SEED = 1 << 12;
     private static final int HAS_DEFERRED_OPS = 1 << 13;
+    private static final int HAS_ANCESTRY = 1 << 17;
+    private static final long KNOWN_FLAGS = ((HAS_DEFERRED_OPS << 1) - 1) | HAS_ANCESTRY;
 
     private static final int SENDER = 0;
     private static final int CALLER = 1;
@@ -108,11 +111,14 @@ final class StepDetailsCodec {
         if (!details.deferredOps().isEmpty()) {
             DEFERRED_OPS_CODEC.write(writer, details.deferredOps());
         }
+        if (!details.ancestry().entries().isEmpty()) {
+            details.ancestry().write(writer, requestId);
+        }
     }
 
     static StepDetails read(ByteReader reader, long requestId) {
         long flags = reader.readUnsigned();
-        if (flags < 0 || flags >= HAS_DEFERRED_OPS << 1) {
+        if ((flags & ~KNOWN_FLAGS) != 0) {
             throw new MalformedDataException("a step has the unknown flags " + flags);
         }
         int stepIndex = (flags & HAS_INDEX) == 0 ? 0 : (int) reader.readUnsigned();
@@ -142,7 +148,8 @@ final class StepDetailsCodec {
                 point,
                 (flags & MAY_HAVE_ORPHANS) != 0,
                 (flags & HAS_DEFERRED_OPS) == 0 ? List.of() : DEFERRED_OPS_CODEC.read(reader),
-                randomSeed);
+                randomSeed,
+                (flags & HAS_ANCESTRY) == 0 ? Ancestry.NONE : Ancestry.read(reader, requestId));
     }
 
     private static List<StepDetails.PairedEmit> readPairedEmits(ByteReader reader, long flags) {
@@ -176,6 +183,7 @@ final class StepDetailsCodec {
                 | (details.mayHaveOrphans() ? MAY_HAVE_ORPHANS : 0)
                 | getPairedEmitsFlag(details)
                 | (details.deferredOps().isEmpty() ? 0 : HAS_DEFERRED_OPS)
+                | (details.ancestry().entries().isEmpty() ? 0 : HAS_ANCESTRY)
                 | (details.keyedRun() == null ? 0 : HAS_KEYED_RUN)
                 | (details.resumePoint() == null ? 0 : HAS_RESUME_POINT)
                 | (details.randomSeed() == 0 ? 0 : HAS_RANDOM_SEED);

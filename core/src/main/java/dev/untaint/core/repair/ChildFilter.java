@@ -1,26 +1,44 @@
 package dev.untaint.core.repair;
 
+import dev.untaint.core.record.Ancestry;
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.selection.RootCallFilter;
-import java.util.Collections;
 import java.util.List;
 
 /**
- * The criteria from which a selector's request ids were resolved. They still apply to a child request that the
- * resolution could not find, because it had no step and its sender had expired.
+ * The criteria from which a selector's request ids were resolved. {@link Selector#matches(RequestOrigin)} applies them
+ * to the work of expired requests, which the resolution could not find.
  *
  * @param excludedTraceIds sorted
- * @param excludedHandlers each as {@code service/name}. If there is any, no child matches, since it may be the handler
- *     of an expired ancestor.
+ * @param excludedHandlers each as {@code service/name}
  */
 public record ChildFilter(RootCallFilter rootCall, List<TraceId> excludedTraceIds, List<String> excludedHandlers) {
+    static final ChildFilter NONE = new ChildFilter(RootCallFilter.NONE, List.of(), List.of());
+
     public boolean hasExcludedHandlers() {
         return !excludedHandlers.isEmpty();
     }
 
-    boolean matchesChild(TraceId traceId, String service, String handler) {
-        return rootCall.matches(service, handler)
-                && !hasExcludedHandlers()
-                && Collections.binarySearch(excludedTraceIds, traceId) < 0;
+    /** Returns whether a request of {@code ancestry} up to {@code toMillis} has the root call. */
+    public static Match matchRootCall(RootCallFilter rootCall, Ancestry ancestry, long toMillis) {
+        return ancestry.entries().stream()
+                .map(entry -> {
+                    boolean isInRange = Ids.getTimeMillis(entry.requestId()) <= toMillis;
+                    // An unknown entry stands for its request and for all earlier ones.
+                    return entry.isKnown() || (isInRange && rootCall.equals(RootCallFilter.NONE))
+                            ? Match.of(isInRange && rootCall.matches(entry))
+                            : Match.UNKNOWN;
+                })
+                .reduce(Match.NO, Match::or);
+    }
+
+    /** Returns whether a request of {@code ancestry} has one of {@code handlers}. */
+    public static Match matchHandlers(List<String> handlers, Ancestry ancestry) {
+        return ancestry.entries().stream()
+                .map(entry -> entry.isKnown() || handlers.isEmpty()
+                        ? Match.of(handlers.stream().anyMatch(entry::hasQualifiedHandler))
+                        : Match.UNKNOWN)
+                .reduce(Match.NO, Match::or);
     }
 }

@@ -9,6 +9,7 @@ import dev.untaint.core.record.TraceId;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -96,34 +97,46 @@ public record Selector(
     }
 
     /**
-     * Returns whether a child request matches although it was sent before the default start. It counts from its first
-     * step, at {@code startMillis}, as it does for the retention.
+     * Decides on a recorded request, a pending child or a pending effect. One from before the default start matches if
+     * its request or an ancestor would have matched without that start, and none of them is excluded. A child counts
+     * from its first step, as it does for the retention, so one that may have expired steps never matches for certain.
      */
-    public boolean matchesDelayedChild(RequestInfo child, long startMillis) {
-        return Ids.getTimeMillis(child.id()) < defaultFromMillis
-                && startMillis - ClusterClock.MAX_SKEW_MILLIS >= defaultFromMillis
-                && new Selector(
-                                principal,
-                                fromMillis == defaultFromMillis ? 0 : fromMillis,
-                                toMillis,
-                                requestIds,
-                                traceIds,
-                                excludedIds,
-                                include,
-                                0)
-                        .matches(child);
+    public Match matches(RequestOrigin origin) {
+        RequestInfo request = origin.request();
+        if (matches(request)) {
+            return Match.YES;
+        } else if (Ids.getTimeMillis(request.id()) >= defaultFromMillis || request.isReconciler()) {
+            return Match.NO;
+        }
+        Match isIncluded = include == null ? Match.NO : matchTraces(include.traceIds(), origin);
+        boolean hasExpiredSteps = origin.startMillis() - ClusterClock.MAX_SKEW_MILLIS < defaultFromMillis;
+        return isIncluded.or(matchExpiredTerms(origin)).and(hasExpiredSteps ? Match.UNKNOWN : Match.YES);
     }
 
-    /** Also matches a child that {@code requestIds} may lack, by its root call: {@code service} and {@code handler}. */
-    public boolean matchesDelayedChild(RequestInfo child, long startMillis, String service, String handler) {
-        boolean passesFilter = childFilter != null
-                && childFilter.matchesChild(child.traceId(), service, handler)
-                && !isExcluded(child.id())
-                && !isExcluded(child.parentId());
-        Selector selector = passesFilter
-                ? new Selector(principal, fromMillis, toMillis, null, traceIds, excludedIds, include, defaultFromMillis)
-                : this;
-        return selector.matchesDelayedChild(child, startMillis);
+    private Match matchExpiredTerms(RequestOrigin origin) {
+        RequestInfo request = origin.request();
+        if (fromMillis != defaultFromMillis
+                || isExcluded(request.id())
+                || isExcluded(request.parentId())
+                || !new Selector(principal, 0, Long.MAX_VALUE, null, null, excludedIds).matchesTerms(request)) {
+            return Match.NO;
+        } else if (requestIds != null && Arrays.binarySearch(requestIds, request.id()) >= 0) {
+            return Match.YES;
+        } else if (requestIds != null && childFilter == null) {
+            return Match.UNKNOWN; // Up to schema version 6, a resolved selector has not kept its criteria.
+        }
+        ChildFilter criteria = Objects.requireNonNullElse(childFilter, ChildFilter.NONE);
+        return ChildFilter.matchRootCall(criteria.rootCall(), origin.ancestry(), toMillis)
+                .and(traceIds == null ? Match.YES : matchTraces(traceIds, origin))
+                .and(matchTraces(criteria.excludedTraceIds(), origin).negate())
+                .and(ChildFilter.matchHandlers(criteria.excludedHandlers(), origin.ancestry())
+                        .negate());
+    }
+
+    private static Match matchTraces(List<TraceId> sortedIds, RequestOrigin origin) {
+        return !sortedIds.isEmpty() && origin.mayLackTraceId()
+                ? Match.UNKNOWN
+                : Match.of(Collections.binarySearch(sortedIds, origin.request().traceId()) >= 0);
     }
 
     public boolean includes(RequestInfo request) {

@@ -14,6 +14,8 @@ import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.Match;
+import dev.untaint.core.repair.RequestOrigin;
 import dev.untaint.core.repair.Selector;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -113,13 +115,16 @@ public final class GroupHistory {
                 return;
             }
             boolean matches = selector.matches(request)
-                    || (step.childDueMillis() != 0 && selector.matchesDelayedChild(request, step.timeMillis()));
+                    || (step.childDueMillis() != 0
+                            && selector.matches(RequestOrigin.ofFirstStep(shard.service(), step)) == Match.YES);
             if (matches && (listedIds.add(request.id()) || step.input() != null)) {
                 visitor.visit(FoundRequest.ofStep(shard, step), findUndoingRepairId(request.id()));
             }
             for (Op op : step.ops()) {
                 if (op instanceof Op.Send send && selector.matches(request.createChild(send.childId()))) {
-                    visitor.visit(FoundRequest.ofChild(request, send), findUndoingRepairId(send.childId()));
+                    visitor.visit(
+                            FoundRequest.ofChild(request, step.details().ancestry(), send),
+                            findUndoingRepairId(send.childId()));
                 }
             }
         };

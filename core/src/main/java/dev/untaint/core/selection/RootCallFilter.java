@@ -1,5 +1,6 @@
 package dev.untaint.core.selection;
 
+import dev.untaint.core.record.Ancestry;
 import org.jspecify.annotations.Nullable;
 
 /** A condition on a request's root call. {@code handler} is a name, or {@code service/name} as lists print it. */
@@ -11,6 +12,11 @@ public record RootCallFilter(
     public boolean matches(FoundRequest found) {
         FoundRequest.RootCall call = found.rootCall();
         return call == null ? equals(NONE) : matches(call.service(), call.handler());
+    }
+
+    public boolean matches(Ancestry.Entry entry) {
+        return (service == null || entry.hasService(service))
+                && (handler == null || entry.hasHandler(handler) || entry.hasQualifiedHandler(handler));
     }
 
     public boolean matches(String callService, String callHandler) {

@@ -2,9 +2,11 @@ package dev.untaint.core.selection;
 
 import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.repair.ChildFilter;
 import dev.untaint.core.repair.Inclusion;
+import dev.untaint.core.repair.Match;
 import dev.untaint.core.repair.Selector;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -52,19 +54,17 @@ public final class SelectorResolver {
                 ? Optional.empty()
                 : Optional.of("the selection starts at " + Instant.ofEpochMilli(selector.defaultFromMillis())
                         + ", the oldest time that the history covers; earlier commands are past retention,"
-                        + " and are not undone; a plan omits their waiting child requests and pending effects,"
-                        + " although applying it can stop those");
+                        + " and are not undone; the list expired-work has those of their waiting child requests and"
+                        + " pending effects that applying the plan stops, or on which it cannot decide");
     }
 
     /** Returns the warning for a resolved selector whose {@code exclude.handlers} may concern expired requests. */
     public static Optional<String> describeHandlerExclusion(Selector selector) {
         return Optional.ofNullable(selector.childFilter())
                 .filter(ChildFilter::hasExcludedHandlers)
-                .map(_ -> "with exclude.handlers, the repair neither marks nor drops"
-                        + " a descendant of a command that is past retention,"
-                        + " since that command's handler is unknown;"
-                        + " if such requests may be forged, plan another repair"
-                        + " without exclude.handlers");
+                .map(_ -> "with exclude.handlers, the repair neither marks nor drops a descendant of a command that is"
+                        + " past retention, if an earlier release has recorded it without that command's handler;"
+                        + " if such requests may be forged, plan another repair without exclude.handlers");
     }
 
     /** Returns the selector for the tracer. It searches the history only if the criteria need that. */
@@ -84,9 +84,7 @@ public final class SelectorResolver {
                 : finder.findRequests(
                         new Selector(null, 0, 0, new long[0], null, null, include, base.defaultFromMillis()));
         Map<Long, FoundRequest> matches = new TreeMap<>(candidates);
-        matches.values()
-                .removeIf(found ->
-                        found.rootCall() != null && !selection.rootCall().matches(found));
+        removeOtherRootCalls(base, selection.rootCall(), matches);
         removeReadersWithoutRootCall(selection, matches);
         if (matches.isEmpty() && !candidates.isEmpty()) {
             addWarning("service and handler match none of the commands' handlers", listHandlers(candidates));
@@ -156,6 +154,33 @@ public final class SelectorResolver {
                 List.copyOf(warnings));
     }
 
+    /** Without a start, the child of a sender from before the default one also matches by its ancestors. */
+    private void removeOtherRootCalls(Selector base, RootCallFilter filter, Map<Long, FoundRequest> matches) {
+        LongSet undecidedIds = new LongOpenHashSet();
+        matches.values().removeIf(found -> {
+            if (found.rootCall() == null || filter.matches(found)) {
+                return false;
+            }
+            long parentId = found.request().parentId();
+            Match match =
+                    parentId != Ids.NONE && startsAtRetention(base) && Ids.getTimeMillis(parentId) < base.fromMillis()
+                            ? ChildFilter.matchRootCall(filter, found.ancestry().orUnknown(parentId), base.toMillis())
+                            : Match.NO;
+            if (match == Match.UNKNOWN) {
+                undecidedIds.add(found.getId());
+            }
+            return match != Match.YES;
+        });
+        addWarning(
+                "child requests that are not marked because an ancestor is past retention,"
+                        + " and its service and handler are unknown",
+                formatIds(undecidedIds.longStream()));
+    }
+
+    private static boolean startsAtRetention(Selector base) {
+        return base.requestIds() == null && base.hasDefaultStart() && base.fromMillis() == base.defaultFromMillis();
+    }
+
     /**
      * A command writes, sends and emits only once its root call's first record is durable. So one that lost that record
      * in a crash has only read, and needs no repair. One that lost it with a log group's data stays marked.
@@ -178,8 +203,8 @@ public final class SelectorResolver {
     }
 
     /**
-     * Returns the requests with an ancestor whose root call has expired, and the resubmissions of those with their
-     * descendants, unless an included request lies between.
+     * Returns the requests with an expired ancestor whose handler is unknown, and the resubmissions of those and of
+     * expired requests with their descendants, unless an included request lies between.
      */
     private LongSet findDescendantsOfExpired(
             Map<Long, FoundRequest> requests, Set<Long> candidateIds, Set<Long> includedIds)
@@ -190,12 +215,18 @@ public final class SelectorResolver {
         LongSet ids = findDescendants(
                 others,
                 found -> hasParentWithoutRootCall(found, requests)
-                        && Ids.getTimeMillis(found.request().parentId()) - ClusterClock.MAX_SKEW_MILLIS
+                        && !found.ancestry().isKnown()
+                        && Ids.getTimeMillis(getPredecessorId(found.request())) - ClusterClock.MAX_SKEW_MILLIS
                                 < coveredFromMillis);
         excludeReplacements(others, candidateIds, ids);
         // A replacement whose parent has a root call follows that parent, which may be marked or included.
         return findDescendants(
                 others, found -> ids.contains(found.getId()) && hasParentWithoutRootCall(found, requests));
+    }
+
+    /** A resubmitted request has the ancestors of its original. */
+    private static long getPredecessorId(RequestInfo request) {
+        return request.isResubmitted() ? Objects.requireNonNull(request.rerun()).originalId() : request.parentId();
     }
 
     /** The step that sends a resubmitted request is such a parent too. */
@@ -282,9 +313,7 @@ public final class SelectorResolver {
 
     private static @Nullable ChildFilter createChildFilter(
             Selector base, Selection selection, boolean hasExpiredAncestors) {
-        boolean startsAtRetention =
-                base.requestIds() == null && base.hasDefaultStart() && base.fromMillis() == base.defaultFromMillis();
-        if (!startsAtRetention && !hasExpiredAncestors) {
+        if (!startsAtRetention(base) && !hasExpiredAncestors) {
             return null;
         }
         Selection.Exclusions exclusions = selection.exclusions();
@@ -337,7 +366,12 @@ public final class SelectorResolver {
                 "trace_ids",
                 finder.findUnknownTraceIds(exclusions.traceIds().stream(), requests).stream()
                         .map(TraceId::toString));
-        refuseUnknown("handlers", exclusions.handlers().stream().filter(name -> !knownHandlers.contains(name)));
+        refuseUnknown(
+                "handlers",
+                exclusions.handlers().stream()
+                        .filter(name -> !knownHandlers.contains(name)
+                                && requests.values().stream()
+                                        .noneMatch(found -> hasExpiredHandler(found, requests, List.of(name)))));
         Set<String> handlers = Set.copyOf(exclusions.handlers());
         LongSet excludedIds = findDescendants(
                 requests,
@@ -345,12 +379,20 @@ public final class SelectorResolver {
                         || Collections.binarySearch(
                                         exclusions.traceIds(), found.request().traceId())
                                 >= 0
+                        || hasExpiredHandler(found, requests, exclusions.handlers())
                         || (found.rootCall() != null
                                 && handlers.contains(found.rootCall().getQualifiedHandler())));
         // A containment may mark a named request that lies outside the selection.
         Arrays.stream(exclusions.requestIds()).forEach(excludedIds::add);
         excludeReplacements(requests, candidateIds, excludedIds);
         return excludedIds;
+    }
+
+    /** Only the child's own record says whether an ancestor without one has one of {@code handlers}. */
+    private static boolean hasExpiredHandler(
+            FoundRequest child, Map<Long, FoundRequest> requests, List<String> handlers) {
+        return hasParentWithoutRootCall(child, requests)
+                && ChildFilter.matchHandlers(handlers, child.ancestry()) == Match.YES;
     }
 
     /** Returns the ids of the requests that satisfy {@code condition}, and of their descendants. */

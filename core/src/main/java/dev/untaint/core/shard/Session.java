@@ -11,6 +11,7 @@ import dev.untaint.core.shard.call.OutgoingCalls;
 import dev.untaint.core.shard.key.KeyCache;
 import dev.untaint.core.shard.outbox.Effects;
 import dev.untaint.core.shard.outbox.Outbox;
+import dev.untaint.core.shard.repair.ExpiredWorkLister;
 import dev.untaint.core.shard.repair.FeedStore;
 import dev.untaint.core.shard.repair.RepairFollower;
 import dev.untaint.core.shard.repair.TaskRunner;
@@ -208,6 +209,8 @@ final class Session extends SessionScope {
     void onInspectionMessage(int senderNodeId, InspectionMessage message) {
         switch (message) {
             case InspectionMessage.Inspect request -> inspector.onInspect(senderNodeId, request);
+            case InspectionMessage.ListExpiredWork request ->
+                new ExpiredWorkLister(repair).onList(senderNodeId, request);
             case InspectionMessage.ListHeldChildren request -> repair.heldChildRequests.onList(senderNodeId, request);
             case InspectionMessage.ReleaseChildren request -> repair.heldChildRequests.onRelease(senderNodeId, request);
             case InspectionMessage.PreviewPairings request -> repair.pairingRequests.onPreview(senderNodeId, request);

@@ -185,14 +185,18 @@ public final class StoreLayout {
                     sink.accept(createFieldWrite(step.key(), write.field(), position, write.after()));
                 case Op.Send send -> {
                     byte[] value = StoredSend.CODEC.encode(new StoredSend(
-                            step.request(), step.epoch(), send, step.details().keyedRun()));
+                            step.request(),
+                            step.epoch(),
+                            send,
+                            step.details().keyedRun(),
+                            step.details().ancestry()));
                     sink.accept(new Mutation(Table.SEND.createKey(send.childId()), value));
                 }
                 case Op.Emit emit when step.details().isRepetition(emit) -> {}
                 case Op.Emit emit ->
                     sink.accept(new Mutation(
                             Table.EFFECT.createKey(emit.effectId()),
-                            StoredEffect.CODEC.encode(new StoredEffect(step.key(), step.request(), emit))));
+                            StoredEffect.CODEC.encode(new StoredEffect(step, emit))));
                 case Op.Get _, Op.GetAll _, Op.AtLeast _, Op.DerivedRead _ -> {}
             }
         }

@@ -4,8 +4,10 @@ import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.record.Ancestry;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.TraceId;
 
 /**
@@ -13,8 +15,9 @@ import dev.untaint.core.record.TraceId;
  *
  * @param traceId {@link TraceId#NONE} if the request had none, or if an earlier release has stored the effect
  */
-public record StoredEffect(String key, long requestId, String principal, Op.Emit emit, TraceId traceId) {
-    /** {@code traceId} has no presence byte, so the encoding must end its input. */
+public record StoredEffect(
+        String key, long requestId, String principal, Op.Emit emit, TraceId traceId, Ancestry ancestry) {
+    /** The last two components have no presence byte, so the encoding must end its input. */
     public static final Codec<StoredEffect> CODEC = new Codec<>() {
         private final Codec<Content> contentCodec = Codecs.get(Content.class);
         private final Codec<TraceId> traceIdCodec = Codecs.get(TraceId.class);
@@ -22,8 +25,12 @@ public record StoredEffect(String key, long requestId, String principal, Op.Emit
         @Override
         public void write(ByteWriter writer, StoredEffect stored) {
             contentCodec.write(writer, new Content(stored.key, stored.requestId, stored.principal, stored.emit));
-            if (!stored.traceId.equals(TraceId.NONE)) {
+            boolean hasAncestry = !stored.ancestry.entries().isEmpty();
+            if (hasAncestry || !stored.traceId.equals(TraceId.NONE)) {
                 traceIdCodec.write(writer, stored.traceId);
+            }
+            if (hasAncestry) {
+                stored.ancestry.write(writer, stored.requestId);
             }
         }
 
@@ -35,7 +42,8 @@ public record StoredEffect(String key, long requestId, String principal, Op.Emit
                     content.requestId,
                     content.principal,
                     content.emit,
-                    reader.hasRemaining() ? traceIdCodec.read(reader) : TraceId.NONE);
+                    reader.hasRemaining() ? traceIdCodec.read(reader) : TraceId.NONE,
+                    reader.hasRemaining() ? Ancestry.read(reader, content.requestId) : Ancestry.NONE);
         }
     };
 
@@ -43,6 +51,16 @@ public record StoredEffect(String key, long requestId, String principal, Op.Emit
     public record Content(String key, long requestId, String principal, Op.Emit emit) {}
 
     public StoredEffect(String key, RequestInfo request, Op.Emit emit) {
-        this(key, request.id(), request.principal(), emit, request.traceId());
+        this(key, request.id(), request.principal(), emit, request.traceId(), Ancestry.NONE);
+    }
+
+    public StoredEffect(StreamRecord.Step step, Op.Emit emit) {
+        this(
+                step.key(),
+                step.request().id(),
+                step.request().principal(),
+                emit,
+                step.request().traceId(),
+                step.details().ancestry());
     }
 }

@@ -4,19 +4,26 @@ import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.record.Ancestry;
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A child request in the outbox. {@code epoch} is that of the step that sent it. */
+/** A child request in the outbox. {@code epoch} and {@code ancestry} are those of the step that sent it. */
 public record StoredSend(
         RequestInfo sender,
         int epoch,
         Op.Send send,
-        @Nullable KeyedRun keyedRun) {
-    /** The components in order. {@code keyedRun} has no presence byte, so the encoding must end its input. */
+        @Nullable KeyedRun keyedRun,
+        Ancestry ancestry) {
+    /** Stands for no run before an ancestry. */
+    private static final KeyedRun NO_RUN = KeyedRun.create(Ids.NONE);
+
+    /** The components in order. The last two have no presence byte, so the encoding must end its input. */
     public static final Codec<StoredSend> CODEC = new Codec<>() {
         private final Codec<RequestInfo> requestCodec = Codecs.get(RequestInfo.class);
         private final Codec<Op.Send> sendCodec = Codecs.get(Op.Send.class);
@@ -27,27 +34,39 @@ public record StoredSend(
             requestCodec.write(writer, stored.sender);
             writer.writeSignedInt(stored.epoch);
             sendCodec.write(writer, stored.send);
-            if (stored.keyedRun != null) {
+            if (!stored.ancestry.entries().isEmpty()) {
+                runCodec.write(writer, Objects.requireNonNullElse(stored.keyedRun, NO_RUN));
+                stored.ancestry.write(writer, stored.sender.id());
+            } else if (stored.keyedRun != null) {
                 runCodec.write(writer, stored.keyedRun);
             }
         }
 
         @Override
         public StoredSend read(ByteReader reader) {
+            RequestInfo sender = requestCodec.read(reader);
+            int epoch = reader.readSignedInt();
+            Op.Send send = sendCodec.read(reader);
+            KeyedRun run = reader.hasRemaining() ? runCodec.read(reader) : NO_RUN;
             return new StoredSend(
-                    requestCodec.read(reader),
-                    reader.readSignedInt(),
-                    sendCodec.read(reader),
-                    reader.hasRemaining() ? runCodec.read(reader) : null);
+                    sender,
+                    epoch,
+                    send,
+                    run.equals(NO_RUN) ? null : run,
+                    reader.hasRemaining() ? Ancestry.read(reader, sender.id()) : Ancestry.NONE);
         }
     };
 
     public StoredSend(RequestInfo sender, int epoch, Op.Send send) {
-        this(sender, epoch, send, null);
+        this(sender, epoch, send, null, Ancestry.NONE);
     }
 
     public static StoredSend create(StreamRecord.SendAdded added) {
-        return new StoredSend(added.sender(), added.epoch(), added.send(), added.keyedRun());
+        return new StoredSend(added.sender(), added.epoch(), added.send(), added.keyedRun(), Ancestry.NONE);
+    }
+
+    public Ancestry getChildAncestry() {
+        return ancestry.createChild(sender.id(), send);
     }
 
     public RequestInfo getChild() {

@@ -2,13 +2,13 @@ package dev.untaint.core.selection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.core.record.Ancestry;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.repair.Inclusion;
 import dev.untaint.core.repair.Selector;
-import dev.untaint.faults.ExpectedFailure;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -121,13 +121,48 @@ class ExpiredAncestorTest {
     }
 
     @Test
-    @ExpectedFailure(message = "the marked requests")
     void replacementOfAnExpiredChildIsNotMarked() throws InterruptedException {
         addReplacement(EXPIRED_ID, "credit");
 
         assertThat(resolveSelection(SELECTOR, TRANSFERS).markedIds())
                 .as("the marked requests")
                 .containsExactly(forgedId);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"transfer, false", "set_rate, true"})
+    void recordedAncestryDecidesOnTheChildOfAnExpiredSender(String senderHandler, boolean isMarked)
+            throws InterruptedException {
+        long childId = addChildOfExpiredSender(senderHandler);
+
+        Resolution resolution = resolveSelection(SELECTOR, TRANSFERS);
+
+        assertThat(resolution.markedIds()).isEqualTo(isMarked ? new long[] {forgedId, childId} : new long[] {forgedId});
+        assertThat(resolution.excludedCount()).isEqualTo(isMarked ? 1 : 2);
+    }
+
+    @Test
+    void handlerOfAnExpiredSenderMarksItsChild() throws InterruptedException {
+        long childId = addChildOfExpiredSender("set_rate");
+        addChildOfExpiredSender("transfer");
+        long unknownId = addRequest(EXPIRED_ID, "credit");
+
+        Resolution resolution = new SelectorResolver(
+                        new RetainedSource(requests), new RetentionWindow(RETAINED_FROM_MILLIS, RETAINED_FROM_MILLIS))
+                .resolve(new Selection(SELECTOR, new RootCallFilter(null, "set_rate"), null));
+
+        assertThat(resolution.markedIds()).containsExactly(forgedId, childId);
+        assertThat(resolution.warnings())
+                .anyMatch(warning -> warning.endsWith("(1): " + Ids.formatRequestId(unknownId)));
+    }
+
+    private long addChildOfExpiredSender(String senderHandler) {
+        long id = addRequest(EXPIRED_ID, "credit");
+        FoundRequest child = requests.removeLast();
+        Ancestry ancestry =
+                Ancestry.createRoot(EXPIRED_ID, "ledger", senderHandler).append(id, "ledger", "credit");
+        requests.add(new FoundRequest(child.request(), child.rootCall(), ancestry));
+        return id;
     }
 
     @Test

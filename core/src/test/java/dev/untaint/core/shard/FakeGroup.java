@@ -199,7 +199,7 @@ final class FakeGroup {
                 Policy.EMPTY,
                 WorkShare.IDLE,
                 0,
-                List.of(),
+                0,
                 expiredEpoch,
                 replay);
     }

@@ -30,6 +30,7 @@ import dev.untaint.server.admin.http.ResponseFraming;
 import dev.untaint.server.admin.repair.ContainmentEndpoints;
 import dev.untaint.server.admin.repair.PlanEndpoints;
 import dev.untaint.server.admin.repair.RepairEndpoints;
+import dev.untaint.server.admin.report.ExpiredWorkEndpoint;
 import dev.untaint.server.admin.report.ExplainEndpoint;
 import dev.untaint.server.admin.report.OldResubmissionList;
 import dev.untaint.server.admin.report.ReportEndpoints;
@@ -149,6 +150,7 @@ public final class AdminServer implements AutoCloseable {
         new LookupEndpoints(services).register(routes);
         new ExplainEndpoint(services).register(routes);
         new ChildEndpoints(services).register(routes);
+        new ExpiredWorkEndpoint(services).register(routes);
         new AbortEndpoint(services).register(routes);
         new TokenEndpoints(services).register(routes);
         new AuditEndpoints(services).register(routes);

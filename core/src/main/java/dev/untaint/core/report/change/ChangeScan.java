@@ -3,7 +3,6 @@ package dev.untaint.core.report.change;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.group.StreamState;
 import dev.untaint.core.record.StreamRecord;
-import dev.untaint.core.repair.ExpiredScope;
 import dev.untaint.core.report.block.PartOutput;
 import dev.untaint.core.report.block.ReportBlock;
 import dev.untaint.core.report.block.RowBlock.Kind;
@@ -91,12 +90,12 @@ public final class ChangeScan {
      * requests only after its restart. This must precede the scan, during which the shard may finish.
      */
     private void addUnfinishedShardGaps() {
-        ExpiredScope scope = ExpiredScope.create(source.closure());
-        if (!kinds.contains(Kind.EFFECT) || scope == null || !scope.canMatchEffects()) {
+        if (!kinds.contains(Kind.EFFECT) || !source.closure().selector().hasDefaultStart()) {
             return;
         }
         shards.listStreams().stream()
-                .filter(stream -> stream.summary().finishedEpoch() < scope.epoch() && mayHavePendingEffects(stream))
+                .filter(stream ->
+                        stream.summary().finishedEpoch() < source.closure().epoch() && mayHavePendingEffects(stream))
                 .forEach(stream ->
                         output.addBlock(new ReportBlock.Gap(source.topology().getShard(stream.shardId()))));
     }

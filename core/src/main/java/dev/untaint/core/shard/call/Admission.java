@@ -6,6 +6,7 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.repair.RequestOrigin;
 import dev.untaint.core.shard.key.KeyState;
 import dev.untaint.core.shard.outbox.OutboxHost.Verdict;
 import dev.untaint.core.shard.stream.Counter;
@@ -218,7 +219,7 @@ public final class Admission {
                 startMillis == 0
                         ? new StreamMessage.LookupItem(call.request, call.epoch)
                         : new StreamMessage.LookupItem(
-                                call.request, call.epoch, startMillis, context.info.service(), call.handler),
+                                RequestOrigin.ofPendingChild(call.request, call.ancestry, startMillis), call.epoch),
                 (verdict, lookupEpoch) -> onLookedUp(call, verdict, lookupEpoch));
     }
 

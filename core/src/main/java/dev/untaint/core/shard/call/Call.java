@@ -1,5 +1,6 @@
 package dev.untaint.core.shard.call;
 
+import dev.untaint.core.record.Ancestry;
 import dev.untaint.core.record.CallOwner;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.KeyedRun;
@@ -69,6 +70,8 @@ public final class Call {
     @Nullable Attempt attempt;
 
     @Nullable KeyedRun keyedRun;
+    /** As the sender or the caller has passed it. See {@link #getAncestry}. */
+    Ancestry ancestry = Ancestry.NONE;
     /** The call has ended without its last step, or before that was durable. */
     boolean aborted;
     /** The call is the root of a child request that a repair has dropped, although it is no member. */
@@ -237,5 +240,12 @@ public final class Call {
 
     boolean hasEnded() {
         return state == State.ENDED;
+    }
+
+    /** Returns that of the request. {@code service} is this shard's. */
+    Ancestry getAncestry(String service) {
+        return !query && isRoot() && request.parentId() == Ids.NONE
+                ? Ancestry.createRoot(request.id(), service, handler)
+                : ancestry;
     }
 }

@@ -148,6 +148,7 @@ public final class Inbox {
                 origin, request, delivery.epoch(), "", delivery.key(), delivery.handler(), delivery.input(), false);
         call.childDueMillis = delivery.dueMillis();
         call.keyedRun = delivery.keyedRun();
+        call.ancestry = delivery.ancestry();
         call.attempt = new Attempt(new CallOwner.Sender());
         call.attempt.repeated = repeated;
         HandlerInfo handler = context.code.findHandler(call.handler);

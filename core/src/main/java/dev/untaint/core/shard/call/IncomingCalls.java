@@ -118,6 +118,7 @@ public final class IncomingCalls {
                 queryHandler);
         call.callBudget = invoke.callBudget();
         call.replayable = invoke.replayable();
+        call.ancestry = invoke.ancestry();
         return call;
     }
 

@@ -62,7 +62,8 @@ public final class OutgoingCalls {
                     target.input(),
                     callBudget,
                     caller.query ? Timestamps.NONE : session.clock.getTimestamp(),
-                    caller.replayable);
+                    caller.replayable,
+                    caller.getAncestry(context.info.service()));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.untaint.core.shard.call;
 
+import dev.untaint.core.record.Ancestry;
 import dev.untaint.core.record.ChildSummary;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
@@ -279,7 +280,17 @@ final class StepRecorder {
                 point,
                 call.mayHaveOrphans,
                 hasEmits ? listDeferredOps(step) : List.of(),
-                hasSeed ? call.transcript.randomSeed : 0);
+                hasSeed ? call.transcript.randomSeed : 0,
+                needsAncestry(call, ops) ? call.getAncestry(context.info.service()) : Ancestry.NONE);
+    }
+
+    /** A selector may have to decide on such a step's child or effect after the ancestors' records have expired. */
+    private static boolean needsAncestry(Call call, List<Op> ops) {
+        boolean isNeeded = call.childDueMillis != 0 && call.stepCount == 1;
+        for (int index = 0; index < ops.size() && !isNeeded; index++) {
+            isNeeded = ops.get(index) instanceof Op.Send || ops.get(index) instanceof Op.Emit;
+        }
+        return isNeeded;
     }
 
     private static List<StepDetails.DeferredOp> listDeferredOps(ActiveStep step) {
@@ -328,10 +339,17 @@ final class StepRecorder {
                     step.key.lastStepPosition = position;
                 }
                 case Op.Send send ->
-                    parts.outbox.add(new StoredSend(record.request(), call.epoch, send, call.keyedRun), position);
+                    parts.outbox.add(
+                            new StoredSend(
+                                    record.request(),
+                                    call.epoch,
+                                    send,
+                                    call.keyedRun,
+                                    record.details().ancestry()),
+                            position);
                 case Op.Emit emit -> {
                     if (!record.details().isRepetition(emit)) {
-                        parts.effects.add(new StoredEffect(call.key, call.request, emit), position);
+                        parts.effects.add(new StoredEffect(record, emit), position);
                     }
                 }
                 case Op.Get _, Op.GetAll _, Op.AtLeast _, Op.DerivedRead _ -> {

@@ -9,6 +9,7 @@ import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.RequestOrigin;
 import dev.untaint.core.shard.stream.Counter;
 import dev.untaint.core.shard.stream.RecoveredState;
 import dev.untaint.core.shard.stream.SessionScope;
@@ -256,6 +257,12 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
         return entries.containsKey(childId) || context.store.get(Table.SEND.createKey(childId)) != null;
     }
 
+    /** Returns a time before which the child has no step, or 0 if it is not in memory. */
+    public long findEarliestStartMillis(long childId) {
+        PendingSend entry = entries.get(childId);
+        return entry == null ? 0 : entry.getEarliestStartMillis();
+    }
+
     public int findReceiver(long childId) {
         PendingSend entry = entries.get(childId);
         return entry == null ? MessagePolicy.NO_RESPONDER : entry.receiverId;
@@ -307,7 +314,7 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
         pendingLookupBytes += entry.heapBytes;
         entry.spillPosition = Long.MAX_VALUE;
         var item = new StreamMessage.LookupItem(
-                entry.child, entry.epoch, entry.getEarliestStartMillis(), entry.send.service(), entry.send.handler());
+                RequestOrigin.ofPendingChild(entry.child, entry.ancestry, entry.getEarliestStartMillis()), entry.epoch);
         host.lookUpRequest(item, (verdict, resultEpoch) -> {
             pendingLookupCount--;
             pendingLookupBytes -= entry.heapBytes;
@@ -412,6 +419,7 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
                         entry.dueMillis,
                         watermark,
                         session.clock.getTimestamp(),
-                        entry.keyedRun));
+                        entry.keyedRun,
+                        entry.ancestry));
     }
 }

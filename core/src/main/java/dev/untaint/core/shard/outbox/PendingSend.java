@@ -5,6 +5,7 @@ import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.message.CallMessage;
+import dev.untaint.core.record.Ancestry;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.Op;
@@ -20,6 +21,7 @@ final class PendingSend extends DueQueue.Entry {
     final RequestInfo child;
     final Op.Send send;
     final @Nullable KeyedRun keyedRun;
+    final Ancestry ancestry;
     /** The position of the record that added the entry, or 0 if the entry was read from the store. */
     long addedPosition;
 
@@ -43,6 +45,7 @@ final class PendingSend extends DueQueue.Entry {
         child = stored.getChild();
         send = stored.send();
         keyedRun = stored.keyedRun();
+        ancestry = stored.getChildAncestry();
         epoch = stored.epoch();
     }
 

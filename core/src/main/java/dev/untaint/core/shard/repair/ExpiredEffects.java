@@ -1,53 +1,57 @@
 package dev.untaint.core.shard.repair;
 
+import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.message.StreamMessage.Commit;
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.WithheldKind;
-import dev.untaint.core.repair.ExpiredScope;
 import dev.untaint.core.repair.FeedItem.MemberEffect;
+import dev.untaint.core.repair.RequestOrigin;
 import dev.untaint.core.shard.outbox.Effects;
+import dev.untaint.core.shard.outbox.OutboxHost;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
 import dev.untaint.core.shard.stream.TableScan;
 import dev.untaint.core.store.StoredEffect;
 import dev.untaint.core.store.Table;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /**
- * Removes the pending effects of the requests that a repair omits only because they are past the
- * retention. Those requests keep their writes, so each effect goes on the worklist. After a crash the scan starts
- * again. It also runs while the shard serves nothing, since one that has missed several repairs must finish each.
+ * Removes the pending effects of the requests that a repair omits only because they are past the retention. The group
+ * applies the selector to each. Those requests keep their writes, so each effect goes on the worklist. After a crash
+ * the scan starts again. It also runs while the shard serves nothing, since one that has missed several repairs must
+ * finish each.
  */
 final class ExpiredEffects {
     private final RepairFollower repair;
     private final SessionScope session;
     private final ShardContext context;
     private final Commit commit;
-    private final @Nullable ExpiredScope scope;
+    private final long expiredBeforeMillis;
     private final EffectResolver resolver;
     private boolean started;
     private boolean done;
 
-    ExpiredEffects(RepairFollower repair, Commit commit, @Nullable ExpiredScope scope, EffectResolver resolver) {
+    ExpiredEffects(RepairFollower repair, Commit commit, long expiredBeforeMillis, EffectResolver resolver) {
         this.repair = repair;
         session = repair.session;
         context = repair.context;
         this.commit = commit;
         this.resolver = resolver;
-        this.scope = scope;
-        done = scope == null;
+        this.expiredBeforeMillis = expiredBeforeMillis;
+        done = expiredBeforeMillis == 0;
     }
 
     boolean isDone() {
         return done;
     }
 
-    boolean matchesEffect(StoredEffect effect) {
-        return scope != null
-                && scope.matchesRequest(Ids.getTimeMillis(effect.requestId()), effect.principal(), effect.traceId())
+    /** Returns whether {@code effect} must wait, because the selector may match it. */
+    boolean holdsEffect(StoredEffect effect) {
+        return !done
+                && Ids.getTimeMillis(effect.requestId()) < expiredBeforeMillis
                 && Ids.getTimeMillis(effect.emit().effectId()) <= commit.selectorEndMillis();
     }
 
@@ -68,14 +72,29 @@ final class ExpiredEffects {
     }
 
     private void processPage(TableScan.Page<StoredEffect> page) {
-        for (StoredEffect effect : page.entries) {
-            // An old request can still be a member: a delayed child, or one just before the selector's start.
-            if (matchesEffect(effect)
-                    && context.ownsKey(effect.key())
-                    && !resolver.isUnresolved(effect.emit().effectId())) {
-                removeEffect(effect);
-            }
+        List<StoredEffect> effects =
+                page.entries.stream().filter(this::holdsEffect).toList();
+        int[] remainingCount = {effects.size()};
+        for (StoredEffect effect : effects) {
+            var item = new StreamMessage.LookupItem(RequestOrigin.ofEffect(effect), commit.epoch() - 1);
+            repair.lookups.addExact(item, (verdict, _) -> {
+                // An old request can still be a member: a delayed child, or one just before the selector's start.
+                if (verdict == OutboxHost.Verdict.DROPPED
+                        && context.ownsKey(effect.key())
+                        && !resolver.isUnresolved(effect.emit().effectId())) {
+                    removeEffect(effect);
+                }
+                if (--remainingCount[0] == 0) {
+                    finishPage(page);
+                }
+            });
         }
+        if (effects.isEmpty()) {
+            finishPage(page);
+        }
+    }
+
+    private void finishPage(TableScan.Page<StoredEffect> page) {
         repair.addProgress();
         if (page.isFull()) {
             readPage(page.lastId);

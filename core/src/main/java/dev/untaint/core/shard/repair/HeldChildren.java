@@ -1,11 +1,13 @@
 package dev.untaint.core.shard.repair;
 
 import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.record.Ancestry;
 import dev.untaint.core.record.HeldChild;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Finding;
+import dev.untaint.core.repair.RequestOrigin;
 import dev.untaint.core.shard.outbox.Outbox;
 import dev.untaint.core.shard.outbox.OutboxHost.Verdict;
 import dev.untaint.core.shard.stream.Counter;
@@ -103,11 +105,11 @@ public final class HeldChildren {
                 // Each earlier repair has looked it up, or else one has held it again.
                 RequestInfo request = child.sender().createChild(child.getId());
                 var item = new StreamMessage.LookupItem(
-                        request,
-                        epoch - 1,
-                        Math.max(child.dueMillis(), context.getDueClockMillis()),
-                        child.send().service(),
-                        child.send().handler());
+                        RequestOrigin.ofPendingChild(
+                                request,
+                                Ancestry.NONE.createChild(child.sender().id(), child.send()),
+                                Math.max(child.dueMillis(), context.getDueClockMillis())),
+                        epoch - 1);
                 repair.lookups.addExact(item, (verdict, _) -> {
                     if (verdict != Verdict.SURVIVING) {
                         dropChild(child, request, verdict);

@@ -8,7 +8,6 @@ import dev.untaint.core.message.StreamMessage.ShardDirective;
 import dev.untaint.core.message.StreamSummary;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.StreamRecord;
-import dev.untaint.core.repair.ExpiredScope;
 import dev.untaint.core.repair.Finding;
 import dev.untaint.core.repair.WorkShare;
 import dev.untaint.core.shard.key.KeyCache;
@@ -154,7 +153,7 @@ public final class RepairFollower {
         return work != null
                 && (work.resolver.isUnresolved(effect.emit().effectId())
                         || work.pairer.holdsEffects(effect.key())
-                        || work.expiredEffects.matchesEffect(effect));
+                        || work.expiredEffects.holdsEffect(effect));
     }
 
     /** Returns whether the calls of {@code key} must wait, because a reconciler may become due on it. */
@@ -339,11 +338,7 @@ public final class RepairFollower {
             session.stream.append(new StreamRecord.Activation(next, commit.repairId()));
         }
         loadedEpoch = next;
-        ExpiredScope scope = current.expiredScopes().stream()
-                .filter(candidate -> candidate.epoch() == next && candidate.canMatchEffects())
-                .findFirst()
-                .orElse(null);
-        work = new RepairWork(this, commit, scope, committed);
+        work = new RepairWork(this, commit, current.expiredBeforeMillis(), committed);
         workStarted = false;
     }
 

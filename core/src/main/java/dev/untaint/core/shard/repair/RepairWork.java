@@ -2,10 +2,8 @@ package dev.untaint.core.shard.repair;
 
 import dev.untaint.core.message.StreamMessage.Commit;
 import dev.untaint.core.record.StreamRecord;
-import dev.untaint.core.repair.ExpiredScope;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +29,7 @@ final class RepairWork {
     private boolean heldChildrenChecked;
     private boolean finished;
 
-    RepairWork(RepairFollower repair, Commit commit, @Nullable ExpiredScope scope, StagedFeed feed) {
+    RepairWork(RepairFollower repair, Commit commit, long expiredBeforeMillis, StagedFeed feed) {
         this.repair = repair;
         session = repair.session;
         context = repair.context;
@@ -45,7 +43,7 @@ final class RepairWork {
         sweep = new Sweep(repair, feed.getCompensations(), compensations, pacer);
         resolver = new EffectResolver(repair, epoch, feed.getEffects(), pacer);
         pairer = new EffectPairer(repair, commit, feed.getEffects().emits, resolver, pacer);
-        expiredEffects = new ExpiredEffects(repair, commit, scope, resolver);
+        expiredEffects = new ExpiredEffects(repair, commit, expiredBeforeMillis, resolver);
     }
 
     void start() {

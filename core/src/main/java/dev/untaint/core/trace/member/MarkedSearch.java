@@ -10,7 +10,9 @@ import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.repair.Inclusion;
+import dev.untaint.core.repair.Match;
 import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.core.repair.RequestOrigin;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.trace.closure.Candidates;
 import dev.untaint.core.trace.closure.RetentionCheck;
@@ -178,11 +180,9 @@ public final class MarkedSearch {
         return record.isChildMarker()
                 && Ids.getTimeMillis(request.id()) < selector.defaultFromMillis()
                 && record.decode() instanceof StreamRecord.Step step
-                && selector.matchesDelayedChild(
-                        request,
-                        step.timeMillis(),
-                        context.topology.getShard(shardId).service(),
-                        step.handler());
+                && selector.matches(RequestOrigin.ofFirstStep(
+                                context.topology.getShard(shardId).service(), step))
+                        == Match.YES;
     }
 
     /** Calls {@link #checkStep}, and counts the pinned writes of a marked step. */

@@ -1,6 +1,7 @@
 package dev.untaint.server.admin.search;
 
 import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.record.Ancestry;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.report.scan.ReportMemory;
@@ -20,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The lookups of requests in one log group, which only nodes call. {@link Lookups} combines their results. */
 public final class LookupEndpoints {
@@ -28,6 +30,7 @@ public final class LookupEndpoints {
     static final String WRITERS_PATH = AccessControl.INTERNAL_PATH + "writers";
     static final String COVERED_FROM_PATH = AccessControl.INTERNAL_PATH + "covered-from";
     static final String UNRECORDED_PATH = AccessControl.INTERNAL_PATH + "shards-with-unrecorded-commands";
+    static final String ANCESTRY_MEMBER = "ancestry";
     static final int MAX_REQUEST_STEPS = 1_000;
 
     private final AdminServices services;
@@ -71,12 +74,18 @@ public final class LookupEndpoints {
         Selector selector = readSelector(context);
         boolean withInput = Parameters.isTrue(context, "input");
         GroupHistory history = services.openHistory();
+        boolean isResolution = Parameters.isTrue(context, "replacements");
         BiConsumer<Selector, GroupHistory.MatchVisitor> search =
-                Parameters.isTrue(context, "replacements") ? history::forEachMarked : history::forEachMatch;
-        return json -> search.accept(
-                selector,
-                (found, repairId) -> Json.writeLine(
-                        json, RequestRows.addUndoingRepair(RequestRows.createRow(found, withInput), repairId)));
+                isResolution ? history::forEachMarked : history::forEachMatch;
+        return json -> search.accept(selector, (found, repairId) -> {
+            ObjectNode row = RequestRows.addUndoingRepair(RequestRows.createRow(found, withInput), repairId);
+            Json.writeLine(
+                    json,
+                    isResolution
+                            ? row.put(
+                                    ANCESTRY_MEMBER, Codecs.get(Ancestry.class).encode(found.ancestry()))
+                            : row);
+        });
     }
 
     /** Lists the steps of requests, up to the size of a page for each. An empty row says that some are left out. */

@@ -1,9 +1,11 @@
 package dev.untaint.server.admin.search;
 
 import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.record.Ancestry;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.report.member.MemberList;
+import dev.untaint.core.selection.FoundRequest;
 import dev.untaint.core.selection.GroupHistory;
 import dev.untaint.core.selection.RequestSource;
 import dev.untaint.server.admin.format.ApiException;
@@ -33,7 +35,7 @@ public record Lookups(GroupCalls groups) implements RequestSource {
         forEachRow(
                 selector,
                 "replacements=true",
-                row -> visitor.visit(RequestRows.parseRow(row), RequestRows.getUndoingRepairId(row)));
+                row -> visitor.visit(parseWithAncestry(row), RequestRows.getUndoingRepairId(row)));
     }
 
     public MemberList.OriginLookup createOriginLookup(boolean withInputs) {
@@ -111,6 +113,13 @@ public record Lookups(GroupCalls groups) implements RequestSource {
                 LookupEndpoints.MATCHES_PATH + "?" + query,
                 Codecs.get(Selector.class).encode(selector),
                 sink);
+    }
+
+    private static FoundRequest parseWithAncestry(ObjectNode row) {
+        FoundRequest found = RequestRows.parseRow(row);
+        byte[] ancestry = row.path(LookupEndpoints.ANCESTRY_MEMBER).binaryValue();
+        return new FoundRequest(
+                found.request(), found.rootCall(), Codecs.get(Ancestry.class).decode(ancestry));
     }
 
     private static Selector createSelector(List<String> requestIds) {
