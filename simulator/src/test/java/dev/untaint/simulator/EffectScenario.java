@@ -126,15 +126,6 @@ final class EffectScenario {
                 .toList();
     }
 
-    /** Returns the version of the first repair's worklist. */
-    List<Object> getWorklistVersion() {
-        return scenario.getCluster().getMetadataNodes().stream()
-                .flatMap(node -> Stream.ofNullable(node.getCoordinator().findPolicyControl()))
-                .findFirst()
-                .orElseThrow()
-                .getWorklistVersion(1);
-    }
-
     <R extends StreamRecord> Stream<R> streamRecords(Class<R> type) {
         return getState().getRecords().stream()
                 .map(DurableRecord::record)

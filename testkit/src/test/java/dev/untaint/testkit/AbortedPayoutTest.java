@@ -15,7 +15,6 @@ import dev.untaint.client.AdminClient;
 import dev.untaint.client.CallResponse;
 import dev.untaint.client.RepairRequest;
 import dev.untaint.client.Selector;
-import dev.untaint.faults.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -50,7 +49,6 @@ class AbortedPayoutTest {
     private final CountDownLatch firstTransfer = new CountDownLatch(1);
 
     @Test
-    @ExpectedFailure(message = "transfers plus payable")
     void transfersPlusPayableEqualTheSalesAfterTheNewRun(@TempDir Path directory) throws Exception {
         try (TestCluster cluster = TestCluster.start(directory, createService());
                 ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {

@@ -22,7 +22,7 @@ final class ReleaseCommand implements Callable<Integer> {
             @Nullable List<String> effectIds,
             @Nullable String service,
             @Nullable String type,
-            @Nullable String status,
+            @Nullable String handler,
             boolean all) {}
 
     @Mixin
@@ -59,16 +59,12 @@ final class ReleaseCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
-        if (type != null && handler != null) {
-            return options.fail("--type and --handler exclude each other");
-        }
-        String status = handler != null ? "held_child" : type != null ? "held" : null;
         try (AdminClient admin = options.createAdminClient()) {
             // Waits for a worklist that is being computed.
             admin.getWorklistSummary(id);
             JsonNode response = admin.post(
                     AdminClient.getRepairPath(id) + "/worklist/releases",
-                    new Request(note, effectIds, service, handler != null ? handler : type, status, all));
+                    new Request(note, effectIds, service, type, handler, all));
             if (options.json) {
                 options.printJson(response);
             } else {

@@ -174,18 +174,6 @@ public final class PolicyControl {
         return streamReports().anyMatch(report -> report.activeRepairIds().contains(repairId));
     }
 
-    /**
-     * Returns a value that changes when a new run or a later repair may have changed the worklist of
-     * the repair.
-     */
-    public List<Object> getWorklistVersion(long repairId) {
-        return List.of(
-                state.getRepairs().stream()
-                        .filter(repair -> repair.state() instanceof Repair.Done)
-                        .count(),
-                streamReports().mapToLong(PolicyReport::worklistDigest).sum());
-    }
-
     /** Returns a warning for each pin of a service that repairs ignore. */
     public List<String> listPinWarnings() {
         return new PinControl(state, groups).listWarnings();

@@ -2,7 +2,6 @@ package dev.untaint.core.group;
 
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.StreamMessage;
-import dev.untaint.core.record.ByteSlice;
 import dev.untaint.core.repair.Policy;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -92,15 +91,9 @@ final class PolicyParticipant {
     ControlMessage.PolicyReport createReport() {
         Policy policy = term.state.getPolicy();
         List<String> lagging = new ArrayList<>();
-        long worklistDigest = 0;
         for (ShardSession session : sessions) {
             StreamMessage.PolicyStatus status = session.getPolicyStatus();
             StreamSession stream = session.getStream();
-            // A shard may end between a record and its report.
-            long position = status.worklistPosition() >= 0 && stream.mayHoldLease()
-                    ? status.worklistPosition()
-                    : stream.getState().endPosition();
-            worklistDigest += ByteSlice.computeHash(position, Integer.toString(session.getId()));
             if (status.version() < policy.version()
                     && (policy.containments().isEmpty() ? stream.mayHoldLease() : !stream.isOffline())) {
                 lagging.add(session.describe());
@@ -110,7 +103,6 @@ final class PolicyParticipant {
                 policy.version(),
                 lagging,
                 createHoldReport(),
-                worklistDigest,
                 activity.listActiveRepairIds(),
                 pinChecks.createReport(sessions));
     }

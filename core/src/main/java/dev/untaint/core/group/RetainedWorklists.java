@@ -67,7 +67,7 @@ public record RetainedWorklists(List<Entry> entries, int incompleteEpoch) {
 
     private static boolean isNeeded(StreamRecord record) {
         return switch (record) {
-            case StreamRecord.IrreversibleEffects _, StreamRecord.EffectReleased _ -> true;
+            case StreamRecord.IrreversibleEffects _, StreamRecord.EffectReleased _, StreamRecord.EmitReleased _ -> true;
             case StreamRecord.EffectsPaired paired ->
                 paired.pairings().stream()
                         .anyMatch(pairing ->

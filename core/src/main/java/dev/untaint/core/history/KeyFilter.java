@@ -19,6 +19,8 @@ public record KeyFilter(Predicate<String> isSelected) {
             case StreamRecord.Compensated compensated -> isSelected.test(compensated.key()) ? compensated : null;
             case StreamRecord.EmitsDeferred deferred -> isSelected.test(deferred.key()) ? deferred : null;
             case StreamRecord.SendHeld held -> isSelected.test(held.child().key()) ? held : null;
+            case StreamRecord.EmitListed listed -> isSelected.test(listed.emit().key()) ? listed : null;
+            case StreamRecord.EmitReleased released -> isSelected.test(released.key()) ? released : null;
             case StreamRecord.ReplayRecord replayed -> isSelected.test(replayed.key()) ? replayed : null;
             case StreamRecord.QueryBatch batch ->
                 new StreamRecord.QueryBatch(

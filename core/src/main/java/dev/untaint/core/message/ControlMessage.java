@@ -2,7 +2,6 @@ package dev.untaint.core.message;
 
 import dev.untaint.core.cluster.LayoutState;
 import dev.untaint.core.cluster.Stamp;
-import dev.untaint.core.codec.EncodedName;
 import dev.untaint.core.codec.Since;
 import dev.untaint.core.codec.Tag;
 import dev.untaint.core.repair.Clearance;
@@ -305,16 +304,10 @@ public sealed interface ControlMessage extends Message {
      *
      * @param version that of the policy in the group's log
      * @param laggingShards those that may serve without it
-     * @param worklistDigest changes when a shard may have put an effect on a worklist
      * @param activeRepairIds the watches that have found a command
      */
     record PolicyReport(
-            long version,
-            List<String> laggingShards,
-            HoldReport holds,
-            @EncodedName("worklistEffects") long worklistDigest,
-            List<Long> activeRepairIds,
-            PinReport pins) {}
+            long version, List<String> laggingShards, HoldReport holds, List<Long> activeRepairIds, PinReport pins) {}
 
     /**
      * What the containments hold in a group's shards.

@@ -69,9 +69,9 @@ public sealed interface InspectionMessage extends ShardMessage {
     record PairingsPreviewed(long inspectionId, List<EffectPairing> pairings, List<Finding> findings)
             implements Answer {}
 
-    /** Moves held effects into the outbox. A repetition changes nothing. */
+    /** Moves held effects into the outbox. No repair up to {@code epoch} may have undone them. It can be repeated. */
     @Tag(152)
-    record ReleaseEffects(long inspectionId, List<HeldEffect> effects) implements InspectionMessage {}
+    record ReleaseEffects(long inspectionId, int epoch, List<HeldEffect> effects) implements InspectionMessage {}
 
     /** {@code effectIds} are durably released, now or earlier. The others are no longer held. */
     @Tag(153)

@@ -2,7 +2,6 @@ package dev.untaint.core.message;
 
 import dev.untaint.core.cluster.LayoutChange;
 import dev.untaint.core.cluster.Stamp;
-import dev.untaint.core.codec.EncodedName;
 import dev.untaint.core.codec.Since;
 import dev.untaint.core.codec.Tag;
 import dev.untaint.core.history.StreamPage;
@@ -453,13 +452,9 @@ public sealed interface StreamMessage extends ShardMessage {
      * How far a shard follows the policy.
      *
      * @param held absent while the shard cannot count
-     * @param worklistPosition no later durable record has withheld an effect; negative if that is not known
      */
-    record PolicyStatus(
-            long version,
-            @Nullable HeldCounts held,
-            @EncodedName("worklistEffects") long worklistPosition) {
-        public static final PolicyStatus EMPTY = new PolicyStatus(0, null, -1);
+    record PolicyStatus(long version, @Nullable HeldCounts held) {
+        public static final PolicyStatus EMPTY = new PolicyStatus(0, null);
     }
 
     /** A message that only a {@link Policy} causes. */

@@ -337,5 +337,13 @@ public sealed interface StreamRecord {
     @Tag(72)
     record SendHeld(HeldChild child) implements StreamRecord {}
 
+    /** Follows the {@link Withheld} record of the one emit of {@code emit}, and keeps it for a release. */
+    @Tag(64)
+    record EmitListed(EmitsDeferred emit) implements StreamRecord {}
+
+    /** Precedes the step that creates the effect of an {@link EmitListed}. {@code epoch} is the shard's. */
+    @Tag(65)
+    record EmitReleased(int epoch, String key, long effectId) implements RepairRecord {}
+
     record FieldChange(String field, Value before, Value after) {}
 }

@@ -2,6 +2,7 @@ package dev.untaint.core.shard;
 
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.EffectPairing;
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.LiveLoad;
 import dev.untaint.core.repair.Policy;
 import dev.untaint.core.repair.WorkShare;
@@ -95,8 +96,8 @@ final class SessionUpcalls implements OutboxHost, RepairHost {
     }
 
     @Override
-    public void onWorklistRecord(long position) {
-        session.calls.policy.onWorklistRecord(position);
+    public void releaseListedEmit(StreamRecord.EmitsDeferred record) {
+        session.calls.deferredEffects.releaseEmit(record);
     }
 
     @Override

@@ -113,6 +113,11 @@ public final class StoreLayout {
             case StreamRecord.IrreversibleEffects batch -> sink.accept(PairingLayout.createBatchEntry(batch));
             case StreamRecord.EffectsPaired paired ->
                 paired.pairings().forEach(pairing -> PairingLayout.addPairing(pairing, sink));
+            case StreamRecord.EmitListed(StreamRecord.EmitsDeferred emit) ->
+                sink.accept(new ListedEmit(emit.key(), emit)
+                        .createEntry(emit.emits().getFirst().emit().effectId()));
+            case StreamRecord.EmitReleased released ->
+                sink.accept(new ListedEmit(released.key(), null).createEntry(released.effectId()));
             case StreamRecord.EffectReleased released -> PairingLayout.addRelease(released, sink);
             case StreamRecord.Activation activation -> {
                 sink.accept(createNumber(Table.REPAIR, REPAIR_EPOCH, activation.epoch()));
@@ -157,6 +162,9 @@ public final class StoreLayout {
         }
         if (PairingLayout.isKeyedEntry(entryKey)) {
             return EffectPairing.CODEC.decode(value).key();
+        }
+        if (entryKey[0] == Table.LISTED_EMIT.getTag()) {
+            return ListedEmit.CODEC.decode(value).key();
         }
         if (JournalLayout.isJournalEntry(entryKey)) {
             return new ByteReader(value).readString();

@@ -33,6 +33,8 @@ public enum Table {
     RECONCILIATION('Z'),
     IRREVERSIBLE_BATCH('B'),
     EFFECT_STATUS('G'),
+    /** By effect id: a {@link ListedEmit}. */
+    LISTED_EMIT('O'),
     /** By its id in the corrected history: a child request that a repair holds. */
     HELD_CHILD('h'),
     /** By one of the {@code CLOCK_} constants of {@link StoreLayout}: a number. */

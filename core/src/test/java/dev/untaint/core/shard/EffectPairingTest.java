@@ -263,7 +263,8 @@ class EffectPairingTest extends PairingFixture {
 
     /** Sends a duplicate too. */
     private void sendRelease(long effectId) {
-        var request = new InspectionMessage.ReleaseEffects(1, List.of(new InspectionMessage.HeldEffect("k", effectId)));
+        var request = new InspectionMessage.ReleaseEffects(
+                1, epoch, List.of(new InspectionMessage.HeldEffect("k", effectId)));
         group.send(request);
         group.send(request);
         advance(100);

@@ -208,6 +208,13 @@ class ReconcilerTest extends PairingFixture {
         assertThat(getOutcome(response)).isEqualTo(Outcome.OK);
         assertValue("k", 0);
         assertThat(listExecutedPayloads()).containsExactly("99");
+
+        StreamRecord.Step repeating = getSteps().stream()
+                .filter(step -> step.ops().stream().anyMatch(step.details()::isRepetition))
+                .findFirst()
+                .orElseThrow();
+        assertThat(repair(new Emitter(repeating).createMember())).containsExactly("IRREVERSIBLE 99 -");
+        assertValue("k", -99);
     }
 
     @Test

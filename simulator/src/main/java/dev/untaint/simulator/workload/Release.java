@@ -25,8 +25,9 @@ public record Release(String key, IntFunction<InspectionMessage> createRequest) 
                         .filter(pairing -> pairing.status() == EffectStatus.HELD)
                         .map(pairing -> new Release(
                                 pairing.key(),
-                                _ -> new InspectionMessage.ReleaseEffects(
+                                epoch -> new InspectionMessage.ReleaseEffects(
                                         0,
+                                        epoch,
                                         List.of(new InspectionMessage.HeldEffect(
                                                 pairing.key(), pairing.getEffectId())))))
                         .toList();

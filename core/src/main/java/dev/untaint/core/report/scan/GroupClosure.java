@@ -10,7 +10,9 @@ import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 
 /**
@@ -102,17 +104,22 @@ public record GroupClosure(
     public void forEachWithheldEffect(BiConsumer<ShardInfo, StreamRecord.Withheld> action) {
         long fromOffset = history.findFirstOffset(closure.findFirstMemberMillis());
         long toOffset = committed ? history.getEndOffset() : closure.endOffset();
+        Map<Long, Runnable> visitsById = new LinkedHashMap<>();
         for (int epoch = 1; epoch < closure.epoch(); epoch++) {
             history.find(Index.REPAIR, Terms.ofRepair(epoch), fromOffset, toOffset, stored -> {
                 if (stored.record() instanceof StreamRecord.Withheld withheld
                         && withheld.kind().isEffect()
                         && withheld.kind() != WithheldKind.EXPIRED_REQUEST_EFFECT
                         && closure.contains(withheld.requestId())) {
-                    action.accept(topology.getShard(stored.shardId()), withheld);
+                    visitsById.putIfAbsent(
+                            withheld.effectId(), () -> action.accept(topology.getShard(stored.shardId()), withheld));
+                } else if (stored.record() instanceof StreamRecord.EmitReleased released) {
+                    visitsById.remove(released.effectId());
                 }
                 return true;
             });
         }
+        visitsById.values().forEach(Runnable::run);
     }
 
     /** Visits the records of {@code type} that the shards wrote for this repair. A plan has none. */

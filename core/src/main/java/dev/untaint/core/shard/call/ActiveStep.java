@@ -83,6 +83,11 @@ final class ActiveStep implements StepSink {
         return pairing == null ? List.of() : pairing.getDeferredEmits();
     }
 
+    /** Only after the step is closed. */
+    List<Op.Emit> getListedEmits() {
+        return pairing == null ? List.of() : pairing.getListedEmits();
+    }
+
     /** Only after the step is closed. A step that failed withheld nothing. */
     List<StreamRecord.Withheld> getWithheld(boolean failed) {
         return pairing == null || failed ? List.of() : pairing.getRecords();
@@ -117,7 +122,7 @@ final class ActiveStep implements StepSink {
     @Override
     public long getWithholdingBytes(Op.Emit emit) {
         return WITHHOLDING_OVERHEAD_BYTES
-                + (pairing == null ? 0 : pairing.getLatePairingBytes())
+                + (pairing == null ? 0 : pairing.getExtraBytes())
                 + (call.key + emit.type()).getBytes(StandardCharsets.UTF_8).length;
     }
 

@@ -313,7 +313,7 @@ public final class DeferredEffects {
         } else {
             Rerun rerun = record.request().rerun();
             context.count(Counter.EFFECTS_NOT_REPEATED);
-            parts.policy.appendWithheld(new StreamRecord.Withheld(
+            session.stream.appendAttached(new StreamRecord.Withheld(
                     rerun == null ? record.epoch() : rerun.epoch(),
                     rerun == null ? record.run().firstRequestId() : rerun.originalId(),
                     record.request().id(),
@@ -322,9 +322,19 @@ public final class DeferredEffects {
                     emit.type(),
                     emit.effectId(),
                     emit.payload()));
+            if (!state.undone) {
+                session.stream.appendAttached(new StreamRecord.EmitListed(record));
+            }
         }
         session.execute(session.stream::flush);
         return true;
+    }
+
+    /** Creates the effect of a listed emit, whose request no activated repair may have undone. */
+    public void releaseEmit(EmitsDeferred record) {
+        Op.Emit emit = record.emits().getFirst().emit();
+        session.stream.append(new StreamRecord.EmitReleased(parts.repair.getEpoch(), record.key(), emit.effectId()));
+        appendEmitStep(record, emit, true);
     }
 
     /** A later run must not know a cancelled emit, because it would execute an equal one without a decision. */

@@ -31,12 +31,15 @@ import org.jspecify.annotations.Nullable;
  * collects the records of its decisions. It belongs to the holder of the key's lock.
  */
 final class EmitPairing {
+    private static final long LISTING_OVERHEAD_BYTES = 256;
+
     private final ShardContext context;
     private final Call call;
     private final long timeMillis;
     private final List<PairedEmit> pairedEmits = new ArrayList<>();
     private final List<StreamRecord.Withheld> records = new ArrayList<>();
     private final List<StreamRecord.DeferredEmit> deferredEmits = new ArrayList<>();
+    private final List<Op.Emit> listedEmits = new ArrayList<>();
     private final Set<Long> storedDigests = new HashSet<>();
     private final Map<Long, Long> runIdsByCancelledId = new HashMap<>();
     private final List<EffectPairing> latePairings = new ArrayList<>();
@@ -56,9 +59,21 @@ final class EmitPairing {
         return latePairings;
     }
 
-    /** Returns the size of the pairing of the last withheld emit, or 0 without one. */
-    long getLatePairingBytes() {
-        return pairedEmits.getLast().isRepetition() ? latePairings.getLast().estimateBytes() : 0;
+    List<Op.Emit> getListedEmits() {
+        return listedEmits;
+    }
+
+    /** Returns the size of the pairing or the {@link StreamRecord.EmitListed} of the last withheld emit, or 0. */
+    long getExtraBytes() {
+        PairedEmit last = pairedEmits.getLast();
+        if (last.isRepetition()) {
+            return latePairings.getLast().estimateBytes();
+        }
+        return listedEmits.isEmpty() || listedEmits.getLast().effectId() != last.effectId()
+                ? 0
+                : LISTING_OVERHEAD_BYTES
+                        + listedEmits.getLast().payload().length
+                        + 3L * (call.key + call.handler + call.request.principal()).length();
     }
 
     /**
@@ -162,6 +177,9 @@ final class EmitPairing {
         }
         if (kind != null && !isRepetition) {
             records.add(createRecord(kind, emit, effectId));
+            if (kind.needsSignOff()) {
+                listedEmits.add(emit);
+            }
         } else if (isDeferred) {
             deferredEmits.add(
                     new StreamRecord.DeferredEmit(emit, runIdsByCancelledId.getOrDefault(partnerId, Ids.NONE)));

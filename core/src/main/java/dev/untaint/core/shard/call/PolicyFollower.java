@@ -3,7 +3,6 @@ package dev.untaint.core.shard.call;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.Ids;
-import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Policy;
 import dev.untaint.core.shard.outbox.EffectHolds;
 import dev.untaint.core.shard.stream.SessionScope;
@@ -20,7 +19,6 @@ public final class PolicyFollower {
     private final SessionScope session;
     private final ShardContext context;
     private final EffectHolds effectHolds;
-    private long worklistPosition = StreamMessage.PolicyStatus.EMPTY.worklistPosition();
     private int verdictEpoch;
     private boolean heldCountKnown;
     private boolean childCountKnown;
@@ -66,19 +64,6 @@ public final class PolicyFollower {
         return session.isDispatching(nowMillis) && !parts.repair.isHoldingCommands();
     }
 
-    /** Appends {@code record} together with its step, and returns its position. */
-    long appendWithheld(StreamRecord.Withheld record) {
-        long position = session.stream.appendAttached(record);
-        if (record.kind().isEffect()) {
-            onWorklistRecord(position);
-        }
-        return position;
-    }
-
-    public void onWorklistRecord(long position) {
-        session.stream.runWhenDurable(position, () -> worklistPosition = position);
-    }
-
     public void onMessage(StreamMessage.PolicyReply message) {
         switch (message) {
             case StreamMessage.HoldVerdict verdict -> effectHolds.onVerdict(verdict);
@@ -99,9 +84,6 @@ public final class PolicyFollower {
     }
 
     public void onTick(long nowMillis) {
-        if (worklistPosition < 0 && session.isRecovered()) {
-            worklistPosition = session.stream.getDurablePosition();
-        }
         if (session.isDispatching(nowMillis)) {
             childCountKnown = parts.outbox.hasRestoredWaitingCounts();
         }
@@ -137,7 +119,6 @@ public final class PolicyFollower {
                                                 ? 0
                                                 : parts.deferredEffects.countOverdueEmits()),
                                 parts.outbox.getWaitingCount(CallMessage.WaitCause.CONTAINED))
-                        : null,
-                worklistPosition);
+                        : null);
     }
 }

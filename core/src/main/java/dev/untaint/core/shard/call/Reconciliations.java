@@ -82,7 +82,7 @@ public final class Reconciliations {
             if (error.isEmpty()) {
                 session.stream.appendAttached(record);
             } else {
-                parts.policy.onWorklistRecord(session.stream.append(record));
+                session.stream.append(record);
             }
             context.count(error.isEmpty() ? Counter.EFFECTS_RECONCILED : Counter.RECONCILERS_FAILED);
             abortedStepCount = 0;

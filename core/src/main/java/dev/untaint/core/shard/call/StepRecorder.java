@@ -73,8 +73,13 @@ final class StepRecorder {
             commitCommandStep(step, failed ? step.executor.getObservations() : ops, result, output);
             call.transcript.observedTimeMillis = 0;
             for (StreamRecord.Withheld record : step.getWithheld(failed)) {
-                call.writePosition = parts.policy.appendWithheld(record);
+                call.writePosition = session.stream.appendAttached(record);
                 context.count(Counter.EFFECTS_NOT_REPEATED);
+            }
+            for (Op.Emit emit : failed ? List.<Op.Emit>of() : step.getListedEmits()) {
+                var listed = new StreamRecord.DeferredEmit(emit, Ids.NONE);
+                call.writePosition = session.stream.appendAttached(
+                        new StreamRecord.EmitListed(createDeferral(call, List.of(listed))));
             }
             if (!failed && !step.getLatePairings().isEmpty()) {
                 step.getLatePairings().forEach(_ -> context.count(Counter.EFFECTS_NOT_REPEATED));
@@ -191,9 +196,13 @@ final class StepRecorder {
         }
     }
 
-    private void recordDeferredEmits(Call call, List<StreamRecord.DeferredEmit> emits) {
-        var record = new StreamRecord.EmitsDeferred(
+    private static StreamRecord.EmitsDeferred createDeferral(Call call, List<StreamRecord.DeferredEmit> emits) {
+        return new StreamRecord.EmitsDeferred(
                 call.key, call.handler, call.request, Objects.requireNonNull(call.keyedRun), call.epoch, emits);
+    }
+
+    private void recordDeferredEmits(Call call, List<StreamRecord.DeferredEmit> emits) {
+        StreamRecord.EmitsDeferred record = createDeferral(call, emits);
         call.writePosition = session.stream.appendAttached(record);
         parts.deferredEffects.addEmits(record, call.writePosition);
     }

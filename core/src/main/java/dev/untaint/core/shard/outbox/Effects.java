@@ -256,13 +256,12 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         removalPositions.putAndMoveToLast(effectId, position);
     }
 
-    /** Replaces the pending effect that the last record has resolved. Returns the position of the tombstone. */
-    public long replaceWithTombstone(long effectId) {
+    /** Replaces the pending effect that the last record has resolved. */
+    public void replaceWithTombstone(long effectId) {
         long position = session.stream.appendAttached(new StreamRecord.EffectAttempted(effectId));
         remove(effectId, position);
         unstoredTombstoneIds.add(effectId);
         maxTombstoneId = Math.max(maxTombstoneId, effectId);
-        return position;
     }
 
     private boolean hasTombstone(long effectId) {

@@ -125,6 +125,6 @@ final class ExpiredEffects {
         }
         var member = new MemberEffect(emit.effectId(), effect.requestId(), emit.type(), emit.payload());
         session.stream.append(member.resolve(commit.epoch(), status));
-        repair.host.onWorklistRecord(repair.effects.replaceWithTombstone(emit.effectId()));
+        repair.effects.replaceWithTombstone(emit.effectId());
     }
 }

@@ -133,16 +133,14 @@ public final class PairingRecorder {
 
     /** Turns the emit of {@code held} into a pending effect. */
     void releaseEffect(EffectPairing held) {
-        repair.host.onWorklistRecord(releaseEffect(held, session.stream::append));
+        releaseEffect(held, session.stream::append);
     }
 
-    /** Returns the position of the record. */
-    private long releaseEffect(EffectPairing held, ToLongFunction<StreamRecord> appender) {
+    private void releaseEffect(EffectPairing held, ToLongFunction<StreamRecord> appender) {
         StreamRecord.EffectReleased record = createRelease(held);
         long position = appender.applyAsLong(record);
         repair.effects.add(PairingLayout.createReleasedEffect(record.pairing()), position);
         onRecorded(record.pairing());
-        return position;
     }
 
     private StreamRecord.EffectReleased createRelease(EffectPairing held) {

@@ -6,10 +6,12 @@ import dev.untaint.core.message.InspectionMessage;
 import dev.untaint.core.message.InspectionMessage.HeldEffect;
 import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.Finding;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
+import dev.untaint.core.store.ListedEmit;
 import dev.untaint.core.store.PairingLayout;
 import dev.untaint.core.store.Table;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -31,7 +33,8 @@ public final class PairingRequests {
     private static final long FULL_RELEASE_BYTES = 4 << 20;
 
     /** {@code releasedIds} are those that have been released before. */
-    private record ReleaseStep(List<EffectPairing> held, LongArrayList releasedIds) {}
+    private record ReleaseStep(
+            List<EffectPairing> held, List<StreamRecord.EmitsDeferred> listed, LongArrayList releasedIds) {}
 
     private final RepairFollower repair;
     private final SessionScope session;
@@ -69,9 +72,9 @@ public final class PairingRequests {
     }
 
     public void onRelease(int senderNodeId, InspectionMessage.ReleaseEffects request) {
-        if (NodeIds.isLogNode(senderNodeId) && isSettled() && !releasing) {
+        if (NodeIds.isLogNode(senderNodeId) && isSettled() && !releasing && request.epoch() == repair.getEpoch()) {
             releasing = true;
-            runReleaseStep(senderNodeId, request, repair.getEpoch());
+            runReleaseStep(senderNodeId, request);
         }
     }
 
@@ -94,12 +97,12 @@ public final class PairingRequests {
     }
 
     /** The last step finds nothing held, so the response names only what is durable. */
-    private void runReleaseStep(int senderNodeId, InspectionMessage.ReleaseEffects request, int epoch) {
+    private void runReleaseStep(int senderNodeId, InspectionMessage.ReleaseEffects request) {
         session.stream.awaitDurable(
                 session.stream.getLastPosition(),
                 () -> session.storeWriter.submit(() -> readHeldEffects(request.effects()), session.guard(step -> {
-                    releasing = epoch == repair.getEpoch() && canRelease(request.effects());
-                    if (releasing && step.held.isEmpty()) {
+                    releasing = request.epoch() == repair.getEpoch() && canRelease(request.effects());
+                    if (releasing && step.held.isEmpty() && step.listed.isEmpty()) {
                         releasing = false;
                         send(
                                 senderNodeId,
@@ -107,7 +110,8 @@ public final class PairingRequests {
                                         request.inspectionId(), step.releasedIds.toLongArray()));
                     } else if (releasing) {
                         step.held.forEach(repair.pairings::releaseEffect);
-                        runReleaseStep(senderNodeId, request, epoch);
+                        step.listed.forEach(repair.host::releaseListedEmit);
+                        runReleaseStep(senderNodeId, request);
                     }
                 })));
     }
@@ -121,17 +125,24 @@ public final class PairingRequests {
 
     /** Runs on a background thread. */
     private ReleaseStep readHeldEffects(List<HeldEffect> effects) {
-        var step = new ReleaseStep(new ArrayList<>(), new LongArrayList());
+        var step = new ReleaseStep(new ArrayList<>(), new ArrayList<>(), new LongArrayList());
         Map<String, LongSet> idsByKey = new LinkedHashMap<>();
+        long byteCount = 0;
         for (HeldEffect effect : effects) {
-            if (PairingLayout.readEffectPairing(context.store, effect.key(), effect.effectId()) != null) {
+            ListedEmit listed = ListedEmit.read(context.store, effect.effectId());
+            if (byteCount >= FULL_RELEASE_BYTES) {
+                return step;
+            } else if (listed != null && listed.emit() != null) {
+                step.listed.add(listed.emit());
+                byteCount += listed.emit().emits().getFirst().emit().payload().length;
+            } else if (listed != null
+                    || PairingLayout.readEffectPairing(context.store, effect.key(), effect.effectId()) != null) {
                 step.releasedIds.add(effect.effectId());
             } else {
                 idsByKey.computeIfAbsent(effect.key(), _ -> new LongLinkedOpenHashSet())
                         .add(effect.effectId());
             }
         }
-        long byteCount = 0;
         for (Map.Entry<String, LongSet> entry : idsByKey.entrySet()) {
             for (EffectPairing pairing : PairingLayout.readPairings(context.store, Table.PAIRED_EMIT, entry.getKey())) {
                 if (byteCount >= FULL_RELEASE_BYTES) {

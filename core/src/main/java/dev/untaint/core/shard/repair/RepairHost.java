@@ -2,6 +2,7 @@ package dev.untaint.core.shard.repair;
 
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.EffectPairing;
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.LiveLoad;
 import dev.untaint.core.repair.Policy;
 import dev.untaint.core.repair.WorkShare;
@@ -31,8 +32,8 @@ public interface RepairHost {
     /** Returns whether a split holds the calls and effects of {@code key}. */
     boolean isKeyDraining(String key);
 
-    /** The record at {@code position} adds an effect to a worklist, whose repair may be done. */
-    void onWorklistRecord(long position);
+    /** Creates the effect of the one emit of {@code record}, which a new run has put on a worklist. */
+    void releaseListedEmit(StreamRecord.EmitsDeferred record);
 
     /** Returns whether the activated repair may have to cancel a deferred emit. */
     boolean hasUnresolvedEmits();

@@ -47,6 +47,9 @@ public final class WorklistBuilder {
     /** A {@link RowEvent}. */
     public static final String EVENT_MEMBER = "event";
 
+    /** The event is the release of a withheld emit. */
+    public static final String WITHHELD_MEMBER = "withheld";
+
     /** The epoch of a withheld emit. */
     public static final String EPOCH_MEMBER = "epoch";
 
@@ -78,10 +81,14 @@ public final class WorklistBuilder {
     /** The events that may precede their rows in {@link #CHANGES_PART}. */
     private final List<EffectEvent> earlyEvents = new ArrayList<>();
 
+    private final List<ObjectNode> undoneRows = new ArrayList<>();
+    private final Set<Long> releasedIds = new HashSet<>();
     private final Map<Long, Long> contentDigestsByAlias = new HashMap<>();
 
     /** The effects whose ids are certainly no aliases. */
     private final Set<Long> knownIds = new HashSet<>();
+
+    private long byteCount;
 
     /** The worklist ignores the repairs that are not done yet. */
     WorklistBuilder(ReportSources sources, Report.Subject subject, RowFile rows, ReportMemory memory) {
@@ -110,9 +117,13 @@ public final class WorklistBuilder {
             mergePart(EXPIRED_PART).forEachRow(this::addRetainedRow);
         }
         mergePart(CHANGES_PART).forEachRow(this::addChange);
+        // The repair has listed a released emit like any other effect.
+        undoneRows.stream()
+                .filter(row -> !releasedIds.contains(WorklistSection.getEffectId(row)))
+                .forEach(this::addRow);
         rows.finish();
         earlyEvents.stream()
-                .filter(early -> isListed(early.effectId))
+                .filter(early -> early.event.epoch() >= subject.epoch() && isListed(early.effectId))
                 .forEach(early -> worklist.addEvent(early.effectId, early.event));
         flagAmbiguousRows();
         allocation.close();
@@ -166,7 +177,10 @@ public final class WorklistBuilder {
         } else if (row.has(EVENT_MEMBER)) {
             RowEvent event = Json.MAPPER.treeToValue(row.path(EVENT_MEMBER), RowEvent.class);
             long effectId = WorklistSection.getEffectId(row);
-            if (isListed(effectId)) {
+            if (row.has(WITHHELD_MEMBER)) {
+                releasedIds.add(effectId);
+                addEarlyEvent(effectId, event);
+            } else if (isListed(effectId)) {
                 worklist.addEvent(effectId, event);
             } else if (event.kind() == RowEvent.Kind.LISTED
                     && event.status().equals(Json.formatConstant(EffectStatus.UNKNOWN))) {
@@ -194,6 +208,7 @@ public final class WorklistBuilder {
                 : epochsByRepairId.get(RequestRows.getUndoingRepairId(row));
         if (!status.equals(REPEATED_STATUS)) {
             knownIds.add(effectId);
+            addBytes(0);
         } else if (undoingEpoch == null) {
             // A surviving request relies on the effect, whichever others are undone.
             addEarlyEvent(
@@ -213,13 +228,19 @@ public final class WorklistBuilder {
         if (epoch == subject.epoch()) {
             addRow(row);
         } else if (undoingEpoch != null && undoingEpoch == subject.epoch() && !isListed(effectId)) {
-            addRow(row.put("status", Worklist.UNDONE_STATUS));
+            undoneRows.add(row.put("status", Worklist.UNDONE_STATUS));
+            addBytes(Json.MAPPER.writeValueAsBytes(row).length);
         }
     }
 
     private void addEarlyEvent(long effectId, RowEvent event) {
         earlyEvents.add(new EffectEvent(effectId, event));
-        allocation.growTo(ENTRY_BYTES * (earlyEvents.size() + knownIds.size() + contentDigestsByAlias.size()));
+        addBytes(0);
+    }
+
+    private void addBytes(long payloadBytes) {
+        byteCount += ENTRY_BYTES + payloadBytes;
+        allocation.growTo(byteCount);
     }
 
     /** Nothing says which of the equal effects an alias stands for, so each needs a person. */

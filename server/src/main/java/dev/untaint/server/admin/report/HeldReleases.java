@@ -1,11 +1,15 @@
 package dev.untaint.server.admin.report;
 
 import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.core.coordinator.SignOff;
 import dev.untaint.core.message.InspectionMessage;
 import dev.untaint.core.message.InspectionMessage.HeldChildId;
 import dev.untaint.core.message.InspectionMessage.HeldEffect;
+import dev.untaint.core.record.WithheldKind;
+import dev.untaint.core.report.worklist.RowEvent;
 import dev.untaint.core.report.worklist.Worklist;
 import dev.untaint.core.report.worklist.WorklistView;
+import dev.untaint.server.admin.cache.WorklistBuilder;
 import dev.untaint.server.admin.cache.WorklistSection;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
@@ -13,6 +17,7 @@ import dev.untaint.server.admin.format.Lists;
 import dev.untaint.server.admin.routing.AdminServices;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +32,8 @@ import tools.jackson.databind.JsonNode;
  * Has the shards release held effects and children. A shard releases each once, so a call that fails can be repeated.
  */
 record HeldReleases(AdminServices services, WorklistSection section, WorklistView view) {
-    static final Set<String> STATUSES = Set.of(Worklist.HELD_STATUS, Worklist.HELD_CHILD_STATUS);
+    static final Set<String> STATUSES =
+            Set.of(Worklist.HELD_STATUS, Worklist.HELD_CHILD_STATUS, Json.formatConstant(WithheldKind.CHANGED_EFFECT));
 
     private static final Duration SHARD_TIMEOUT = Duration.ofSeconds(5);
     private static final int PAGE_ROWS = 1_000;
@@ -39,13 +45,11 @@ record HeldReleases(AdminServices services, WorklistSection section, WorklistVie
         long releasedCount = 0;
         String cursor = null;
         do {
-            // Whoever has signed a row off may have carried it out in another way.
             Lists.Page page = section.readPage(
                     view,
                     cursor,
                     PAGE_ROWS,
-                    row -> STATUSES.contains(Json.getText(row, "status"))
-                            && !row.hasNonNull("sign_off")
+                    row -> isReleasable(WorklistSection.getEffectId(row), WorklistSection.getCategory(row))
                             && filter.test(row));
             Map<ShardInfo, List<JsonNode>> rowsByShard = page.items().stream()
                     .collect(Collectors.groupingBy(this::findOwner, LinkedHashMap::new, Collectors.<JsonNode>toList()));
@@ -56,6 +60,14 @@ record HeldReleases(AdminServices services, WorklistSection section, WorklistVie
             cursor = page.nextCursor();
         } while (cursor != null);
         return releasedCount;
+    }
+
+    /** Whoever has signed a row off may have carried it out in another way. */
+    boolean isReleasable(long id, SignOff.Category category) {
+        RowEvent last = section.worklist().getVersion(id, category).findLastEvent();
+        return STATUSES.contains(category.status())
+                && (last == null || last.status().equals(WorklistBuilder.RELEASED_STATUS))
+                && view.listSignOffs(id, category).isEmpty();
     }
 
     private ShardInfo findOwner(JsonNode row) {
@@ -73,7 +85,11 @@ record HeldReleases(AdminServices services, WorklistSection section, WorklistVie
                 ? 0
                 : askShard(
                                 shard,
-                                id -> new InspectionMessage.ReleaseEffects(id, effects),
+                                id -> new InspectionMessage.ReleaseEffects(
+                                        id,
+                                        Collections.max(
+                                                section.repairIdsByEpoch().keySet()),
+                                        effects),
                                 InspectionMessage.EffectsReleased.class)
                         .effectIds()
                         .length;

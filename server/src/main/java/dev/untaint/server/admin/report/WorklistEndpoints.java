@@ -5,7 +5,6 @@ import dev.untaint.core.coordinator.MetadataCommand;
 import dev.untaint.core.coordinator.RepairStatus;
 import dev.untaint.core.coordinator.SignOff;
 import dev.untaint.core.record.Ids;
-import dev.untaint.core.report.worklist.RowEvent;
 import dev.untaint.core.report.worklist.Worklist;
 import dev.untaint.core.report.worklist.WorklistView;
 import dev.untaint.server.admin.cache.RepairList;
@@ -55,14 +54,17 @@ public final class WorklistEndpoints {
             @Nullable List<String> effectIds,
             @Nullable String service,
             @Nullable String type,
+            @Nullable String handler,
             @Nullable String status,
             boolean all,
             @Nullable Long reviewedTotal,
             @Nullable Long reviewedOpen,
             @Nullable Long reviewedDigest) {
         boolean matches(SignOff.Category category) {
+            boolean isChild = category.status().equals(Worklist.HELD_CHILD_STATUS);
             return (service == null || service.equals(category.service()))
-                    && (type == null || type.equals(category.type()))
+                    && (type == null || ((!isChild || status != null) && type.equals(category.type())))
+                    && (handler == null || (isChild && handler.equals(category.type())))
                     && (status == null || status.equals(category.status()));
         }
     }
@@ -215,12 +217,9 @@ public final class WorklistEndpoints {
         Set<Long> ids = request.effectIds == null
                 ? Set.of()
                 : parseEffectIds(request.effectIds, worklist).boxed().collect(Collectors.toSet());
+        var releases = new HeldReleases(services, section, view);
         for (long id : ids) {
-            SignOff.Category category = worklist.listCategories(id).getFirst();
-            RowEvent last = worklist.getVersion(id, category).findLastEvent();
-            if (!HeldReleases.STATUSES.contains(category.status())
-                    || (last != null && !last.status().equals(WorklistBuilder.RELEASED_STATUS))
-                    || !view.listSignOffs(id, category).isEmpty()) {
+            if (!releases.isReleasable(id, worklist.listCategories(id).getFirst())) {
                 throw ApiException.createConflict(
                         "nothing is released: " + formatRowId(worklist, id) + " is not held, or is signed off");
             }
@@ -232,7 +231,7 @@ public final class WorklistEndpoints {
                                 && request.matches(counts.toCategory()))) {
             throw ApiException.createInvalid("no held row of the worklist has that service, type and status");
         }
-        String scope = Stream.of(request.effectIds, request.service, request.type, request.status)
+        String scope = Stream.of(request.effectIds, request.service, request.type, request.handler, request.status)
                 .filter(Objects::nonNull)
                 .map(String::valueOf)
                 .collect(Collectors.joining(" "));
@@ -242,10 +241,13 @@ public final class WorklistEndpoints {
                 "repair " + Parameters.getRepairId(context),
                 note + ": " + (scope.isEmpty() ? "all" : scope),
                 new MetadataCommand.Barrier());
-        long releasedCount = new HeldReleases(services, section, view)
-                .releaseRows(row -> ids.isEmpty()
-                        ? request.matches(WorklistSection.getCategory(row))
-                        : ids.contains(WorklistSection.getEffectId(row)));
+        long releasedCount = releases.releaseRows(row -> ids.isEmpty()
+                ? request.matches(WorklistSection.getCategory(row))
+                : ids.contains(WorklistSection.getEffectId(row)));
+        if (releasedCount < ids.size()) {
+            throw ApiException.createConflict("only " + releasedCount + " of the " + ids.size() + " rows are released;"
+                    + " an earlier release has listed the others, which must be executed by hand");
+        }
         Json.respond(context, Map.of("released", releasedCount));
     }
 
@@ -331,13 +333,14 @@ public final class WorklistEndpoints {
 
     /** Returns the note. */
     private static String validate(SignOffRequest request, String action) {
-        boolean byCategory = request.service != null || request.type != null || request.status != null;
+        boolean byCategory =
+                request.service != null || request.type != null || request.handler != null || request.status != null;
         if (Stream.of(request.effectIds != null, byCategory, request.all)
                         .filter(given -> given)
                         .count()
                 != 1) {
             throw ApiException.createInvalid(
-                    "a " + action + " needs exactly one of: effect_ids; service, type and status; all");
+                    "a " + action + " needs exactly one of: effect_ids; service, type, handler and status; all");
         }
         if (request.effectIds != null && (request.reviewedTotal != null || request.reviewedOpen != null)) {
             throw ApiException.createInvalid("reviewed_total and reviewed_open do not apply to effect_ids");

@@ -170,6 +170,15 @@ final class WorklistParts {
             case StreamRecord.EffectReleased released
             when released.pairing().source().epoch() >= epoch ->
                 Stream.of(convertEvent(released.pairing(), RowEvent.Kind.RESOLVED, WorklistBuilder.RELEASED_STATUS));
+            case StreamRecord.EmitReleased released ->
+                Stream.of(convertEvent(
+                                released.effectId(),
+                                new RowEvent(
+                                        released.epoch(),
+                                        true,
+                                        RowEvent.Kind.RESOLVED,
+                                        WorklistBuilder.RELEASED_STATUS))
+                        .put(WorklistBuilder.WITHHELD_MEMBER, true));
             case StreamRecord.EffectsPaired paired ->
                 paired.pairings().stream()
                         .filter(pairing -> pairing.source().isLate()
