@@ -50,7 +50,10 @@ public record KeyFilter(Predicate<String> isSelected) {
                                 .toList());
             case StreamRecord.EffectReleased released ->
                 isSelected.test(released.pairing().key()) ? released : null;
-            case StreamRecord.Resubmitted _, StreamRecord.Withheld _, StreamRecord.CommandTimedOut _ -> null;
+            case StreamRecord.Resubmitted _,
+                    StreamRecord.Withheld _,
+                    StreamRecord.CommandTimedOut _,
+                    StreamRecord.ReplyLost _ -> null;
             case StreamRecord.RepairFinished finished -> new StreamRecord.RepairFinished(finished.epoch(), new long[0]);
             case StreamRecord.BaseEntries entries -> filterEntries(entries);
             default -> filterRecord(record);

@@ -224,6 +224,17 @@ public sealed interface StreamRecord {
     @Tag(45)
     record CommandTimedOut(int epoch, long requestId) implements RepairRecord {}
 
+    /**
+     * A command's call was sent, and got no reply. If its step has ended or blocked the callee's process, no record has
+     * what that step has read. The caller's shard writes this before the caller's next step.
+     *
+     * @param epoch that of the next repair that the shard activates
+     */
+    @Tag(90)
+    @Evolvable
+    record ReplyLost(int epoch, RequestInfo request, String service, String key, String handler)
+            implements RepairRecord {}
+
     /** Follows the last step of a child request that has several, and adds the outcome to its marker. */
     @Tag(50)
     record ChildFinished(long childId, long dueMillis, Outcome outcome) implements StreamRecord {}

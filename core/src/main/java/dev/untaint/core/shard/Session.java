@@ -73,7 +73,7 @@ final class Session extends SessionScope {
         var executor = new ReplayExecutor(
                 context.code,
                 context.options.limits(),
-                target -> OutgoingCalls.findOwner(
+                target -> OutgoingCalls.findOwnerEvenIfRetired(
                         context, target.service(), target.key(), target.handler(), target.input()),
                 calls::getCodeVersionAt);
         tasks = new TaskRunner(this, context, executor::execute);

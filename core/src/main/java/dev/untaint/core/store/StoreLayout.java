@@ -63,6 +63,7 @@ public final class StoreLayout {
             }
             case StreamRecord.QueryBatch _,
                     StreamRecord.QueryDiscarded _,
+                    StreamRecord.ReplyLost _,
                     StreamRecord.CommandTimedOut _,
                     StreamRecord.Withheld _,
                     StreamRecord.Revised _,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.step.StepResult;
 import dev.untaint.faults.ExpectedFailure;
@@ -34,6 +35,24 @@ class FailedStepTest extends ShardFixture {
         assertThat(getSteps())
                 .singleElement()
                 .satisfies(step -> assertThat(step.ops()).containsExactly(GET));
+    }
+
+    @Test
+    void callerRecordsTheTargetOfALostReplyBeforeItsFallbackWrite() {
+        service.define(
+                "order",
+                _ -> FakeService.createCall("remote", "r", "query-price"),
+                FakeService.createAdd(1, FakeService.DONE));
+        submit("k", "order");
+        advance(11_000);
+
+        assertValue("k", 1);
+        assertThat(group.getRecords(StreamRecord.ReplyLost.class))
+                .containsExactly(
+                        new StreamRecord.ReplyLost(1, getSteps().getLast().request(), "remote", "r", "query-price"));
+        assertThat(group.getRecords(StreamRecord.class))
+                .<Class<?>>map(Object::getClass)
+                .containsSubsequence(StreamRecord.ReplyLost.class, StreamRecord.Step.class);
     }
 
     @Test

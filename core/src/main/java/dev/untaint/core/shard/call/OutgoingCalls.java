@@ -4,6 +4,7 @@ import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.RejectedMessages;
 import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Timestamps;
 import dev.untaint.core.shard.stream.SessionScope;
 import dev.untaint.core.shard.stream.ShardContext;
@@ -108,6 +109,9 @@ public final class OutgoingCalls {
                 parts.runner.abort(join.caller, Outcome.UNAVAILABLE, reason);
             } else {
                 join.caller.outputSourceCount -= command && !mayHaveOutputs() ? 1 : 0;
+                if (mayHaveStarted()) {
+                    recordLostReply(join.caller, target);
+                }
                 complete(join, index, CallOutput.createFailure(Outcome.ofInterruption(mayHaveOutputs()), reason));
             }
         }
@@ -147,6 +151,7 @@ public final class OutgoingCalls {
         void onTimeout(String reason) {
             if (target.queryHandler()) {
                 Objects.requireNonNull(caller.attempt).hasUnrecordedOutage = true;
+                recordLostReply(caller, target);
                 complete(join, index, CallOutput.createFailure(Outcome.UNAVAILABLE, reason));
             } else {
                 parts.runner.abort(caller, Outcome.UNAVAILABLE, reason);
@@ -175,7 +180,8 @@ public final class OutgoingCalls {
         return owner;
     }
 
-    private static ShardInfo findOwnerEvenIfRetired(
+    /** Like {@link #findOwner}, for a step that may have run before its target's service was retired. */
+    public static ShardInfo findOwnerEvenIfRetired(
             ShardContext context, String service, String key, String handler, byte[] input) {
         Limits limits = context.options.limits();
         limits.checkName("key", key);
@@ -324,6 +330,14 @@ public final class OutgoingCalls {
             } else {
                 callee.confirmed = true;
             }
+        }
+    }
+
+    /** The record is durable before any write that depends on the failure. */
+    private void recordLostReply(Call caller, CallTarget target) {
+        if (context.options.trackingEnabled() && !caller.query && !caller.hasEnded()) {
+            caller.readPosition = session.stream.append(new StreamRecord.ReplyLost(
+                    parts.repair.getEpoch() + 1, caller.request, target.service(), target.key(), target.handler()));
         }
     }
 

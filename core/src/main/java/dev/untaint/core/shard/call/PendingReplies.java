@@ -69,6 +69,11 @@ public final class PendingReplies {
             this.repeatable = repeatable;
         }
 
+        /** Returns whether a process may have started the entry. */
+        protected boolean mayHaveStarted() {
+            return !held || lostAttemptCount > 0 || handedOver;
+        }
+
         /** Returns whether the receiver may write, send or emit for this entry. */
         protected boolean mayHaveOutputs() {
             return (command && !held) || hasLostCommandAttempt();
