@@ -1,5 +1,6 @@
 package dev.untaint.cli.incident;
 
+import dev.untaint.cli.terminal.TerminalText;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.RepairStatus;
 import java.time.Duration;
@@ -42,6 +43,14 @@ final class ReportPrinter {
                 "broken rules may be missing" + (committed ? "" : ", and effects and values may not be evaluated"),
                 changes);
         tables.printTable("Changed fields by service", changes.path("services"), "service", "fields");
+        long addedCount = changes.path("services")
+                .valueStream()
+                .mapToLong(service -> service.path("added_fields").asLong())
+                .sum();
+        if (addedCount > 0) {
+            options.getOut()
+                    .printf("%,d of them were absent. Check that none had been deleted on purpose.%n", addedCount);
+        }
         tables.printSample(
                 "Changes", "changes", ReportTables.MAX_SAMPLE_ROWS, "service", "key", "field", "before", "after");
         tables.printTable(
@@ -53,6 +62,15 @@ final class ReportPrinter {
                 "tainted_requests");
         tables.printTable(
                 "Effects of the tainted requests", changes.path("effects"), "service", "type", "status", "count");
+        if (!changes.path("held_effects").isEmpty()) {
+            tables.printTable(
+                    "Held effects, and the attempted ones that a release might repeat",
+                    changes.path("held_effects"),
+                    "service",
+                    "type",
+                    "held",
+                    "attempted");
+        }
         tables.printSample(
                 "Keys that break a rule of their service", "violations", MAX_VIOLATION_ROWS, "service", "key", "rule");
         JsonNode requests = admin.awaitSummarySection(id, "requests");
@@ -67,6 +85,7 @@ final class ReportPrinter {
         tables.printGaps("the handlers and writes of some requests are missing", requests);
         honestWork.printDetails();
         printExposed(committed || refresh);
+        printConfirmations();
         options.getOut().flush();
         if (!committed && !readAsOf().equals(asOf)) {
             throw new IllegalArgumentException(
@@ -78,6 +97,20 @@ final class ReportPrinter {
                 ? reviewed + " --reviewed-reruns "
                         + honestWork.honest().path("kept").asLong()
                 : reviewed;
+    }
+
+    /** Unlike the status, the summary of a plan knows what becomes of the effects. */
+    private void printConfirmations() throws InterruptedException {
+        for (JsonNode required :
+                admin.get(AdminClient.getRepairPath(id) + "/summary").path("required_confirmations")) {
+            TerminalText.printLine(
+                    options.getOut(),
+                    0,
+                    "The apply needs --%s: %s"
+                            .formatted(
+                                    required.path("name").asString().replace('_', '-'),
+                                    required.path("description").asString()));
+        }
     }
 
     /** The count reads all query records, so a new plan does not wait long for it. */

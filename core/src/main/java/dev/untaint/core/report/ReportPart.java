@@ -42,7 +42,9 @@ public enum ReportPart {
     RESPONSES,
     STOPPED,
     PINNED_WRITES,
-    /** The three before it, the counts of the replayed requests, and the handlers that a replay can run. */
+    MOVED,
+    NEW_CHILDREN,
+    /** The five before it, the counts of the replayed requests, and the handlers that a replay can run. */
     HONEST,
     EXPOSED,
     EXPOSED_COUNT;
@@ -101,6 +103,8 @@ public enum ReportPart {
             case STOPPED -> new HonestScan(source.group(), scan, Set.of(RowBlock.Kind.STOPPED), output).run();
             case PINNED_WRITES ->
                 new HonestScan(source.group(), scan, Set.of(RowBlock.Kind.PINNED_WRITE), output).run();
+            case MOVED -> new HonestScan(source.group(), scan, Set.of(RowBlock.Kind.MOVED), output).run();
+            case NEW_CHILDREN -> new HonestScan(source.group(), scan, Set.of(RowBlock.Kind.NEW_CHILD), output).run();
             case HONEST -> {
                 new HonestScan(source.group(), scan, HonestScan.SUMMARY_KINDS, output).run();
                 shards.listResubmittableHandlers()

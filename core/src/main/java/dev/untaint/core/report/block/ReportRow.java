@@ -6,6 +6,7 @@ import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.replay.model.CallChanges;
+import dev.untaint.core.replay.model.HandlerVersion;
 import dev.untaint.core.replay.model.StopReason;
 import dev.untaint.core.selection.FoundRequest;
 import java.util.Locale;
@@ -68,7 +69,22 @@ public sealed interface ReportRow {
     record Replayed(FoundRequest request, CallChanges changes, boolean responseChanged) implements ReportRow {}
 
     /** {@code origin} is null and {@code pass} is 0 if the root call has no record. */
-    record Stopped(long requestId, @Nullable FoundRequest origin, StopReason reason, int pass) implements ReportRow {}
+    record Stopped(
+            long requestId,
+            @Nullable FoundRequest origin,
+            StopReason reason,
+            int pass,
+            @Nullable HandlerVersion unreproduced)
+            implements ReportRow {}
+
+    record Moved(FoundRequest request, CallChanges.Move move) implements ReportRow {}
+
+    /** {@code request} has the child's input. */
+    record NewChild(FoundRequest request, CallChanges.NewChild child) implements ReportRow {
+        public String formatStatus() {
+            return child.held() ? "held" : "ran";
+        }
+    }
 
     /** A write of a removed request that a pin keeps. */
     record PinnedWrite(RequestInfo request, boolean marked, String service, String key, Op.Write write)

@@ -14,10 +14,10 @@ import java.util.function.IntPredicate;
  *
  * @param compressedLines one zstd frame of JSON Lines
  * @param requestIds for each row its request, if the kind has ids
- * @param causes for each member its cause
+ * @param details for each member its cause, and for each stopped request its time in milliseconds
  */
 @Tag(0)
-public record RowBlock(Category category, int rowCount, byte[] compressedLines, long[] requestIds, long[] causes)
+public record RowBlock(Category category, int rowCount, byte[] compressedLines, long[] requestIds, long[] details)
         implements ReportBlock {
     private static final int ZSTD_LEVEL = 1;
 
@@ -25,16 +25,16 @@ public record RowBlock(Category category, int rowCount, byte[] compressedLines, 
     public enum Kind {
         /** A row of a list that has only one kind. */
         PLAIN,
-        /** The label is the service. */
+        /** The labels are the service, and whether the field is absent before the repair. */
         CHANGE,
         /** The labels are the service, the type and the status. */
         EFFECT,
         VIOLATION,
         /** Stands for the violations of a shard that did not answer. */
         UNEVALUATED_RULES,
-        /** Has ids and causes. The labels are the service and the handler of the root call. */
+        /** Has ids and details. The labels are the service and the handler of the root call. */
         MEMBER,
-        /** A member whose origin the group lacks. Has ids and causes, but no lines. */
+        /** A member whose origin the group lacks. Has ids and details, but no lines. */
         UNDESCRIBED_MEMBER,
         /** Attempts of queries that read a corrupted value. Has ids, which may repeat. The label is their epoch. */
         EXPOSED,
@@ -50,12 +50,17 @@ public record RowBlock(Category category, int rowCount, byte[] compressedLines, 
         RESPONSE,
         /** Replayed requests that had succeeded, and now fail. Has ids, but no lines. */
         FAILED,
-        /** Has ids. The labels are the service and the handler of the root call, and the reason. */
+        /** Has ids and details. The labels are those of a period of {@code StopPeriods}. */
         STOPPED,
         /** All stopped requests. Has ids, but no lines. The label is the reason of those that no group describes. */
         UNDESCRIBED_STOPPED,
         /** The labels are the service, the field, and whether the writer is marked. */
-        PINNED_WRITE
+        PINNED_WRITE,
+        MOVED,
+        /** Moved requests that set a field, and now get another value. Has ids, but no lines. The labels name it. */
+        PIN_CANDIDATE,
+        /** The labels are the service, the handler and the status. */
+        NEW_CHILD
     }
 
     /** What all rows of a block have in common. */

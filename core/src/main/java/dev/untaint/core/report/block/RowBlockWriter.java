@@ -14,12 +14,12 @@ public final class RowBlockWriter {
     private static final class Buffer {
         final ByteArrayOutputStream lines = new ByteArrayOutputStream();
         final LongArrayList requestIds = new LongArrayList();
-        final LongArrayList causes = new LongArrayList();
+        final LongArrayList details = new LongArrayList();
         int rowCount;
 
         RowBlock createBlock(RowBlock.Category category) {
             byte[] compressedLines = RowBlock.compress(lines.toByteArray());
-            return new RowBlock(category, rowCount, compressedLines, requestIds.toLongArray(), causes.toLongArray());
+            return new RowBlock(category, rowCount, compressedLines, requestIds.toLongArray(), details.toLongArray());
         }
     }
 
@@ -43,6 +43,14 @@ public final class RowBlockWriter {
         appendLine(buffer, row);
     }
 
+    /** {@code timeMillis} is 0 if it is unknown. */
+    public void addStopped(RowBlock.Category category, long timeMillis, ReportRow.Stopped row) {
+        Buffer buffer = getBuffer(category);
+        buffer.requestIds.add(row.requestId());
+        buffer.details.add(timeMillis);
+        appendLine(buffer, row);
+    }
+
     /** Adds a request without a line. */
     public void addRequestId(RowBlock.Category category, long requestId) {
         getBuffer(category).requestIds.add(requestId);
@@ -57,7 +65,7 @@ public final class RowBlockWriter {
                         ? RowBlock.Category.of(RowBlock.Kind.UNDESCRIBED_MEMBER)
                         : RowBlock.Category.of(RowBlock.Kind.MEMBER, call.service(), call.handler()));
         buffer.requestIds.add(member.requestId());
-        buffer.causes.add(member.cause());
+        buffer.details.add(member.cause());
         if (call != null) {
             appendLine(buffer, member);
         }

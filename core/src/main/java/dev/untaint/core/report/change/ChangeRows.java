@@ -155,7 +155,7 @@ final class ChangeRows {
     private void addChange(ShardInfo shard, String key, String field, Value before, @Nullable Value after) {
         if (kinds.contains(Kind.CHANGE) && !before.equals(after)) {
             writer.addRow(
-                    Category.of(Kind.CHANGE, shard.service()),
+                    Category.of(Kind.CHANGE, shard.service(), Boolean.toString(before instanceof Value.Absent)),
                     new ReportRow.Change(shard.service(), key, field, before, after));
         }
     }

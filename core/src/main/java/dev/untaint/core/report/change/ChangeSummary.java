@@ -42,7 +42,8 @@ public record ChangeSummary(
     /** The held emits of one type, and the number of {@code attempted} effects that a release might repeat. */
     public record HeldEffects(String service, String type, long held, long attempted) {}
 
-    public record ServiceFields(String service, long fields) {}
+    /** {@code addedFields} of the {@code fields} are absent before the repair, perhaps because they were deleted. */
+    public record ServiceFields(String service, long fields, long addedFields) {}
 
     public record EffectCount(String service, String type, String status, long count) {}
 
@@ -67,7 +68,10 @@ public record ChangeSummary(
         List<Finding> sums = Finding.sumCounts(findings.stream());
         return new ChangeSummary(
                 counts.sumCounts(RowBlock.Kind.CHANGE),
-                counts.listCounts(RowBlock.Kind.CHANGE, (labels, count) -> new ServiceFields(labels.get(0), count)),
+                counts.listCounts(RowBlock.Kind.CHANGE, (labels, _) -> labels.get(0)).stream()
+                        .distinct()
+                        .map(service -> countFields(counts, service))
+                        .toList(),
                 effects,
                 topFields.stream().sorted(TopField.ORDER).limit(TopField.COUNT).toList(),
                 counts.sumCounts(RowBlock.Kind.VIOLATION),
@@ -93,6 +97,12 @@ public record ChangeSummary(
                                         effect.service + "/" + effect.type,
                                         effect.count)))
                 .toList();
+    }
+
+    private static ServiceFields countFields(CategoryCounts counts, String service) {
+        long addedCount = counts.getCount(RowBlock.Category.of(RowBlock.Kind.CHANGE, service, "true"));
+        long otherCount = counts.getCount(RowBlock.Category.of(RowBlock.Kind.CHANGE, service, "false"));
+        return new ServiceFields(service, addedCount + otherCount, addedCount);
     }
 
     private static long countAttempted(EffectCount held, List<EffectCount> effects, List<Finding> findings) {

@@ -16,6 +16,7 @@ import dev.untaint.core.report.revision.RevisionScan;
 import dev.untaint.core.report.scan.BudgetedIdSet;
 import dev.untaint.core.report.scan.GroupClosure;
 import dev.untaint.core.report.scan.ReportMemory;
+import dev.untaint.core.report.scan.ScanTasks;
 import dev.untaint.core.selection.GroupHistory;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -49,6 +50,21 @@ public final class DifferenceSearch {
 
     /** Visits the revisions of a request's calls on the keys of its original, where its first difference is. */
     public void forEachCall(long requestId, Consumer<KeyCall> visitor) {
+        if (Ids.isDerived(requestId)) {
+            // No index leads to the calls of a request without an original.
+            RevisionScan.visitKeys(
+                    source.createScan(new ScanTasks(null), memory),
+                    keys -> keys.forEach(key -> key.forEachCall(call -> {
+                        if (call.request().id() == requestId) {
+                            visitor.accept(new KeyCall(
+                                    key.getShard().service(),
+                                    key.getKey(),
+                                    call,
+                                    call.changes().difference()));
+                        }
+                    })));
+            return;
+        }
         Map<OwnedKey, Long> lastOffsets = new LinkedHashMap<>();
         history.visitRequest(requestId, (stored, shard, step) -> {
             if (step.request().id() == requestId) {

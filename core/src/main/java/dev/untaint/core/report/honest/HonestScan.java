@@ -10,6 +10,7 @@ import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Pin;
 import dev.untaint.core.replay.model.CallChanges;
 import dev.untaint.core.replay.model.CallRevision;
+import dev.untaint.core.replay.model.HandlerVersion;
 import dev.untaint.core.replay.model.Removal;
 import dev.untaint.core.replay.model.StopReason;
 import dev.untaint.core.report.block.PartOutput;
@@ -23,6 +24,7 @@ import dev.untaint.core.report.scan.ClosureScan;
 import dev.untaint.core.selection.FoundRequest;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +35,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HonestScan {
     /** What {@link HonestSummary} needs. */
-    public static final Set<Kind> SUMMARY_KINDS =
-            Set.of(Kind.KEPT, Kind.CORRECTED, Kind.RESPONSE, Kind.STOPPED, Kind.PINNED_WRITE);
+    public static final Set<Kind> SUMMARY_KINDS = Set.of(
+            Kind.KEPT,
+            Kind.CORRECTED,
+            Kind.RESPONSE,
+            Kind.STOPPED,
+            Kind.PINNED_WRITE,
+            Kind.MOVED,
+            Kind.PIN_CANDIDATE,
+            Kind.NEW_CHILD);
 
     private final int group;
     private final ClosureScan scan;
@@ -76,38 +85,63 @@ public final class HonestScan {
         if (!call.path().isEmpty()) {
             return;
         }
+        FoundRequest request = key.describeRequest(call);
         String service = key.getShard().service();
-        var request = new FoundRequest(
-                call.request(), new FoundRequest.RootCall(service, key.getKey(), call.handler(), new byte[0]));
         Removal removal = changes.removal();
-        if (removal == null && call.kind() != CallRevision.Kind.REMOVED) {
-            var row = new ReportRow.Replayed(request, changes, hasChangedResponse(changes));
-            if (kinds.contains(Kind.KEPT)) {
-                writer.addRequestId(Category.of(Kind.KEPT, service, call.handler()), id);
-                if (row.responseChanged()
-                        && hasSucceeded(changes.outputBefore())
-                        && !hasSucceeded(changes.outputAfter())) {
-                    writer.addRequestId(Category.of(Kind.FAILED), id);
-                }
+        CallChanges.NewChild child = changes.newChild();
+        if (child != null && child.added()) {
+            if (kinds.contains(Kind.NEW_CHILD)) {
+                var row = new ReportRow.NewChild(request, child);
+                writer.addRow(Category.of(Kind.NEW_CHILD, service, call.handler(), row.formatStatus()), row);
             }
-            if (kinds.contains(Kind.REPLAYED)) {
-                writer.addRow(Category.of(Kind.REPLAYED), row);
-            }
-            if (kinds.contains(Kind.RESPONSE) && row.responseChanged()) {
-                writer.addRow(Category.of(Kind.RESPONSE, service, call.handler()), row);
-            }
+        } else if (child == null && removal == null && call.kind() != CallRevision.Kind.REMOVED) {
+            addKept(writer, service, call, request);
         } else if (kinds.contains(Kind.STOPPED)
                 && removal != null
                 && removal.stopReason() != null
                 && isStop(removal.cause())) {
-            writer.addRequest(
+            HandlerVersion code =
+                    Objects.requireNonNullElse(changes.unreproduced(), new HandlerVersion(service, call.handler(), ""));
+            writer.addStopped(
                     Category.of(
                             Kind.STOPPED,
-                            service,
-                            call.handler(),
-                            removal.stopReason().name()),
-                    id,
-                    new ReportRow.Stopped(id, request, removal.stopReason(), removal.pass()));
+                            code.service(),
+                            code.handler(),
+                            removal.stopReason().name(),
+                            code.version()),
+                    call.getTimeMillis(),
+                    new ReportRow.Stopped(id, request, removal.stopReason(), removal.pass(), changes.unreproduced()));
+        }
+        if (changes.move() != null) {
+            addMoved(writer, request, changes.move());
+        }
+    }
+
+    private void addKept(RowBlockWriter writer, String service, CallRevision root, FoundRequest request) {
+        CallChanges changes = root.changes();
+        var row = new ReportRow.Replayed(request, changes, hasChangedResponse(changes));
+        if (kinds.contains(Kind.KEPT)) {
+            writer.addRequestId(Category.of(Kind.KEPT, service, root.handler()), request.getId());
+            if (row.responseChanged() && hasSucceeded(changes.outputBefore()) && !hasSucceeded(changes.outputAfter())) {
+                writer.addRequestId(Category.of(Kind.FAILED), request.getId());
+            }
+        }
+        if (kinds.contains(Kind.REPLAYED)) {
+            writer.addRow(Category.of(Kind.REPLAYED), row);
+        }
+        if (kinds.contains(Kind.RESPONSE) && row.responseChanged()) {
+            writer.addRow(Category.of(Kind.RESPONSE, service, root.handler()), row);
+        }
+    }
+
+    private void addMoved(RowBlockWriter writer, FoundRequest request, CallChanges.Move move) {
+        if (kinds.contains(Kind.MOVED)) {
+            writer.addRow(Category.of(Kind.MOVED), new ReportRow.Moved(request, move));
+        }
+        if (kinds.contains(Kind.PIN_CANDIDATE)) {
+            move.pinCandidates()
+                    .forEach(pin -> writer.addRequestId(
+                            Category.of(Kind.PIN_CANDIDATE, pin.service(), pin.field()), request.getId()));
         }
     }
 

@@ -8,6 +8,7 @@ import dev.untaint.core.report.member.Activity;
 import dev.untaint.core.report.member.RequestSummary;
 import dev.untaint.core.report.scan.BudgetedIdSet;
 import dev.untaint.core.report.scan.ReportMemory;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param kept those that it runs again or restores
  * @param corrected those of {@code kept} whose writes, sends, emits or response change
  * @param failed those of {@code changedResponses} that had succeeded, and now fail
+ * @param proposedPin the field that the most moved requests set, and now get with another value
  * @param resubmittableHandlers by service, if one of its shards has responded
  */
 public record HonestSummary(
@@ -30,11 +32,18 @@ public record HonestSummary(
         long changedResponses,
         long failed,
         long stopped,
+        long moved,
+        @Nullable ProposedPin proposedPin,
+        List<ChildCount> newChildren,
         List<HandlerCounts> handlers,
         List<StopPeriods.Period> stopReasons,
         List<PinCount> pinnedWrites,
         Map<String, Set<String>> resubmittableHandlers) {
     public record HandlerCounts(String service, String handler, long kept, long changedResponses) {}
+
+    public record ProposedPin(String service, String field, long requests) {}
+
+    public record ChildCount(String service, String handler, String status, long requests) {}
 
     /** The writes of removed requests that a pin keeps. */
     public record PinCount(String service, String field, boolean marked, long writes) {}
@@ -59,7 +68,8 @@ public record HonestSummary(
                 } else if (block instanceof RowBlock rows && rows.getKind() == Kind.KEPT) {
                     correctedCount[0] += countNewCommonIds(rows, keptIds, correctedIds);
                     counts.add(rows.category(), rows.requestIds().length);
-                } else if (block instanceof RowBlock rows && rows.getKind() == Kind.FAILED) {
+                } else if (block instanceof RowBlock rows
+                        && (rows.getKind() == Kind.FAILED || rows.getKind() == Kind.PIN_CANDIDATE)) {
                     counts.add(rows.category(), rows.requestIds().length);
                 } else if (block instanceof RowBlock rows) {
                     counts.add(rows.category(), rows.rowCount());
@@ -76,6 +86,17 @@ public record HonestSummary(
                 counts.sumCounts(Kind.RESPONSE),
                 counts.sumCounts(Kind.FAILED),
                 counts.sumCounts(Kind.STOPPED),
+                counts.sumCounts(Kind.MOVED),
+                counts
+                        .listCounts(
+                                Kind.PIN_CANDIDATE,
+                                (labels, count) -> new ProposedPin(labels.get(0), labels.get(1), count))
+                        .stream()
+                        .max(Comparator.comparingLong(ProposedPin::requests))
+                        .orElse(null),
+                counts.listCounts(
+                        Kind.NEW_CHILD,
+                        (labels, count) -> new ChildCount(labels.get(0), labels.get(1), labels.get(2), count)),
                 counts.listCounts(
                         Kind.KEPT,
                         (labels, count) -> new HandlerCounts(

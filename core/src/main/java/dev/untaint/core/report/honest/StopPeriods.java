@@ -1,6 +1,5 @@
 package dev.untaint.core.report.honest;
 
-import dev.untaint.core.record.Ids;
 import dev.untaint.core.report.block.RowBlock;
 import java.time.Duration;
 import java.time.Instant;
@@ -18,34 +17,41 @@ import java.util.TreeMap;
 public final class StopPeriods {
     private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
 
-    /** {@code from} and {@code to} are the times of the first and the last request. */
-    public record Period(String service, String handler, String reason, Instant from, Instant to, long requests) {
+    /**
+     * {@code from} and {@code to} are the times of the first and the last request. The handler is that of the root
+     * call, or of the call that no deployed code reproduces. Only the latter has the {@code version} that ran it.
+     */
+    public record Period(
+            String service, String handler, String reason, String version, Instant from, Instant to, long requests) {
         Period merge(Period other) {
             return new Period(
                     service,
                     handler,
                     reason,
+                    version,
                     from.isBefore(other.from) ? from : other.from,
                     to.isAfter(other.to) ? to : other.to,
                     requests + other.requests);
         }
     }
 
-    private record Bucket(String service, String handler, String reason, long day) {}
+    private record Bucket(String service, String handler, String reason, String version, long day) {}
 
     private final Map<Bucket, Period> periodsByDay = new TreeMap<>(Comparator.comparing(Bucket::service)
             .thenComparing(Bucket::handler)
             .thenComparing(Bucket::reason)
+            .thenComparing(Bucket::version)
             .thenComparingLong(Bucket::day));
 
     /** {@code block} has the kind {@link RowBlock.Kind#STOPPED}. */
     void addBlock(RowBlock block) {
         String reason = block.getLabel(2).toLowerCase(Locale.ROOT);
-        for (long id : block.requestIds()) {
-            Instant time = Instant.ofEpochMilli(Ids.getTimeMillis(id));
+        for (long timeMillis : block.details()) {
+            Instant time = Instant.ofEpochMilli(timeMillis);
             periodsByDay.merge(
-                    new Bucket(block.getLabel(0), block.getLabel(1), reason, time.toEpochMilli() / DAY_MILLIS),
-                    new Period(block.getLabel(0), block.getLabel(1), reason, time, time, 1),
+                    new Bucket(
+                            block.getLabel(0), block.getLabel(1), reason, block.getLabel(3), timeMillis / DAY_MILLIS),
+                    new Period(block.getLabel(0), block.getLabel(1), reason, block.getLabel(3), time, time, 1),
                     Period::merge);
         }
     }
@@ -53,8 +59,8 @@ public final class StopPeriods {
     List<Period> listPeriods() {
         List<Period> periods = new ArrayList<>();
         periodsByDay.forEach((bucket, period) -> {
-            boolean continuesPeriod =
-                    periodsByDay.containsKey(new Bucket(bucket.service, bucket.handler, bucket.reason, bucket.day - 1));
+            boolean continuesPeriod = periodsByDay.containsKey(
+                    new Bucket(bucket.service, bucket.handler, bucket.reason, bucket.version, bucket.day - 1));
             periods.add(continuesPeriod ? periods.removeLast().merge(period) : period);
         });
         return periods;

@@ -1,5 +1,6 @@
 package dev.untaint.core.report.honest;
 
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.replay.model.StopReason;
 import dev.untaint.core.report.block.PartOutput;
 import dev.untaint.core.report.block.ReportBlock;
@@ -40,10 +41,10 @@ public final class StoppedList {
                     StopReason reason = StopReason.valueOf(block.getLabel(0));
                     Arrays.stream(block.requestIds())
                             .filter(id -> !listedIds.contains(id))
-                            .forEach(id -> writer.addRequest(
-                                    RowBlock.Category.of(RowBlock.Kind.STOPPED, "", "", reason.name()),
-                                    id,
-                                    new ReportRow.Stopped(id, null, reason, 0)));
+                            .forEach(id -> writer.addStopped(
+                                    RowBlock.Category.of(RowBlock.Kind.STOPPED, "", "", reason.name(), ""),
+                                    Ids.isDerived(id) ? 0 : Ids.getTimeMillis(id),
+                                    new ReportRow.Stopped(id, null, reason, 0, null)));
                 }
                 writer.flush();
             }

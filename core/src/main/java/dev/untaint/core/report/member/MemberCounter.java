@@ -26,6 +26,9 @@ final class MemberCounter implements MemberList.Observer, AutoCloseable {
     private final ReportMemory.Allocation allocation;
     private final Activity activity = new Activity();
     private final Map<List<String>, HandlerMembers> membersByHandler = new HashMap<>();
+    /** Their ids have no time, so the timeline has them at its end. */
+    private final Activity derivedActivity = new Activity();
+
     private long count;
 
     MemberCounter(ReportMemory memory) {
@@ -42,14 +45,19 @@ final class MemberCounter implements MemberList.Observer, AutoCloseable {
                 _ -> new HandlerMembers(service, handler, new BudgetedIdSet(memory), new LongArrayList()));
         members.causes.addElements(members.causes.size(), causes);
         for (int start = 0, end = 0; start < ids.length; start = end) {
-            long timeMillis = Ids.getTimeMillis(ids[start]);
+            long timeMillis = getTimeMillis(ids[start]);
             long markedCount = 0;
-            for (; end < ids.length && activity.isSameBucket(timeMillis, Ids.getTimeMillis(ids[end])); end++) {
+            for (; end < ids.length && activity.isSameBucket(timeMillis, getTimeMillis(ids[end])); end++) {
                 members.ids.add(ids[end]);
                 markedCount += causes[end] == MemberBatch.MARKED ? 1 : 0;
             }
-            activity.add(new ActivityCell(service, handler, timeMillis, end - start, markedCount, 0));
+            (Ids.isDerived(ids[start]) ? derivedActivity : activity)
+                    .add(new ActivityCell(service, handler, timeMillis, end - start, markedCount, 0));
         }
+    }
+
+    private static long getTimeMillis(long id) {
+        return Ids.isDerived(id) ? 0 : Ids.getTimeMillis(id);
     }
 
     @Override
@@ -58,6 +66,14 @@ final class MemberCounter implements MemberList.Observer, AutoCloseable {
     }
 
     RequestSummary createSummary() {
+        long endMillis = activity.getCells().stream()
+                .mapToLong(ActivityCell::timeMillis)
+                .max()
+                .orElse(Ids.START_MILLIS);
+        derivedActivity
+                .getCells()
+                .forEach(cell -> activity.add(new ActivityCell(
+                        cell.service(), cell.handler(), endMillis, cell.requests(), cell.markedRequests(), 0)));
         return new RequestSummary(
                 count,
                 activity.getCells().stream()

@@ -94,7 +94,7 @@ public final class MemberList {
                 block.getLabel(0),
                 block.getLabel(1),
                 newIndexes.stream().mapToLong(index -> ids[index]).toArray(),
-                newIndexes.stream().mapToLong(index -> block.causes()[index]).toArray());
+                newIndexes.stream().mapToLong(index -> block.details()[index]).toArray());
         if (newIndexes.cardinality() == ids.length) {
             sink.addBlock(block);
         } else {
@@ -107,7 +107,7 @@ public final class MemberList {
         for (RowBlock block : blocks) {
             for (int index = 0; index < block.requestIds().length; index++) {
                 if (listedIds.add(block.requestIds()[index])) {
-                    causesById.put(block.requestIds()[index], block.causes()[index]);
+                    causesById.put(block.requestIds()[index], block.details()[index]);
                 }
             }
             if (causesById.size() >= IDS_PER_LOOKUP) {

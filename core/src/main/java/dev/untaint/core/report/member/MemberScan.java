@@ -8,12 +8,15 @@ import dev.untaint.core.record.OpCursor;
 import dev.untaint.core.record.RecordView;
 import dev.untaint.core.record.StepColumn;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.report.block.ActivityCell;
 import dev.untaint.core.report.block.PartOutput;
 import dev.untaint.core.report.block.ReportBlock;
 import dev.untaint.core.report.block.ReportRow;
 import dev.untaint.core.report.block.RowBlockWriter;
+import dev.untaint.core.report.revision.RevisedKey;
+import dev.untaint.core.report.revision.RevisionScan;
 import dev.untaint.core.report.scan.ClosureScan;
 import dev.untaint.core.selection.FoundRequest;
 import java.util.BitSet;
@@ -26,6 +29,7 @@ import java.util.stream.IntStream;
  * even without its root call.
  */
 public final class MemberScan {
+    private final int group;
     private final ClosureScan scan;
     private final boolean undoneOnly;
     private final PartOutput output;
@@ -34,6 +38,7 @@ public final class MemberScan {
 
     /** With {@code undoneOnly}, it lists the members that are not marked, with their inputs, and counts no writes. */
     public MemberScan(int group, ClosureScan scan, boolean undoneOnly, PartOutput output) {
+        this.group = group;
         this.scan = scan;
         this.undoneOnly = undoneOnly;
         this.output = output;
@@ -49,7 +54,27 @@ public final class MemberScan {
                 countWrites(members);
             }
         });
+        if (scan.closure().batches().stream()
+                .anyMatch(batch -> batch.size() > 0 && Ids.isDerived(batch.getId(batch.size() - 1)))) {
+            RevisionScan.visitKeys(scan, keys -> {
+                RowBlockWriter writer = output.createWriter();
+                keys.forEach(key -> listDerivedMembers(key, writer));
+                writer.flush();
+            });
+        }
         output.addBlock(new ReportBlock.WriteCounts(List.copyOf(activity.getCells())));
+    }
+
+    /** A child request that only a replay has sent has a revision, but no step. */
+    private void listDerivedMembers(RevisedKey key, RowBlockWriter writer) {
+        key.forEachCall(call -> {
+            long id = call.request().id();
+            long cause =
+                    call.path().isEmpty() && Ids.isDerived(id) ? scan.closure().findCause(id) : Closure.NO_CAUSE;
+            if (cause != Closure.NO_CAUSE && !(undoneOnly && cause == MemberBatch.MARKED)) {
+                writer.addMember(new ReportRow.Member(id, cause, key.describeRequest(call), undoneOnly));
+            }
+        });
     }
 
     private void listMembers(MemberBatch members) {
@@ -72,7 +97,7 @@ public final class MemberScan {
             }
         }
         unlisted.stream()
-                .filter(index -> localShardIds.get(Ids.getShardId(ids[index])))
+                .filter(index -> Ids.isDerived(ids[index]) ? group == 0 : localShardIds.get(Ids.getShardId(ids[index])))
                 .forEach(index -> writer.addMember(new ReportRow.Member(ids[index], causes[index], null, undoneOnly)));
         writer.flush();
     }

@@ -10,6 +10,7 @@ import dev.untaint.core.replay.model.KeyRevision;
 import dev.untaint.core.replay.model.StepOrder;
 import dev.untaint.core.report.scan.MemoryBudgetException;
 import dev.untaint.core.report.scan.ReportMemory;
+import dev.untaint.core.selection.FoundRequest;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.HashMap;
@@ -51,6 +52,14 @@ public final class RevisedKey {
 
     public String getKey() {
         return key;
+    }
+
+    /** Describes the request of a root call on this key. The input is that of a changed send, or else empty. */
+    public FoundRequest describeRequest(CallRevision root) {
+        byte[] input = root.binding() == null ? null : root.binding().input();
+        return new FoundRequest(
+                root.request(),
+                new FoundRequest.RootCall(shard.service(), key, root.handler(), input == null ? new byte[0] : input));
     }
 
     public void forEachCall(Consumer<CallRevision> callVisitor) {

@@ -2,6 +2,7 @@ package dev.untaint.server.admin.cache;
 
 import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.report.block.ReportBlock;
+import dev.untaint.core.report.block.RowBlock;
 import dev.untaint.core.report.honest.HonestSummary;
 import dev.untaint.core.report.honest.StoppedList;
 import dev.untaint.core.report.member.RequestSummary;
@@ -28,7 +29,9 @@ record HonestSection(RowFile responses, RowFile stopped, RowFile pinnedWrites, H
                         case STOPPED -> stopped;
                         default -> pinnedWrites;
                     };
-                    file.addBlock(block);
+                    if (block.getKind() != RowBlock.Kind.MOVED && block.getKind() != RowBlock.Kind.NEW_CHILD) {
+                        file.addBlock(block);
+                    }
                 });
         List.of(responses, stopped, pinnedWrites).forEach(RowFile::finish);
         return new HonestSection(responses, stopped, pinnedWrites, summary);

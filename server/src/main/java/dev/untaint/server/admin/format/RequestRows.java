@@ -26,7 +26,7 @@ public final class RequestRows {
         ObjectNode row = Json.createObject();
         COLUMNS.forEach(row::putNull);
         return row.put("request_id", Ids.formatRequestId(requestId))
-                .put("time", Json.formatTime(Ids.getTimeMillis(requestId)));
+                .put("time", Ids.isDerived(requestId) ? null : Json.formatTime(Ids.getTimeMillis(requestId)));
     }
 
     public static ObjectNode createRow(FoundRequest found, boolean withInput) {

@@ -108,7 +108,18 @@ public final class RowJson {
                                 ? RequestRows.createUnknown(stopped.requestId())
                                 : RequestRows.createRow(stopped.origin(), false))
                         .put("reason", Json.formatConstant(stopped.reason()))
-                        .put("pass", stopped.pass() == 0 ? null : (Integer) stopped.pass());
+                        .put("pass", stopped.pass() == 0 ? null : (Integer) stopped.pass())
+                        .putPOJO("unreproduced", stopped.unreproduced());
+            case ReportRow.Moved(FoundRequest request, CallChanges.Move move) ->
+                RequestRows.createRow(request, false)
+                        .put("target_service", move.service())
+                        .put("target_handler", move.handler())
+                        .put("key_before", move.lostKey())
+                        .put("key_after", move.gainedKey());
+            case ReportRow.NewChild added ->
+                RequestRows.createRow(added.request(), true)
+                        .put("status", added.formatStatus())
+                        .put("due_at", Json.formatTime(added.child().dueMillis()));
             case ReportRow.PinnedWrite pinned ->
                 createRequestRow(pinned.request().id())
                         .put("principal", pinned.request().principal())

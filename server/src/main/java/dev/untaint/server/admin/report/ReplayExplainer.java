@@ -11,6 +11,7 @@ import dev.untaint.core.replay.model.StopReason;
 import dev.untaint.core.report.explain.DifferenceSearch;
 import dev.untaint.core.report.scan.GroupClosure;
 import dev.untaint.core.report.scan.ReportMemory;
+import dev.untaint.core.selection.FoundRequest;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Parameters;
@@ -73,16 +74,18 @@ final class ReplayExplainer {
             long sourceId,
             @Nullable Via via) {}
 
-    /** What one group knows of a request. {@code cause} is that of {@link Closure#findCause}. */
+    /** What one group knows of a request: its {@link Closure#findCause}, and the row of its root call. */
     private record Finding(
             long cause,
             boolean revised,
+            @Nullable ObjectNode root,
             @Nullable Stop stop,
             @Nullable Candidate first) {
         Finding merge(Finding other) {
             return new Finding(
                     Math.max(cause, other.cause),
                     revised || other.revised,
+                    root == null ? other.root : root,
                     stop == null ? other.stop : stop,
                     Stream.concat(Stream.ofNullable(first), Stream.ofNullable(other.first))
                             .min(FIRST_DIFFERENCE)
@@ -143,13 +146,14 @@ final class ReplayExplainer {
         Finding finding = services.groups().getFromAll(target, Finding.class, LeaderClient.LONG_TIMEOUT).stream()
                 .reduce(Finding::merge)
                 .orElseThrow();
-        long cause = finding.cause;
-        if (cause == Closure.NO_CAUSE && !finding.revised) {
+        long cause = finding.cause == MemberBatch.DROPPED ? Closure.NO_CAUSE : finding.cause;
+        if (finding.cause == Closure.NO_CAUSE && !finding.revised) {
             return null;
         }
         ObjectNode request = new Lookups(services.groups())
                 .describeRequests(List.of(id), false)
-                .getOrDefault(id, RequestRows.createUnknown(requestId));
+                .getOrDefault(
+                        id, Objects.requireNonNullElseGet(finding.root, () -> RequestRows.createUnknown(requestId)));
         Candidate first = finding.first;
         Via via = first == null ? null : first.via;
         if (cause == MemberBatch.MARKED || cause == MemberBatch.RETAINED) {
@@ -173,7 +177,7 @@ final class ReplayExplainer {
     private void sendFinding(Context context) {
         long requestId = Parameters.parseRequestId(Parameters.require(context, "request_id"));
         GroupClosure source = services.readClosure(context);
-        Finding[] finding = {new Finding(source.closure().findCause(requestId), false, null, null)};
+        Finding[] finding = {new Finding(source.closure().findCause(requestId), false, null, null, null)};
         try (ReportMemory memory = services.createReportMemory()) {
             new DifferenceSearch(source, memory)
                     .forEachCall(requestId, call -> finding[0] = finding[0].merge(createFinding(call)));
@@ -187,11 +191,18 @@ final class ReplayExplainer {
         Stop stop = removal == null || removal.stopReason() == null || removal.stopReason() == StopReason.TAINTED
                 ? null
                 : new Stop(Json.formatConstant(removal.stopReason()), removal.pass());
+        ObjectNode root = call.path().isEmpty()
+                ? RequestRows.createRow(
+                        new FoundRequest(
+                                call.request(),
+                                new FoundRequest.RootCall(found.service(), found.key(), call.handler(), new byte[0])),
+                        false)
+                : null;
         Difference difference = found.difference();
         if (difference == null
                 || difference.sourceId() == call.request().id()
                 || (difference.kind() == Difference.Kind.INPUT && !call.path().isEmpty())) {
-            return new Finding(Closure.NO_CAUSE, true, stop, null);
+            return new Finding(Closure.NO_CAUSE, true, root, stop, null);
         }
         Via via = difference.kind() != Difference.Kind.FIELD
                 ? null
@@ -207,6 +218,7 @@ final class ReplayExplainer {
         return new Finding(
                 Closure.NO_CAUSE,
                 true,
+                root,
                 stop,
                 new Candidate(difference.kind(), timestamp, call.path(), difference.sourceId(), via));
     }
