@@ -14,15 +14,23 @@ import tools.jackson.core.JacksonException;
 public final class EmbeddedOutput {
     private EmbeddedOutput() {}
 
-    /** Throws {@link HandlerFailedException} if neither form reads back. */
+    /** Throws {@link HandlerFailedException} if the response reads back differently, and no canonical JSON exists. */
     public static byte[] encode(@Nullable Object output, Class<?> type) {
         byte[] response = JsonCodec.encodeResponse(output);
-        if (output == null || readsBack(output, response, type)) {
+        if (output == null) {
             return response;
         }
-        byte[] json = new CanonicalJson().encodeVerified(output, type, null).json();
-        // A stored scalar has no marker, but its zone id must not reach a client either.
-        return JsonMarker.isMarked(json) ? json : (new String(json, UTF_8) + JsonMarker.SUFFIX).getBytes(UTF_8);
+        try {
+            return ReadBackComparison.findLostState(output, JsonCodec.decode(response, type), type) == null
+                    ? response
+                    : encodeFields(output, type);
+        } catch (JacksonException _) {
+            try {
+                return encodeFields(output, type);
+            } catch (HandlerFailedException _) {
+                return response; // The caller has another type for this JSON, or reports the failure itself.
+            }
+        }
     }
 
     /** Requires that {@code json} is a response, or that {@code type} is the output type of its handler. */
@@ -37,11 +45,9 @@ public final class EmbeddedOutput {
         return JsonCodec.encodeResponse(decode(json, type));
     }
 
-    private static boolean readsBack(Object output, byte[] response, Class<?> type) {
-        try {
-            return ReadBackComparison.findLostState(output, JsonCodec.decode(response, type), type) == null;
-        } catch (JacksonException _) {
-            return false;
-        }
+    private static byte[] encodeFields(Object output, Class<?> type) {
+        byte[] json = new CanonicalJson().encodeVerified(output, type, null).json();
+        // A stored scalar has no marker, but its zone id must not reach a client either.
+        return JsonMarker.isMarked(json) ? json : (new String(json, UTF_8) + JsonMarker.SUFFIX).getBytes(UTF_8);
     }
 }

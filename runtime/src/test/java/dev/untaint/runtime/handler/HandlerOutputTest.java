@@ -151,6 +151,17 @@ class HandlerOutputTest {
                 .isInstanceOf(StepResult.Fail.class);
     }
 
+    interface Offer {}
+
+    record Discount(long percent) implements Offer {}
+
+    @Test
+    void embeddedCallerWithItsOwnTypeGetsAnOutputThatNoTypeCanParse() {
+        assertThat(EmbeddedOutput.encode(new Discount(5), Offer.class))
+                .asString(UTF_8)
+                .isEqualTo("{\"percent\":5}");
+    }
+
     private static byte[] encodeEmbeddedOutput(Object output) {
         return ((StepResult.Return) invokeHandler(output, "", true)).output();
     }
