@@ -124,7 +124,7 @@ final class Tampering {
                 setup.pins(),
                 setup.engine());
         return new ControlMessage.RunDirective(
-                run.id(), changed, run.round(), run.phase(), run.attempt(), run.engine());
+                run.id(), changed, run.round(), run.phase(), run.attempt(), run.cutoverTimestamp(), run.engine());
     }
 
     /** Makes each shard report that it runs no request. */

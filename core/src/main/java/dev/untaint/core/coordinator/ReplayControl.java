@@ -41,6 +41,9 @@ final class ReplayControl {
     /** The current round replays what arrived before the last throttle. */
     private boolean hasUnthrottledBacklog;
 
+    /** The current round has raised the throttle, so the next one has its backlog. */
+    private boolean isThrottledEarly;
+
     ReplayControl(int liveEpoch, long clusterMillis) {
         this.liveEpoch = liveEpoch;
         cutTimestamp = Timestamps.createFirst(clusterMillis + FIRST_CUT_MARGIN_MILLIS);
@@ -52,9 +55,18 @@ final class ReplayControl {
 
     /** A shard's timestamps are ahead of the time after a restart, so the cut also follows {@code reports}. */
     void moveCut(long clusterMillis, List<RunReport> reports) {
-        cutTimestamp = streamEngineReports(reports)
+        cutTimestamp = Math.max(cutTimestamp + 1, findLaterTimestamp(clusterMillis, reports));
+    }
+
+    /** Returns a timestamp after {@code clusterMillis}, and after all that the shards have reported. */
+    static long findLaterTimestamp(long clusterMillis, List<RunReport> reports) {
+        return reports.stream()
                 .mapToLong(report -> report.maxTimestamp() + 1)
-                .reduce(Math.max(cutTimestamp + 1, Timestamps.createFirst(clusterMillis + 1)), Math::max);
+                .reduce(Timestamps.createFirst(clusterMillis + 1), Math::max);
+    }
+
+    long getCutTimestamp() {
+        return cutTimestamp;
     }
 
     /**
@@ -140,6 +152,12 @@ final class ReplayControl {
      * @param isSlow it was too long for a fence, and hardly shorter than the one before
      */
     boolean tryConverge(long roundMillis, boolean isSlow) {
+        if (isThrottledEarly) {
+            isThrottledEarly = false;
+            hasUnthrottledBacklog = true;
+            slowMillis = 0;
+            return true;
+        }
         slowMillis = isSlow && !hasUnthrottledBacklog ? slowMillis + roundMillis : 0;
         hasUnthrottledBacklog = false;
         if (slowMillis < SLOW_MILLIS_PER_LEVEL) {
@@ -151,6 +169,20 @@ final class ReplayControl {
         throttleLevel++;
         hasUnthrottledBacklog = true;
         return true;
+    }
+
+    /**
+     * Raises the throttle as soon as a staging round has outlasted the one before. Rounds that diverge grow
+     * geometrically, so a throttle after its end would leave a much longer one.
+     */
+    void throttleIfOverdue(long elapsedMillis, long previousRoundMillis) {
+        if (elapsedMillis > Math.max(previousRoundMillis, SLOW_MILLIS_PER_LEVEL)
+                && !hasUnthrottledBacklog
+                && !isThrottledEarly
+                && throttleLevel < MAX_THROTTLE_LEVEL) {
+            throttleLevel++;
+            isThrottledEarly = true;
+        }
     }
 
     private static Stream<EngineReport> streamEngineReports(List<RunReport> reports) {

@@ -71,6 +71,7 @@ final class RunControl {
     private @Nullable Stamp attempt;
     private long round = 1;
     private long completeRound;
+    private long cutoverTimestamp;
     private boolean drainComplete;
     private int drainRetryCount;
     private long roundStartMillis;
@@ -212,8 +213,16 @@ final class RunControl {
                     elapsedMillis,
                     completeCounts);
         }
+        if (replay != null && phase == RunPhase.TRACE_AND_STAGE) {
+            // The first staging round can then already count as slow.
+            previousRoundMillis = elapsedMillis;
+        }
         if (phase == RunPhase.FENCE) {
             phase = RunPhase.PREPARE;
+            cutoverTimestamp = replay != null
+                    ? replay.getCutTimestamp()
+                    : ReplayControl.findLaterTimestamp(
+                            clusterMillis.getAsLong(), streamReports().toList());
         } else if (phase == RunPhase.STAGE) {
             finishStagingRound(nowMillis, createStamp);
         } else if (applying || elapsedMillis >= refreshMillis || roundStartMillis <= requestedMillis) {
@@ -243,6 +252,9 @@ final class RunControl {
     /** Ends a drain or a pass, if that is due. Returns whether no further step is possible now. */
     private boolean advanceReplay(ReplayControl control, long nowMillis) {
         List<RunReport> reports = streamReports().toList();
+        if (phase == RunPhase.STAGE && !ReplayControl.hasShardFailed(reports)) {
+            control.throttleIfOverdue(nowMillis - roundStartMillis, previousRoundMillis);
+        }
         if (phase == RunPhase.DRAIN) {
             drainComplete = reports.stream().allMatch(report -> report.settledRound() == round);
             if (drainComplete
@@ -330,6 +342,7 @@ final class RunControl {
                 round,
                 phase,
                 attempt,
+                phase == RunPhase.PREPARE ? cutoverTimestamp : 0,
                 replay == null ? null : replay.createDirective(completeRound));
     }
 

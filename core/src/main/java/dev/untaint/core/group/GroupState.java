@@ -191,7 +191,11 @@ final class GroupState {
             Closure closure = prepared.closure();
             committed.add(prepared);
             commits.add(new StreamMessage.Commit(
-                    closure.epoch(), closure.repairId(), closure.selector().getEndMillis(), decision.releasesHeld()));
+                    closure.epoch(),
+                    closure.repairId(),
+                    closure.selector().getEndMillis(),
+                    decision.releasesHeld(),
+                    closure.cutoverTimestamp()));
             selectSavedRun(Stamp.ZERO);
         }
         prepared = null;

@@ -25,10 +25,14 @@ final class KeyThrottles {
 
     private record ShardKey(int shardId, String key) {}
 
-    private final Map<ShardKey, Long> callCounts = new LinkedHashMap<>();
     private final Map<ShardKey, Integer> callsPerSecond = new LinkedHashMap<>();
+    private Map<ShardKey, Long> callCounts = new LinkedHashMap<>();
+    private Map<ShardKey, Long> previousCallCounts = Map.of();
+
+    /** The time that the calls of {@link #previousCallCounts} take at full speed. */
+    private long previousReplayMillis = 1;
+
     private int level;
-    private int roundCount;
     private long roundStartMillis;
 
     private long progress;
@@ -37,10 +41,7 @@ final class KeyThrottles {
     /** Counts the calls of a key that the current round has run again. */
     void addCalls(int shardId, String key, long callCount) {
         ShardKey counted = new ShardKey(shardId, key);
-        if (roundCount > 1
-                && (callCounts.size() < MAX_COUNTED_KEYS
-                        || callCount >= MIN_CALLS
-                        || callCounts.containsKey(counted))) {
+        if (callCounts.size() < MAX_COUNTED_KEYS || callCount >= MIN_CALLS || callCounts.containsKey(counted)) {
             callCounts.merge(counted, callCount, Long::sum);
         }
     }
@@ -54,16 +55,21 @@ final class KeyThrottles {
     }
 
     /** {@code share} is that of the round that ends. */
-    void startRound(int nextLevel, WorkShare share, long nowMillis) {
-        if (nextLevel > level) {
-            level = nextLevel;
-            limitRates(Math.max(
-                    1, (nowMillis - roundStartMillis) * (share.isIdle() ? WorkShare.FULL : share).permille() / 1_000));
-        }
-        callCounts.clear();
+    void startRound(WorkShare share, long nowMillis) {
+        previousCallCounts = callCounts;
+        previousReplayMillis = Math.max(
+                1, (nowMillis - roundStartMillis) * (share.isIdle() ? WorkShare.FULL : share).permille() / 1_000);
+        callCounts = new LinkedHashMap<>();
         progressMillis = nowMillis;
         roundStartMillis = nowMillis;
-        roundCount++;
+    }
+
+    /** A higher level limits the keys by their rates in the last complete round. */
+    void setLevel(int nextLevel) {
+        if (nextLevel > level) {
+            level = nextLevel;
+            limitRates();
+        }
     }
 
     List<StreamMessage.KeyThrottle> listThrottles(int shardId, long nowMillis) {
@@ -76,16 +82,16 @@ final class KeyThrottles {
                 .toList();
     }
 
-    /** {@code replayMillis} is the time that the counted calls take at full speed. */
-    private void limitRates(long replayMillis) {
-        long minCalls = Math.max(MIN_CALLS, callCounts.values().stream().reduce(0L, Math::max) / BUSIEST_KEY_DIVISOR);
-        callCounts.entrySet().stream()
+    private void limitRates() {
+        long minCalls =
+                Math.max(MIN_CALLS, previousCallCounts.values().stream().reduce(0L, Math::max) / BUSIEST_KEY_DIVISOR);
+        previousCallCounts.entrySet().stream()
                 .filter(entry -> entry.getValue() >= minCalls)
                 .sorted(Map.Entry.<ShardKey, Long>comparingByValue().reversed())
                 .limit(MAX_THROTTLED_KEYS)
                 .forEach(entry -> {
                     long rate = Math.min(
-                            entry.getValue() * 1_000 / replayMillis,
+                            entry.getValue() * 1_000 / previousReplayMillis,
                             callsPerSecond.getOrDefault(entry.getKey(), Integer.MAX_VALUE));
                     callsPerSecond.put(entry.getKey(), (int) Math.max(1, rate / 2));
                 });

@@ -194,8 +194,7 @@ final class ReplayRun extends TraceRun {
         long cutTimestamp = getEngineDirective().cutTimestamp();
         if (!isRoundStarted() && tryStartRound(sessions)) {
             roundOwnerDigest = digestOwners();
-            throttles.startRound(
-                    getEngineDirective().throttleLevel(), driver.getShare(), term.node.getMonotonicMillis());
+            throttles.startRound(driver.getShare(), term.node.getMonotonicMillis());
             driver.setWindow(new ReplayDriver.Window(
                     getDirective().round(), term.state.getHistory().getEndOffset(), cutTimestamp, decision));
         } else {
@@ -204,6 +203,9 @@ final class ReplayRun extends TraceRun {
             boolean takesCut = isRoundStarted() && sessions.stream().allMatch(session -> session.hasCut(cutTimestamp));
             driver.setWindow(new ReplayDriver.Window(
                     window.round(), window.endOffset(), takesCut ? cutTimestamp : window.cutTimestamp(), decision));
+        }
+        if (isRoundStarted()) {
+            throttles.setLevel(getEngineDirective().throttleLevel());
         }
         throttles.recordProgress(driver.getCallCount(), term.node.getMonotonicMillis());
         driver.exchange.sendMessages();
@@ -236,7 +238,6 @@ final class ReplayRun extends TraceRun {
                         targetRepairId,
                         idLimitMillis,
                         revisionEndOffset,
-                        driver.getWindow().cutTimestamp(),
                         driver.hasNewChildren()));
     }
 
@@ -249,7 +250,6 @@ final class ReplayRun extends TraceRun {
                 driver.exchange.listSentCounts(),
                 driver.exchange.listTakenCounts(),
                 driver.getOutput().pass(),
-                shards.stream().mapToLong(ShardSession::getTimestamp).max().orElse(0),
                 roundOwnerDigest != digestOwners());
     }
 

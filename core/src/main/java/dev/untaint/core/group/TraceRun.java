@@ -145,7 +145,7 @@ abstract class TraceRun {
     void awaitNextRun() {
         if (directive.attempt() != null) {
             setDirective(new RunDirective(
-                    directive.id(), null, directive.round(), RunPhase.STAGE, null, directive.engine()));
+                    directive.id(), null, directive.round(), RunPhase.STAGE, null, 0, directive.engine()));
         }
     }
 
@@ -281,7 +281,8 @@ abstract class TraceRun {
                 createBases(),
                 term.node.getClusterMillisOrUnknown(),
                 setup.pins(),
-                null);
+                null,
+                directive.cutoverTimestamp());
     }
 
     private FoldBases createBases() {
@@ -356,6 +357,7 @@ abstract class TraceRun {
                 oldestMemberMillis,
                 settled ? provisionalRefusal : getDriver().getRefusal(),
                 unresponsiveMillis,
+                sessions.stream().mapToLong(ShardSession::getTimestamp).max().orElse(0),
                 new ControlMessage.Activity(progress, waitingFor),
                 createEngineReport());
     }

@@ -57,6 +57,7 @@ public sealed interface ControlMessage extends Message {
      * @param setup absent once the group has reported on this run
      * @param round each round traces the history that is durable when it starts
      * @param attempt present if this round is fenced
+     * @param cutoverTimestamp in the phase {@code PREPARE}, one that follows all steps before the fence; else 0
      */
     record RunDirective(
             Stamp id,
@@ -64,6 +65,7 @@ public sealed interface ControlMessage extends Message {
             long round,
             RunPhase phase,
             @Nullable Stamp attempt,
+            long cutoverTimestamp,
             @Nullable EngineDirective engine) {
         /** Returns the attempt, unless its shards only drain so far. */
         public @Nullable Stamp findFence() {
@@ -146,6 +148,7 @@ public sealed interface ControlMessage extends Message {
      * @param oldestMemberMillis {@link Long#MAX_VALUE} without members
      * @param refusal why the repair is impossible; else empty
      * @param unresponsiveMillis the longest time for which a shard that has yet to reach the fence has sent nothing
+     * @param maxTimestamp the latest that a shard has reported
      */
     record RunReport(
             Stamp id,
@@ -156,6 +159,7 @@ public sealed interface ControlMessage extends Message {
             long oldestMemberMillis,
             String refusal,
             long unresponsiveMillis,
+            long maxTimestamp,
             Activity activity,
             @Nullable EngineReport engine) {}
 
@@ -167,7 +171,6 @@ public sealed interface ControlMessage extends Message {
      * @param cutTimestamp the last that the engine has, and that all shards have observed
      * @param sentCounts the batches that the engine has created, by receiving group
      * @param receivedCounts the batches that it has taken, by sending group
-     * @param maxTimestamp the latest that a shard has reported
      * @param hasShardFailed a shard has failed, or got another owner, during the round
      */
     record EngineReport(
@@ -177,7 +180,6 @@ public sealed interface ControlMessage extends Message {
             long[] sentCounts,
             long[] receivedCounts,
             PassState pass,
-            long maxTimestamp,
             boolean hasShardFailed) {}
 
     /**

@@ -307,14 +307,16 @@ public sealed interface StreamMessage extends ShardMessage {
      * After it activates {@code epoch}, a shard creates only ids that are later than {@code selectorEndMillis}.
      *
      * @param releasesHeld the shard releases the effects and child requests that the repair would hold
+     * @param cutoverTimestamp each step after the activation has a later one
      */
     record Commit(
             int epoch,
             long repairId,
             long selectorEndMillis,
-            @Since(9) boolean releasesHeld) {
+            @Since(9) boolean releasesHeld,
+            @Since(9) long cutoverTimestamp) {
         public Commit(int epoch, long repairId, long selectorEndMillis) {
-            this(epoch, repairId, selectorEndMillis, false);
+            this(epoch, repairId, selectorEndMillis, false, 0);
         }
     }
 

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param pins all that are in force, including those of earlier repairs
  * @param engineRun null if the tracer computed the closure. Otherwise the batches may also have requests that the
  *     repair has {@link MemberBatch#RESTORED}.
+ * @param cutoverTimestamp follows all steps before the commit, and precedes all after it; 0 in a plan, and if an
+ *     earlier release saved the closure
  */
 public record Closure(
         long repairId,
@@ -29,7 +31,8 @@ public record Closure(
         @Since(4) @Nullable FoldBases bases,
         @Since(5) long cutoverMillis,
         @Since(9) List<Pin> pins,
-        @Since(9) @Nullable EngineRun engineRun) {
+        @Since(9) @Nullable EngineRun engineRun,
+        @Since(9) long cutoverTimestamp) {
     /** The result of {@link #findCause} for a request that no batch has. */
     public static final long NO_CAUSE = -1;
 
@@ -43,7 +46,7 @@ public record Closure(
             long endOffset,
             @Nullable FoldBases bases,
             long cutoverMillis) {
-        this(repairId, epoch, selector, batches, firstOffset, endOffset, bases, cutoverMillis, List.of(), null);
+        this(repairId, epoch, selector, batches, firstOffset, endOffset, bases, cutoverMillis, List.of(), null, 0);
     }
 
     /** Creates a closure without bases. */
@@ -63,7 +66,8 @@ public record Closure(
                 bases,
                 cutoverMillis,
                 pins,
-                engineRun);
+                engineRun,
+                cutoverTimestamp);
     }
 
     public FoldBases getBases() {
@@ -72,7 +76,17 @@ public record Closure(
 
     public Closure withBases(FoldBases otherBases) {
         return new Closure(
-                repairId, epoch, selector, batches, firstOffset, endOffset, otherBases, cutoverMillis, pins, engineRun);
+                repairId,
+                epoch,
+                selector,
+                batches,
+                firstOffset,
+                endOffset,
+                otherBases,
+                cutoverMillis,
+                pins,
+                engineRun,
+                cutoverTimestamp);
     }
 
     /** Returns this closure with nothing but its members in its batches. */
@@ -88,9 +102,9 @@ public record Closure(
                         endOffset);
     }
 
-    /** The tracer's repairs have no timestamp, so the time of this group's commit stands for it. */
+    /** An earlier release has recorded no timestamp, so the time of this group's commit stands for it. */
     public long getCutoverTimestamp() {
-        return engineRun != null ? engineRun.cutoverTimestamp() : Timestamps.createFirst(cutoverMillis);
+        return cutoverTimestamp != 0 ? cutoverTimestamp : Timestamps.createFirst(cutoverMillis);
     }
 
     public boolean isReplay() {
@@ -99,7 +113,17 @@ public record Closure(
 
     public Closure withEngineRun(@Nullable EngineRun otherRun) {
         return new Closure(
-                repairId, epoch, selector, batches, firstOffset, endOffset, bases, cutoverMillis, pins, otherRun);
+                repairId,
+                epoch,
+                selector,
+                batches,
+                firstOffset,
+                endOffset,
+                bases,
+                cutoverMillis,
+                pins,
+                otherRun,
+                cutoverTimestamp);
     }
 
     /** Returns the time of the oldest member, or the latest time that an id can have if there is no member. */

@@ -10,7 +10,6 @@ import dev.untaint.core.codec.Evolvable;
  * @param targetRepairId the repair that is resubmitted or reverted, else 0
  * @param idLimitMillis no request that a stream of this group had created at the commit has a later id
  * @param revisionEndOffset a plan's later revisions belong to an incomplete round; else {@link Long#MAX_VALUE}
- * @param cutoverTimestamp the new children that are due before it have run; in a plan, the end of its last window
  * @param hasNewChildren this group may have revisions of child requests without an original
  */
 @Evolvable
@@ -20,12 +19,11 @@ public record EngineRun(
         long targetRepairId,
         long idLimitMillis,
         long revisionEndOffset,
-        long cutoverTimestamp,
+
         boolean hasNewChildren) {
     /** Returns the value for a group that has lost a part of its history, so that the run's revisions do not fit it. */
     public EngineRun withoutRevisions() {
-        return new EngineRun(
-                Stamp.ZERO, kind, targetRepairId, idLimitMillis, revisionEndOffset, cutoverTimestamp, false);
+        return new EngineRun(Stamp.ZERO, kind, targetRepairId, idLimitMillis, revisionEndOffset, false);
     }
 
     public boolean hasRevisions() {

@@ -109,7 +109,8 @@ final class EngineState {
                         || context.endOffset < targetOffset
                         || hasRoundWork()
                         || canMoveWindow()
-                        || (isQuiescent() && (!orphansChecked || partitions.sum(Partition::getUnpublishedCount) > 0)));
+                        || (isQuiescent()
+                                && (!orphansChecked || (hasUnpublishedRevisions() && !isRevisionQueueFull()))));
     }
 
     private long runPhase() {
@@ -153,11 +154,22 @@ final class EngineState {
 
     private boolean isSaturated() {
         return countOutstandingItems() >= limits.maxOutstandingItems()
-                || tasks.getByteCount() >= Math.max(1, limits.cacheBytes() / 2);
+                || tasks.getByteCount() >= Math.max(1, limits.cacheBytes() / 2)
+                || isRevisionQueueFull();
+    }
+
+    /** The engine waits for shards that take its revisions more slowly than it computes them. */
+    private boolean isRevisionQueueFull() {
+        return context.job.trace().scope() == null
+                && partitions.sum(partition -> partition.queue.getQueuedBytes()) > limits.cacheBytes();
+    }
+
+    private boolean hasUnpublishedRevisions() {
+        return partitions.sum(Partition::getUnpublishedCount) > 0;
     }
 
     private long countOutstandingItems() {
-        return tasks.getItemCount() + partitions.sum(partition -> partition.scope.items.size());
+        return tasks.getItemCount() + partitions.sum(partition -> partition.calls.countPendingItems());
     }
 
     private boolean canMoveWindow() {
@@ -186,7 +198,10 @@ final class EngineState {
         long work = changedIds.length
                 + partitions.runAll(
                         estimateRoundWork() + changedIds.length,
-                        index -> partitions.all.get(index).run(changedIds, maxTimestamp, window, partitionWork));
+                        index -> partitions
+                                .all
+                                .get(index)
+                                .run(changedIds, maxTimestamp, window, partitionWork, limits.maxOutstandingItems()));
         deliverMessages();
         orphansChecked = false;
         window.addWork(work, findFirstTimestamp());
@@ -274,14 +289,19 @@ final class EngineState {
 
     private ReplayOutput createOutput(List<Integer> readyShards) {
         List<ExecutorPayload> newTasks = tasks.createTasks(partitions);
+        if (context.job.trace().scope() != null) {
+            // A containment needs only the members.
+            partitions.all.forEach(partition -> partition.queue.discardEntries());
+        }
+        List<EncodedRevision> revisions = partitions.drainRevisions(readyShards);
         boolean runnable = isRunnable();
-        boolean idle = targetOffset >= 0 && !runnable && isQuiescent();
+        boolean idle = targetOffset >= 0 && !runnable && isQuiescent() && !hasUnpublishedRevisions();
         EngineMessage.WindowLimit limit = window.updateLimit(findFirstTimestamp(), isSaturated());
         if (limit != null) {
             peers.broadcast(limit);
         }
         loader.retention.drainFound().forEach(batch -> peers.broadcast(new EngineMessage.StartTimes(batch)));
-        List<EncodedRevision> revisions = partitions.drainRevisions(readyShards);
+
         BitSet shardsWithWork = new BitSet();
         partitions.all.forEach(partition -> shardsWithWork.or(partition.queue.shardsWithWork));
         return new ReplayOutput(

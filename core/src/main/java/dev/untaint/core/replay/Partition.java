@@ -78,8 +78,11 @@ final class Partition {
                 + (firstTimestamp <= maxTimestamp && firstTimestamp != Long.MAX_VALUE ? 32 : 0);
     }
 
-    /** Takes all input, and then does about {@code maxWork}. Returns the work done. */
-    long run(long[] changedRequestIds, long maxTimestamp, TimeWindow window, long maxWork) {
+    /**
+     * Takes all input, and then does about {@code maxWork}. Folds wait once {@code maxItems} need an executor. Returns
+     * the work done.
+     */
+    long run(long[] changedRequestIds, long maxTimestamp, TimeWindow window, long maxWork, long maxItems) {
         fields.maxSpeculatedTimestamp = window.getLeadEnd();
         scope.generation = window.getGeneration();
         fields.workCount = 1;
@@ -97,7 +100,8 @@ final class Partition {
         encodedInbox.clear();
         responses.clear();
         for (long endWork = fields.workCount + maxWork; fields.workCount < endWork || scope.hasSpeculativeCall(); ) {
-            if (!calls.evaluateNext() && !fields.advanceFirst(maxTimestamp)) {
+            if (!calls.evaluateNext()
+                    && (calls.countPendingItems() >= maxItems || !fields.advanceFirst(maxTimestamp))) {
                 break;
             }
         }

@@ -83,6 +83,22 @@ class ReplayControlTest {
     }
 
     @Test
+    void roundThatOutlastsThePreviousOneIsThrottledOnceBeforeItsEnd() {
+        control.throttleIfOverdue(4_000, 5_000);
+        assertThat(control.createDirective(0).throttleLevel()).isZero();
+        control.throttleIfOverdue(6_000, 5_000);
+        control.throttleIfOverdue(30_000, 5_000);
+        assertThat(control.createDirective(0).throttleLevel()).isEqualTo(1);
+
+        assertThat(control.tryConverge(30_000, true)).isTrue();
+        control.throttleIfOverdue(40_000, 30_000);
+        assertThat(control.tryConverge(40_000, true)).isTrue();
+        assertThat(control.createDirective(0).throttleLevel())
+                .as("after the round with the backlog")
+                .isEqualTo(1);
+    }
+
+    @Test
     void roundsThatOnlyLatencyKeepsLongAreThrottledOnce() {
         assertThat(IntStream.range(0, 10).allMatch(_ -> control.tryConverge(400, true)))
                 .isFalse();
@@ -111,6 +127,7 @@ class ReplayControlTest {
                 Long.MAX_VALUE,
                 "",
                 0,
+                0,
                 new ControlMessage.Activity(0, List.of()),
                 new ControlMessage.EngineReport(
                         idleRound,
@@ -119,7 +136,6 @@ class ReplayControlTest {
                         sentCounts,
                         receivedCounts,
                         pass,
-                        0,
                         false));
     }
 }

@@ -76,6 +76,6 @@ class RestoredRequestsTest {
     private static Closure createClosure(int epoch, RepairKind kind, long... causes) {
         long[] ids = LongStream.range(10L * epoch, 10L * epoch + causes.length).toArray();
         return new Closure(epoch, epoch, Selector.NONE, List.of(new MemberBatch(ids, causes)), 0, 0)
-                .withEngineRun(new EngineRun(new Stamp(1, epoch), kind, 0, 0, Long.MAX_VALUE, 0, false));
+                .withEngineRun(new EngineRun(new Stamp(1, epoch), kind, 0, 0, Long.MAX_VALUE, false));
     }
 }

@@ -257,6 +257,30 @@ final class LiveCluster {
         return positions[shard.id()];
     }
 
+    /** Appends a step on the key k of the service s0, for which no handler runs. Returns its timestamp. */
+    long appendShardStep(RequestInfo request, String path, Op op) {
+        ShardInfo shard = getOwner("s0", "k");
+        long timestamp =
+                Timestamps.createNext(Math.max(timestamps[shard.id()], Timestamps.createFirst(nowMillis)), shard.id());
+        timestamps[shard.id()] = timestamp;
+        append(
+                shard,
+                new StreamRecord.Step(
+                        request,
+                        path,
+                        "k",
+                        "",
+                        nowMillis,
+                        epoch,
+                        List.of(op),
+                        null,
+                        0,
+                        null,
+                        timestamp,
+                        StepDetails.create(null)));
+        return timestamp;
+    }
+
     void write(String service, String key, String field, long position, Value value) {
         ((StoredKey) getKey(service, key)).fields.put(field, StoredField.create(position, value));
     }

@@ -2,54 +2,29 @@ package dev.untaint.core.replay;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.fail;
 
-import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.record.CallId;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.Rerun;
+import dev.untaint.core.record.StepDetails;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.TraceId;
 import dev.untaint.core.record.Value;
-import dev.untaint.core.repair.EngineSetup;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.RepairKind;
-import dev.untaint.core.repair.Selector;
 import dev.untaint.core.replay.model.Removal;
-import dev.untaint.core.replay.model.StepOrder;
 import dev.untaint.core.replay.model.StopReason;
 import dev.untaint.core.step.CallTarget;
-import dev.untaint.core.step.StepContext;
 import dev.untaint.core.step.StepResult;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.SplittableRandom;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** What the generated programs do not cover: code and records that cannot be replayed, and the engine's costs. */
-class ReplayEngineTest {
-    private static final StepResult DONE = new StepResult.Return(new byte[0]);
-
-    private final SplittableRandom random = new SplittableRandom(1);
-    private final LiveCluster cluster = new LiveCluster(random, 2);
-    private MemoryBudget budget = new MemoryBudget(1 << 28);
-
-    @BeforeEach
-    void forgeRate() {
-        define("setRate", step -> {
-            step.put("rate", new Value.Int(80));
-            return DONE;
-        });
-        define("forge", step -> {
-            step.put("rate", new Value.Int(99));
-            return DONE;
-        });
-        define("query", step -> new StepResult.Return(new byte[] {(byte) getNumber(step, "rate")}));
-        run("seller", "setRate");
-        run("mallory", "forge");
-    }
-
+/** What the generated programs do not cover: code and records that cannot be replayed, and later repairs. */
+class ReplayEngineTest extends ReplayEngineTestBase {
     @Test
     void removesRequestWhoseCodeDoesNotRepeatItsRecord() {
         long[] runCount = {0};
@@ -257,105 +232,109 @@ class ReplayEngineTest {
     }
 
     @Test
-    void replaysChainInFewTasks() {
-        int linkCount = 5_000;
-        defineLink();
-        IntStream.range(0, linkCount).forEach(_ -> run("ada", "link"));
-        TestRepair repair = replay();
-
-        assertEquals(new Value.Int(80 + linkCount), getValue("rate"));
-        assertEquals(linkCount, repair.getExecutionCount());
-        assertTrue(repair.taskCount < 30, () -> repair.taskCount + " tasks");
-    }
-
-    @Test
-    void replaysChainOfCalleesInFewTasks() {
-        int linkCount = 2_000;
-        defineLink();
-        define("order", _ -> call("s0", "k", "link"), _ -> DONE);
-        for (int index = 0; index < linkCount; index++) {
-            cluster.startRequest("ada", createTarget("s1", "order" + index, "order"));
-            cluster.drain();
-        }
-        TestRepair repair = replay();
-
-        assertEquals(new Value.Int(80 + linkCount), getValue("rate"));
-        assertTrue(
-                repair.getExecutionCount() < 3L * linkCount && repair.taskCount < 200,
-                () -> repair.getExecutionCount() + " executions in " + repair.taskCount + " tasks");
-    }
-
-    @Test
-    void replaysLoopOfNewCallsInFewTasksAndRetractsGuessedCalls() {
-        int callCount = 1_000;
-        define("credit", step -> {
-            step.add("balance", 1);
-            return step.atLeast("balance", callCount) ? new StepResult.Return(new byte[] {1}) : DONE;
-        });
-        cluster.code.handlers.put("batch", _ -> step -> {
-            boolean isDone = step.getCallOutputs().isEmpty()
-                    ? getNumber(step, "rate") == 99
-                    : step.getCallOutputs().getFirst().body().length > 0;
-            return isDone ? DONE : call("s0", "k", "credit");
-        });
-        run("ada", "batch");
-        TestRepair repair = replay();
-
-        assertEquals(new Value.Int(callCount), getValue("balance"));
-        assertTrue(repair.taskCount < 100, () -> repair.taskCount + " tasks");
-    }
-
-    @Test
-    void boundsRollbacksInChainWhoseLinksSpanCalls() {
-        int linkCount = 1_000;
-        cluster.code.handlers.put("store", invocation -> step -> {
-            step.put(
-                    "count", new Value.Int(getNumber(step, "count") + invocation.input()[0]));
-            step.put("rate", new Value.Int(invocation.input()[0]));
-            return DONE;
-        });
-        define(
-                "order",
-                _ -> call("s0", "k", "query"),
-                step -> new StepResult.Call(List.of(new CallTarget("s0", "k", "store", false, new byte[] {
-                    (byte) (step.getCallOutputs().getFirst().body()[0] + 1)
-                }))),
-                _ -> DONE);
-        for (int index = 0; index < linkCount; index++) {
-            cluster.startRequest("ada", createTarget("s1", "order" + index, "order"));
-            cluster.drain();
-        }
-        TestRepair repair = replay();
-
-        assertEquals(new Value.Int((byte) (80 + linkCount)), getValue("rate"));
-        // Each link needs three executions. Without a bound on rollbacks, there are 500,000.
-        assertTrue(repair.getExecutionCount() < 6L * linkCount, () -> repair.getExecutionCount() + " executions");
-    }
-
-    @Test
-    void rerunsNoRequestThatOnlyAddsToChangedCounter() {
+    void removalMarksRequestsThatItsSelectorDoesNotMatch() {
         define("pay", ReplayEngineTest::addRate);
-        define("tip", step -> {
-            step.add("balance", step.atLeast("balance", 1_000_000) ? 0 : 1);
+        long earlierId = run("ada", "pay");
+        define("raise", step -> {
+            step.add("rate", 1);
             return DONE;
         });
-        run("ada", "pay");
-        IntStream.range(0, 1_000).forEach(_ -> run("bob", "tip"));
-        budget = new MemoryBudget(100_000);
+        long raiserId = run("bob", "raise");
+        long taintedId = run("ada", "pay");
+        replay();
 
-        assertEquals(1, replay().getExecutionCount());
-        assertEquals(new Value.Int(1_080), getValue("balance"));
+        TestRepair trace = createRepair(cluster, RepairKind.REMOVE);
+        trace.markedIds.add(raiserId);
+        trace.runRound(cluster.getKnownOrder());
+
+        assertNull(trace.findRemoval(earlierId));
+        assertEquals(Removal.MARKED, trace.findRemoval(raiserId));
+        assertEquals(new Removal(raiserId, StopReason.TAINTED, 0), trace.findRemoval(taintedId));
     }
 
     @Test
-    void refusesBeyondTheMemoryBudget() {
-        defineLink();
-        IntStream.range(0, 1_000).forEach(_ -> run("ada", "link"));
-        budget = new MemoryBudget(100_000);
-        TestRepair repair = createRepair(cluster, RepairKind.REPLAY);
-        repair.runRound(StepOrder.MAX);
+    void removesAndRestoresTheStepOfADeferredEmitWithItsRequest() {
+        define("pay", ReplayEngineTest::addRate);
+        var emit = new Op.Emit(cluster.createId(), "mail", new byte[0], 0);
+        cluster.recordFilter = step ->
+                replacePairedEmits(step, List.of(new StepDetails.PairedEmit(0, emit.effectId(), true, false, null)));
+        long id = run("ada", "pay");
+        cluster.appendShardStep(
+                new RequestInfo(id, Ids.NONE, "ada", TraceId.NONE), StreamRecord.EmitsDeferred.EMIT_PATH, emit);
 
-        assertTrue(repair.refusal.contains("memory budget") && repair.refusal.contains("more heap"), repair.refusal);
+        TestRepair repair = replay();
+        TestRepair revert = createRepair(cluster, RepairKind.REVERT);
+        revert.commit();
+
+        assertStopped(StopReason.NOT_REPRODUCIBLE, id, repair);
+        assertEquals(repair.emits.keySet(), revert.emits.keySet());
+        assertEquals(
+                List.of(0),
+                repair.emits.values().stream()
+                        .map(item -> item.call().emits().size())
+                        .toList());
+        assertEquals(
+                List.of(1),
+                revert.emits.values().stream()
+                        .map(item -> item.call().emits().size())
+                        .toList());
+    }
+
+    @Test
+    void replaysRequestThatAnEarlierReleaseHasResubmitted() {
+        define("pay", ReplayEngineTest::addRate);
+        long senderId = cluster.createId();
+        long id = cluster.createId();
+        var rerun = new Rerun(
+                1,
+                senderId - 1,
+                id,
+                0,
+                List.of(),
+                List.of(),
+                senderId,
+                List.of(),
+                List.of(),
+                List.of(),
+                0,
+                List.of(),
+                List.of(),
+                List.of(),
+                false,
+                0,
+                0,
+                List.of(),
+                0,
+                List.of(),
+                Ids.NONE);
+        var sender = new RequestInfo(senderId, Ids.NONE, "ada", TraceId.NONE, rerun);
+        var send = new Op.Send(id, "s0", "k", "pay", new byte[0], 0);
+        cluster.sendChild(sender, send, cluster.appendShardStep(sender, Rerun.SENDER_PATH, send));
+        cluster.runSteps(1);
+
+        assertNull(replay().findRemoval(id));
+        assertEquals(new Value.Int(80), getValue("balance"));
+        createRepair(cluster, RepairKind.REVERT).commit();
+        assertEquals(new Value.Int(99), getValue("balance"));
+    }
+
+    private static StreamRecord.Step replacePairedEmits(
+            StreamRecord.Step step, List<StepDetails.PairedEmit> pairedEmits) {
+        StepDetails details = step.details();
+        return new StreamRecord.Step(
+                step.request(),
+                step.callPath(),
+                step.key(),
+                step.handler(),
+                step.timeMillis(),
+                step.epoch(),
+                step.ops(),
+                step.input(),
+                step.childDueMillis(),
+                step.outcome(),
+                step.timestamp(),
+                new StepDetails(
+                        0, null, List.of(), false, details.callOutcome(), details.output(), pairedEmits, null, null));
     }
 
     private static StreamRecord.Step convertToVersion1(StreamRecord.Step step) {
@@ -408,67 +387,5 @@ class ReplayEngineTest {
 
         assertNull(revert.findRemoval(requestId));
         assertEquals(new Value.Int(104), getValue("balance"));
-    }
-
-    private void defineLink() {
-        define("link", step -> {
-            step.put("rate", new Value.Int(getNumber(step, "rate") + 1));
-            return DONE;
-        });
-    }
-
-    private void define(String handler, TestCode.Steps... steps) {
-        cluster.code.handlers.put(handler, _ -> {
-            Iterator<TestCode.Steps> remaining = List.of(steps).iterator();
-            return step -> remaining.next().runStep(step);
-        });
-    }
-
-    private long run(String principal, String handler) {
-        long id = cluster.startRequest(principal, createTarget("s0", "k", handler));
-        cluster.drain();
-        return id;
-    }
-
-    private TestRepair createRepair(LiveCluster target, RepairKind kind) {
-        return new TestRepair(
-                target,
-                random,
-                new EngineSetup(kind, kind.hasTarget() ? 1 : 0, kind == RepairKind.REVERT ? List.of(1L) : List.of()),
-                kind.hasTarget() ? Selector.NONE : new Selector("mallory", 0, target.nowMillis, null, null),
-                List.of(),
-                EngineLimits.create(budget.getMaxBytes()),
-                budget);
-    }
-
-    private TestRepair replay() {
-        TestRepair repair = createRepair(cluster, RepairKind.REPLAY);
-        repair.commit();
-        return repair;
-    }
-
-    private Value getValue(String field) {
-        return cluster.getKey("s0", "k").getValue(field);
-    }
-
-    private static void assertStopped(StopReason reason, long requestId, TestRepair repair) {
-        assertEquals(new Removal(MemberBatch.STOPPED, reason, 1), repair.findRemoval(requestId));
-    }
-
-    private static StepResult addRate(StepContext step) {
-        step.add("balance", getNumber(step, "rate"));
-        return DONE;
-    }
-
-    private static long getNumber(StepContext step, String field) {
-        return step.get(field) instanceof Value.Int(long number) ? number : 0;
-    }
-
-    private static StepResult call(String service, String key, String handler) {
-        return new StepResult.Call(List.of(createTarget(service, key, handler)));
-    }
-
-    private static CallTarget createTarget(String service, String key, String handler) {
-        return new CallTarget(service, key, handler, handler.equals("query"), new byte[0]);
     }
 }

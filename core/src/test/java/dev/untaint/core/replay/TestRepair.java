@@ -272,8 +272,8 @@ final class TestRepair {
                     pins,
                     commitsAsTracer
                             ? null
-                            : new EngineRun(
-                                    runId, setup.kind(), 0, cluster.nowMillis, Long.MAX_VALUE, cutTimestamp, true)));
+                            : new EngineRun(runId, setup.kind(), 0, cluster.nowMillis, Long.MAX_VALUE, true),
+                    cutTimestamp));
         }
         cluster.abortRequests(cluster.closures[0].getLast()::contains);
         compensations.forEach((name, change) -> {

@@ -176,7 +176,7 @@ final class FakeGroup {
     }
 
     void commit(boolean releasesHeld) {
-        commits.add(new Commit(commits.size() + 1, 7, process.getWallMillis(), releasesHeld));
+        commits.add(new Commit(commits.size() + 1, 7, process.getWallMillis(), releasesHeld, 0));
         fence = null;
         completeFeed();
     }

@@ -215,6 +215,11 @@ public final class Calls {
         }
     }
 
+    /** Returns the number of the items that no task has yet, including those that wait for the check of a handler. */
+    public long countPendingItems() {
+        return scope.items.size() + executions.countWaitingRoots();
+    }
+
     public long getExecutionCount() {
         return executions.executionCount;
     }

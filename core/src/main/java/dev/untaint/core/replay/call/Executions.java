@@ -61,6 +61,15 @@ final class Executions {
         this.scope = scope;
     }
 
+    /** Returns the number of the roots that wait for the check of their handler, and will then need an executor. */
+    long countWaitingRoots() {
+        long count = 0;
+        for (Set<CallState> roots : waitingRoots.values()) {
+            count += roots.size();
+        }
+        return count;
+    }
+
     /** Returns null until an executor has responded. The root is then evaluated again. */
     @Nullable Boolean findResubmittable(CallData root) {
         var id = new HandlerId(root.fields.name.service(), root.origin.handler());

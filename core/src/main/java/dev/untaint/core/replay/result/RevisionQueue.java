@@ -201,6 +201,11 @@ public final class RevisionQueue {
         byteCount += ENTRY_BYTES + entry.content.length;
     }
 
+    public void discardEntries() {
+        queuesByShard.clear();
+        byteCount = 0;
+    }
+
     /** Moves the oldest {@code share} of a shard's queue to {@code revisions}, where 1 is all of it. */
     public void drain(int shardId, double share, List<EncodedRevision> revisions) {
         ShardQueue queue = queuesByShard.get(shardId);
