@@ -16,8 +16,8 @@ import picocli.CommandLine.Parameters;
         name = "export",
         description = "Exports a whole list of a repair, as JSON Lines or CSV. Exits with 3 if it may lack rows.")
 final class ExportCommand implements Callable<Integer> {
-    private static final String LIST_NAMES = "requests, undone, replayed, responses, stopped, pinned-writes, "
-            + "changes, effects, violations, exposed, worklist, timed-out";
+    private static final String LIST_NAMES = "requests, undone, replayed, responses, stopped, moved, "
+            + "new-children, pinned-writes, changes, effects, violations, exposed, worklist, timed-out";
 
     @Mixin
     ConnectionOptions options;

@@ -51,11 +51,38 @@ record HonestWorkPrinter(ConnectionOptions options, ReportTables tables, RepairS
                     "request_id principal outcome_before output_before outcome_after output_after");
         }
         if (printSection(
-                "Stopped requests by handler and time", "stop_reasons", "service handler reason from to requests")) {
+                "Stopped requests by handler and time",
+                "stop_reasons",
+                "service handler reason version from to requests")) {
             printSample("Stopped requests", "stopped", "request_id principal service handler reason pass");
+        }
+        if (getCount("moved") > 0) {
+            printSample(
+                    "Moved requests",
+                    "moved",
+                    "request_id service handler target_service target_handler key_before key_after");
+            printProposedPin(honest.path("proposed_pin"));
+        }
+        if (printSection("New child requests by handler", "new_children", "service handler status requests")) {
+            printSample("New child requests", "new-children", "request_id service key handler status due_at");
         }
         if (printSection("Writes of removed requests that pins keep", "pinned_writes", "service field marked writes")) {
             printSample("Kept writes", "pinned-writes", "request_id marked service key field before after");
+        }
+    }
+
+    /** The field's name is quoted and is no part of a command, because an attacker may have chosen it. */
+    private void printProposedPin(JsonNode pin) {
+        if (pin.isObject() && !status.isDone()) {
+            TerminalText.printLine(
+                    options.getOut(),
+                    0,
+                    "Proposed pin: field %s of %s, which %,d of the moved requests set and now read differently."
+                            .formatted(
+                                    pin.path("field"),
+                                    pin.path("service").asString(),
+                                    pin.path("requests").asLong()));
+            options.getOut().println("If the outside world has its values, plan again with --pin SERVICE/FIELD.");
         }
     }
 

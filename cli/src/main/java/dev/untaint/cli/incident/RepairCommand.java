@@ -145,7 +145,16 @@ public final class RepairCommand {
             }
             boolean complete = true;
             if (options.json) {
-                for (String list : List.of("requests", "changes", "effects", "violations")) {
+                for (String list : List.of(
+                        "requests",
+                        "changes",
+                        "effects",
+                        "violations",
+                        "responses",
+                        "stopped",
+                        "moved",
+                        "new-children",
+                        "pinned-writes")) {
                     complete &= ListExport.printLines(
                             options,
                             admin,

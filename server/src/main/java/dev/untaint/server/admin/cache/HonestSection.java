@@ -2,7 +2,7 @@ package dev.untaint.server.admin.cache;
 
 import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.report.block.ReportBlock;
-import dev.untaint.core.report.block.RowBlock;
+import dev.untaint.core.report.block.RowBlock.Kind;
 import dev.untaint.core.report.honest.HonestSummary;
 import dev.untaint.core.report.honest.StoppedList;
 import dev.untaint.core.report.member.RequestSummary;
@@ -11,30 +11,35 @@ import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.RowFile;
 import dev.untaint.server.admin.format.RowJson;
 import dev.untaint.server.admin.repair.ApplyBound;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** What a repair does to honest requests, and the writes that its pins keep. */
-record HonestSection(RowFile responses, RowFile stopped, RowFile pinnedWrites, HonestSummary summary) {
+record HonestSection(Map<Kind, RowFile> filesByKind, HonestSummary summary) {
+    private static final List<Kind> LIST_KINDS =
+            List.of(Kind.RESPONSE, Kind.STOPPED, Kind.PINNED_WRITE, Kind.MOVED, Kind.NEW_CHILD);
+
     static HonestSection build(ReportBlock.Source blocks, Callable<RowFile> files, ReportMemory memory)
             throws Exception {
-        RowFile responses = files.call();
-        RowFile stopped = files.call();
-        RowFile pinnedWrites = files.call();
-        HonestSummary summary =
-                HonestSummary.build(StoppedList.addUndescribed(blocks, RowJson::encodeRow, memory), memory, block -> {
-                    RowFile file = switch (block.getKind()) {
-                        case RESPONSE -> responses;
-                        case STOPPED -> stopped;
-                        default -> pinnedWrites;
-                    };
-                    if (block.getKind() != RowBlock.Kind.MOVED && block.getKind() != RowBlock.Kind.NEW_CHILD) {
-                        file.addBlock(block);
-                    }
-                });
-        List.of(responses, stopped, pinnedWrites).forEach(RowFile::finish);
-        return new HonestSection(responses, stopped, pinnedWrites, summary);
+        Map<Kind, RowFile> filesByKind = new EnumMap<>(Kind.class);
+        for (Kind kind : LIST_KINDS) {
+            filesByKind.put(kind, files.call());
+        }
+        HonestSummary summary = HonestSummary.build(
+                StoppedList.addUndescribed(blocks, RowJson::encodeRow, memory),
+                memory,
+                block ->
+                        Objects.requireNonNull(filesByKind.get(block.getKind())).addBlock(block));
+        filesByKind.values().forEach(RowFile::finish);
+        return new HonestSection(filesByKind, summary);
+    }
+
+    RowFile getRows(Kind kind) {
+        return Objects.requireNonNull(filesByKind.get(kind));
     }
 
     /** A removal loses all of {@code members} that are not marked. */

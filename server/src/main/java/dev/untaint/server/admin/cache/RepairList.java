@@ -23,6 +23,14 @@ public enum RepairList {
     STOPPED("stopped", String.join(" ", RequestRows.COLUMNS) + " reason pass", "service handler principal reason"),
     PINNED_WRITES(
             "pinned-writes", "request_id principal marked service key field before after", "service field marked"),
+    MOVED(
+            "moved",
+            String.join(" ", RequestRows.COLUMNS) + " target_service target_handler key_before key_after",
+            "service handler principal"),
+    NEW_CHILDREN(
+            "new-children",
+            String.join(" ", RequestRows.COLUMNS) + " status due_at input",
+            "service handler principal status"),
     TIMED_OUT("timed-out", "request_id service", "service");
 
     private static final String OUTPUT_COLUMNS = "outcome_before output_before outcome_after output_after";

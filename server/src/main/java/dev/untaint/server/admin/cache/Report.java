@@ -6,6 +6,7 @@ import dev.untaint.core.repair.TraceCounts;
 import dev.untaint.core.report.ReportPart;
 import dev.untaint.core.report.block.ReportBlock;
 import dev.untaint.core.report.block.ReportGaps;
+import dev.untaint.core.report.block.RowBlock.Kind;
 import dev.untaint.core.report.exposed.ExposedCount;
 import dev.untaint.core.report.exposed.ExposedList;
 import dev.untaint.core.report.member.RequestSummary;
@@ -112,17 +113,19 @@ public final class Report implements AutoCloseable {
                 getChangeRows(subject.committed ? committedEffects : changes, ChangesSection::effects, true);
             case VIOLATIONS -> getChangeRows(changes, ChangesSection::violations, true);
             case EXPOSED -> exposed.getResult(POLL_TIMEOUT);
-            case RESPONSES -> getHonestRows(HonestSection::responses);
-            case STOPPED -> getHonestRows(HonestSection::stopped);
-            case PINNED_WRITES -> getHonestRows(HonestSection::pinnedWrites);
+            case RESPONSES -> getHonestRows(Kind.RESPONSE);
+            case STOPPED -> getHonestRows(Kind.STOPPED);
+            case PINNED_WRITES -> getHonestRows(Kind.PINNED_WRITE);
+            case MOVED -> getHonestRows(Kind.MOVED);
+            case NEW_CHILDREN -> getHonestRows(Kind.NEW_CHILD);
             case UNDONE, TIMED_OUT, REPLAYED ->
                 throw ApiException.createInvalid("the list " + list.getPath() + " has no pages; omit limit and cursor");
         };
     }
 
-    private Result<RowFile> getHonestRows(Function<HonestSection, RowFile> getFile) throws InterruptedException {
+    private Result<RowFile> getHonestRows(Kind kind) throws InterruptedException {
         Result<HonestSection> section = honest.getResult(POLL_TIMEOUT);
-        return new Result<>(getFile.apply(section.value), section.gaps);
+        return new Result<>(section.value.getRows(kind), section.gaps);
     }
 
     private static Result<RowFile> getChangeRows(

@@ -7,6 +7,7 @@ import dev.untaint.core.history.History;
 import dev.untaint.core.history.KeySlice;
 import dev.untaint.core.record.HistoryPageWriter;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.selection.GroupHistory;
 import dev.untaint.server.admin.access.AuditEndpoints;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.HistoryJson;
@@ -45,7 +46,7 @@ public final class HistoryEndpoints {
         routes.get(
                 "/v1/history",
                 routing.asGroupList(this::prepareLines),
-                QueryCheck.accept("group", "shard_ids", "compression"));
+                QueryCheck.accept("group", "shard_ids", "compression", "details"));
         var offsetParameters = QueryCheck.accept("group");
         var pageParameters =
                 QueryCheck.accept("group", "from_offset", "to_offset", "trace_ids", "details", "key_slice");
@@ -76,13 +77,17 @@ public final class HistoryEndpoints {
     /** The parameter {@code shard_ids} limits the export to those shards, so that clients can export in parallel. */
     private Routing.ListWriter prepareLines(Context context) throws IOException {
         IntPredicate isSelected = parseShardIds(context.queryParam("shard_ids"));
-        History history = readHistory();
+        boolean hasDetails = Parameters.isTrue(context, "details");
+        GroupHistory source = services.openHistory();
+        History history = source.getHistory();
         if (!Routing.isPartOfClusterCall(context)) {
             AuditEndpoints.recordClusterExport(services.leaders(), context);
         }
         long endOffset = history.getEndOffset();
         return json -> {
-            HistoryJson lines = new HistoryJson(json, services.getTopology(), false);
+            HistoryJson lines = hasDetails
+                    ? HistoryJson.createWithExecutions(json, services.getTopology(), source::findClosure)
+                    : new HistoryJson(json, services.getTopology(), false);
             history.scan(history.getStartOffset(), endOffset, stored -> {
                 if (isSelected.test(stored.shardId())) {
                     lines.writeRecord(stored);

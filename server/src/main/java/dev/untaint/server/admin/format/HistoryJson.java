@@ -8,10 +8,14 @@ import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StoredRecord;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.Closure;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -28,6 +32,7 @@ public final class HistoryJson {
     private final JsonGenerator json;
     private final Topology topology;
     private final boolean detailed;
+    private @Nullable ExecutionJson execution;
     private long rowBytes;
     private long formattedMillis = -1;
     private String formattedTime = "";
@@ -40,6 +45,14 @@ public final class HistoryJson {
         this.detailed = detailed;
         this.json = json;
         this.topology = topology;
+    }
+
+    /** Returns a writer of the export that also has all steps without ops, and what {@link ExecutionJson} adds. */
+    public static HistoryJson createWithExecutions(
+            JsonGenerator json, Topology topology, IntFunction<Optional<Closure>> findClosure) {
+        HistoryJson lines = new HistoryJson(json, topology, false);
+        lines.execution = new ExecutionJson(json, findClosure);
+        return lines;
     }
 
     /** Returns one op of a step, with its details. */
@@ -55,13 +68,22 @@ public final class HistoryJson {
     public void writeRecord(StoredRecord stored) {
         if (stored.record() instanceof StreamRecord.Step step) {
             List<Op> ops = detailed ? step.ops() : step.details().omitRepetitions(step.listProgramOps());
-            if (detailed || !(ops.isEmpty() || step.callPath().equals(StreamRecord.EmitsDeferred.EMIT_PATH))) {
+            if (detailed
+                    || !((ops.isEmpty() && execution == null)
+                            || step.callPath().equals(StreamRecord.EmitsDeferred.EMIT_PATH))) {
                 writeStep(stored, step, ops);
             }
         } else if (stored.record() instanceof StreamRecord.Activation activation) {
             startLine("activation", stored);
             json.writeStringProperty("repair_id", Long.toString(activation.repairId()));
             json.writeNumberProperty("epoch", activation.epoch());
+            if (execution != null) {
+                execution.writeCutover(activation.epoch());
+            }
+            Json.endLine(json);
+        } else if (execution != null && stored.record() instanceof StreamRecord.EffectAttempted(long effectId)) {
+            startLine("effect_attempt", stored);
+            json.writeStringProperty("effect_id", Ids.formatEffectId(effectId));
             Json.endLine(json);
         } else if (detailed && stored.record() instanceof StreamRecord.Compensated compensated) {
             writeCompensation(stored, compensated);
@@ -108,6 +130,9 @@ public final class HistoryJson {
         json.writeStringProperty("time", formattedTime);
         if (detailed && step.outcome() != null) {
             json.writeStringProperty("outcome", Json.formatConstant(step.outcome()));
+        }
+        if (execution != null) {
+            execution.writeStep(step);
         }
         json.writeArrayPropertyStart("ops");
         writeElements(ops, "omitted_ops", op -> {
@@ -176,6 +201,8 @@ public final class HistoryJson {
         writeOp(op);
         if (detailed) {
             writeOpDetails(op);
+        } else if (execution != null) {
+            execution.writeOp(op);
         }
         json.writeEndObject();
     }
