@@ -85,7 +85,7 @@ class RetentionTest {
                     .requireFailure();
 
             String planId = getOpenPlanId(cluster);
-            assertThat(error).contains("The plan is kept", "repair cancel", planId);
+            assertThat(error).contains("the plan stops 1, and keeps 0", "The plan is kept", "repair cancel", planId);
             assertThat(error.lines())
                     .anyMatch(line -> line.endsWith("untaint repair apply --dir " + directory + " " + planId))
                     .anyMatch(line -> line.endsWith("untaint repair cancel --dir " + directory + " " + planId));

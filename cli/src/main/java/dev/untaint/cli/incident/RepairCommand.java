@@ -65,6 +65,7 @@ public final class RepairCommand {
                 int exitStatus = options.fail(
                         "the selector matched no command" + (isKept ? " within the retention. The plan is kept." : ""));
                 if (isKept) {
+                    ExpiredWorkPrinter.printWork(options, admin, status);
                     options.printNote("To stop waiting child requests and pending effects of earlier commands: "
                             + options.formatCommand("repair apply", id));
                     options.printNote("If the selector is wrong: " + options.formatCommand("repair cancel", id));
@@ -78,6 +79,7 @@ public final class RepairCommand {
             if (!options.json && !noPreview) {
                 new ReportPrinter(options, admin, id).printReport(false, false);
             }
+            ExpiredWorkPrinter.printWork(options, admin, status);
             printApplyHint(options, status);
             return ExitCode.OK;
         }
