@@ -1,5 +1,8 @@
 package dev.untaint.core.shard;
 
+import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.effect.IrreversibleIndex;
+import dev.untaint.core.effect.PairingPlanner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.repair.Finding;
@@ -63,6 +66,28 @@ class EffectFindingsTest extends PairingFixture {
         group.commit();
         finishRepair();
         assertThat(group.summary.heldWork()).isEmpty();
+    }
+
+    @Test
+    void payloadThatNoPairingCanHoldIsRefused() {
+        stageAndFence(execute("k", "email", "a").createRerun("x".repeat(13 << 20)));
+
+        assertThat(group.statuses.getLast().problemPermanent()).isTrue();
+        assertThat(group.statuses.getLast().problem()).contains("key k cannot be paired");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoredEffectWithoutAStatusIsDetected(boolean hasStatus) {
+        Emitter emitter = execute("k", "email", "a");
+        if (hasStatus) {
+            repair(emitter.createRemoval());
+        }
+        FeedItem.CallEmits rerun = emitter.createRerun("a");
+        var restored = new FeedItem.CallEmits("k", rerun.request(), "", rerun.originals(), rerun.emits(), false, true);
+        var planner = new PairingPlanner(store, service, new IrreversibleIndex(store, epoch + 1), _ -> false, 0);
+
+        assertThat(planner.forecastKey("s", "k", List.of(restored)).lacksStatus()).isEqualTo(!hasStatus);
     }
 
     private List<String> listFeedFindings() {

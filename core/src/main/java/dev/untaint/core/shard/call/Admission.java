@@ -204,6 +204,7 @@ public final class Admission {
         return call.stepCount == 0
                 && call.isRoot()
                 && call.childDueMillis == 0
+                && !call.request.isReconciler()
                 && context.topology.isRetired(context.info.service());
     }
 

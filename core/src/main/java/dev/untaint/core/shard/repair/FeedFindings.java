@@ -1,5 +1,6 @@
 package dev.untaint.core.shard.repair;
 
+import dev.untaint.core.record.Op;
 import dev.untaint.core.cluster.LayoutChange;
 import dev.untaint.core.effect.KeyForecast;
 import dev.untaint.core.effect.PairingPlanner;
@@ -33,6 +34,9 @@ import java.util.stream.Stream;
 final class FeedFindings {
     private static final int MAX_PAGE_KEYS = 4_096;
 
+    /** A pairing has up to three payloads, and must fit in an append. The default limit of a payload is lower. */
+    private static final int MAX_PAIRED_PAYLOAD_BYTES = 12 << 20;
+
     private final RepairFollower repair;
     private final SessionScope session;
     private final ShardContext context;
@@ -53,6 +57,7 @@ final class FeedFindings {
     /** The keys have the count 0. */
     private final Map<Finding, Long> counts = new HashMap<>();
 
+    private String sizeProblem = "";
     private boolean hasNewFence;
     private boolean running;
     private boolean closed;
@@ -76,7 +81,7 @@ final class FeedFindings {
     /** Returns why the repair must not commit, or an empty string. */
     String getProblem() {
         return keysWithoutStatus.isEmpty()
-                ? ""
+                ? sizeProblem
                 : "an earlier release split off this shard without the statuses that its repairs gave the effects of"
                         + " key " + keysWithoutStatus.iterator().next() + ", so their requests cannot be restored";
     }
@@ -96,12 +101,23 @@ final class FeedFindings {
 
     /** {@code item}, which has effects of {@code types}, is staged for the pairing. */
     void addPairedItem(FeedItem.EffectItem item, List<String> types, boolean mayHavePairings) {
+        if (streamPayloads(item).anyMatch(payload -> payload.length > MAX_PAIRED_PAYLOAD_BYTES)) {
+            sizeProblem = "an effect of key " + item.key() + " cannot be paired, since its payload exceeds " + MAX_PAIRED_PAYLOAD_BYTES + " bytes";
+        }
         if (mayHavePairings
                 || types.stream().anyMatch(context.code::hasCompensator)
                 || (item instanceof FeedItem.CallEmits call && call.wasRemoved() && isSplitShard())) {
             forecastsByKey.putIfAbsent(item.key(), KeyForecast.EMPTY);
         }
         onKeyChanged(item.key());
+    }
+
+    private static Stream<byte[]> streamPayloads(FeedItem.EffectItem item) {
+        return switch (item) {
+            case FeedItem.MemberEffect effect -> Stream.of(effect.payload());
+            case FeedItem.CallEmits call -> Stream.concat(call.originals().stream().map(Op.Emit::payload), call.emits().stream().map(FeedItem.CorrectedEmit::payload));
+            case FeedItem.CallEmitsWithdrawal _ -> Stream.empty();
+        };
     }
 
     private boolean isSplitShard() {

@@ -1,0 +1,158 @@
+package dev.untaint.testkit;
+
+import static dev.untaint.api.HandlerOption.PUBLIC;
+import static dev.untaint.api.HandlerOption.RESUBMITTABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.untaint.api.CommandRef;
+import dev.untaint.api.EffectType;
+import dev.untaint.api.Field;
+import dev.untaint.api.Service;
+import dev.untaint.client.AdminClient;
+import dev.untaint.client.ApplyBound;
+import dev.untaint.client.ApplyOption;
+import dev.untaint.client.RepairRequest;
+import dev.untaint.client.Selector;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** The rows of held effects and children, and those that a later repair changes, through the admin API. */
+@Timeout(300)
+class HeldWorklistTest {
+    private static final CommandRef<Boolean, Void> BLOCK = CommandRef.of("shop", "block", Boolean.class);
+    private static final CommandRef<String, Void> ORDER = CommandRef.of("shop", "order", String.class);
+    private static final CommandRef<String, Void> REMIND = CommandRef.of("shop", "remind", String.class);
+    private static final CommandRef<String, Void> NOTIFY = CommandRef.of("shop", "notify", String.class);
+    private static final CommandRef<String, Void> RESERVE = CommandRef.of("shop", "reserve", String.class);
+    private static final EffectType<String> EMAIL = new EffectType<>("email", String.class);
+    private static final EffectType<String> RESERVATION = new EffectType<>("reservation", String.class);
+    private static final Field<Long> BLOCKED = Field.int64("blocked");
+
+    private final Map<String, String> payloadsByEffectId = new ConcurrentHashMap<>();
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void releasesOnlyTheChosenRowsThatAreNotSignedOff() throws Exception {
+        try (TestCluster cluster = TestCluster.start(directory, createService())) {
+            AdminClient admin = cluster.getAdminClient();
+            cluster.call("attacker", BLOCK, "k", true);
+            for (String name : List.of("a", "b", "c")) {
+                cluster.call("buyer", ORDER, "k", name);
+            }
+            String planId = cluster.plan(RepairRequest.replay(Selector.ofPrincipal("attacker"))).getId();
+            assertThat(admin.awaitSummarySection(planId, "changes").findValue("held_effects").path(0).path("held").asInt()).isEqualTo(3);
+            String path = AdminClient.getRepairPath(cluster.apply(planId).getId()) + "/worklist";
+            assertThat(listOpenRows(admin, path)).containsExactly("held a", "held b", "held c", "held_child a", "held_child b", "held_child c");
+
+            List<String> discardedIds = List.of(findRowId(admin, path, "held a"), findRowId(admin, path, "held_child a"));
+            admin.post(path + "/sign-offs", Map.of("effect_ids", discardedIds, "note", "Not needed"));
+            assertThatThrownBy(() -> release(admin, path, "effect_ids", discardedIds)).hasMessageContaining("is signed off");
+            assertThat(release(admin, path, "effect_ids", List.of(findRowId(admin, path, "held_child b")))).isOne();
+            assertThat(release(admin, path, "type", "email")).isEqualTo(2);
+            assertThat(listOpenRows(admin, path)).containsExactly("held_child c");
+            assertThat(release(admin, path, "handler", "remind")).isOne();
+
+            assertThat(listOpenRows(admin, path)).isEmpty();
+            assertThat(admin.get("/v1/status").path("pending_sends").asInt()).isEqualTo(2);
+            ProcessCluster.waitUntil("the emails", () -> admin.get("/v1/status").path("pending_effects").asInt() == 0);
+            assertThat(payloadsByEffectId.values()).containsExactlyInAnyOrder("b", "c");
+        }
+    }
+
+    @Test
+    void resubmitClosesTheRowsOfRestoredEffectsAndReopensSignedOnes() throws Exception {
+        try (TestCluster cluster = TestCluster.start(directory, createService())) {
+            AdminClient admin = cluster.getAdminClient();
+            cluster.call("attacker", BLOCK, "k", true);
+            cluster.call("buyer", NOTIFY, "k", "a");
+            cluster.call("buyer", NOTIFY, "k", "b");
+            cluster.awaitQuiescence();
+            String id = cluster.repair(Selector.ofPrincipal("attacker")).getId();
+            String path = AdminClient.getRepairPath(id) + "/worklist";
+            long staleDigest = admin.getWorklistSummary(id).at("/categories/0/digest").asLong();
+            Map<String, Object> byId = Map.of("effect_ids", List.of(findRowId(admin, path, "irreversible a")), "note", "Retracted");
+            admin.post(path + "/sign-offs", byId);
+
+            cluster.repair(RepairRequest.resubmit(id));
+
+            assertThat(listOpenRows(admin, path)).containsExactly("irreversible a");
+            assertThatThrownBy(() -> admin.post(path + "/sign-offs", byId)).hasMessageContaining("has changed");
+            assertThatThrownBy(() -> admin.post(path + "/sign-offs", Map.of("all", true, "reviewed_digest", staleDigest, "note", "Done")))
+                    .hasMessageContaining("has changed");
+            assertThat(admin.post(path + "/sign-offs", Map.of("all", true, "note", "Unseen")).path("open").asInt()).isOne();
+            long digest = admin.getWorklistSummary(id).at("/categories/0/digest").asLong();
+            admin.post(path + "/sign-offs", Map.of("all", true, "reviewed_digest", digest, "note", "Sent again"));
+            assertThat(listOpenRows(admin, path)).isEmpty();
+            assertThat(payloadsByEffectId.values()).containsExactlyInAnyOrder("a", "b");
+        }
+    }
+
+    @Test
+    void compensationBesideAHeldEmitNeedsAConfirmation() throws Exception {
+        try (TestCluster cluster = TestCluster.start(directory, createService())) {
+            AdminClient admin = cluster.getAdminClient();
+            cluster.call("attacker", BLOCK, "k", true);
+            cluster.call("buyer", RESERVE, "k", "honest");
+            cluster.call("attacker", RESERVE, "other", "forged");
+            cluster.awaitQuiescence();
+            String id = cluster.plan(RepairRequest.replay(Selector.ofPrincipal("attacker"))).getId();
+            admin.awaitSummarySection(id, "changes");
+
+            assertThatThrownBy(() -> admin.applyRepair(id, ApplyBound.NONE)).hasMessageContaining("allow_compensations");
+
+            admin.applyRepair(id, ApplyBound.NONE, ApplyOption.ALLOW_COMPENSATIONS, ApplyOption.RELEASE_HELD);
+            ProcessCluster.waitUntil("the reservations", () -> List.copyOf(payloadsByEffectId.values()).equals(List.of("honest")));
+        }
+    }
+
+    private static int release(AdminClient admin, String path, String member, Object value) throws Exception {
+        listOpenRows(admin, path);
+        return admin.post(path + "/releases", Map.of(member, value, "note", "Checked")).path("released").asInt();
+    }
+
+    private static List<String> listOpenRows(AdminClient admin, String path) throws InterruptedException {
+        return admin.getList(path + "?open=true").stream().map(HeldWorklistTest::formatRow).sorted().toList();
+    }
+
+    private static String findRowId(AdminClient admin, String path, String text) throws InterruptedException {
+        return admin.getList(path).stream().filter(row -> formatRow(row).equals(text)).findFirst().orElseThrow().path("effect_id").asString();
+    }
+
+    private static String formatRow(JsonNode row) {
+        return row.path("status").asString() + " " + row.path("payload").asString();
+    }
+
+    private Service createService() {
+        return Service.named("shop")
+                .voidCommand(BLOCK, (context, _) -> context.set(BLOCKED, 1L), PUBLIC)
+                .voidCommand(ORDER, (context, name) -> {
+                    if (context.get(BLOCKED) == null) {
+                        context.emit(EMAIL, name);
+                        context.send(REMIND, name, name, Duration.ofDays(1));
+                    }
+                }, PUBLIC, RESUBMITTABLE)
+                .voidCommand(REMIND, (context, name) -> context.emit(EMAIL, "reminder " + name), RESUBMITTABLE)
+                .voidCommand(NOTIFY, (context, name) -> {
+                    context.getOrDefault(BLOCKED, 0L);
+                    context.emit(EMAIL, name);
+                }, PUBLIC, RESUBMITTABLE)
+                .voidCommand(RESERVE, (context, name) -> {
+                    if (context.get(BLOCKED) == null) {
+                        context.emit(RESERVATION, name);
+                    }
+                }, PUBLIC, RESUBMITTABLE)
+                .effect(EMAIL, payloadsByEffectId::put)
+                .effect(RESERVATION, payloadsByEffectId::put, (effectId, _) -> payloadsByEffectId.remove(effectId))
+                .build();
+    }
+}
