@@ -27,6 +27,8 @@ worklists from the history, with aliases, repetitions and retained copies. [work
   The simulator's oracle kept the effect under its old delay, which seed 847 of `RandomIncidentsTest` showed.
 - **A new run's listed emit can be released.** The marketplace benchmark found 14 of 40 sellers booked as paid and not paid: one changed payout had put all the others on the worklist.
   Making those emits `held` pairings would have needed an op that creates no effect, and changed their status in the API. A release now appends the step that a positive decision would have.
+  The release alone paid 9 sellers twice for one night, so an emit whose type has a reconciler is first paired as `changed` with the aborted run's effect on its key. That does not
+  count as a repetition, so the run's further emits stay listed.
 - **Two refusals.** A shard that an earlier release has split off has no markers, and would take a cancelled effect for executed. A pairing has up to three payloads, and an append 40 MiB.
 
 Nothing was timed.

@@ -72,6 +72,7 @@ class AbortedPayoutTest {
             assertThat(Map.of("first", sumMoney(cluster, "first"), "second", sumMoney(cluster, "second")))
                     .as("transfers plus payable, with the transfers %s", transfers)
                     .isEqualTo(Map.of("first", 110L, "second", 50L));
+            assertThat(transfers).map(Transfer::seller).containsExactlyInAnyOrder("first", "second");
         }
     }
 

@@ -49,22 +49,34 @@ class HeldWorklistTest {
             for (String name : List.of("a", "b", "c")) {
                 cluster.call("buyer", ORDER, "k", name);
             }
-            String planId = cluster.plan(RepairRequest.replay(Selector.ofPrincipal("attacker"))).getId();
-            assertThat(admin.awaitSummarySection(planId, "changes").findValue("held_effects").path(0).path("held").asInt()).isEqualTo(3);
+            String planId = cluster.plan(RepairRequest.replay(Selector.ofPrincipal("attacker")))
+                    .getId();
+            assertThat(admin.awaitSummarySection(planId, "changes")
+                            .findValue("held_effects")
+                            .path(0)
+                            .path("held")
+                            .asInt())
+                    .isEqualTo(3);
             String path = AdminClient.getRepairPath(cluster.apply(planId).getId()) + "/worklist";
-            assertThat(listOpenRows(admin, path)).containsExactly("held a", "held b", "held c", "held_child a", "held_child b", "held_child c");
+            assertThat(listOpenRows(admin, path))
+                    .containsExactly("held a", "held b", "held c", "held_child a", "held_child b", "held_child c");
 
-            List<String> discardedIds = List.of(findRowId(admin, path, "held a"), findRowId(admin, path, "held_child a"));
+            List<String> discardedIds =
+                    List.of(findRowId(admin, path, "held a"), findRowId(admin, path, "held_child a"));
             admin.post(path + "/sign-offs", Map.of("effect_ids", discardedIds, "note", "Not needed"));
-            assertThatThrownBy(() -> release(admin, path, "effect_ids", discardedIds)).hasMessageContaining("is signed off");
-            assertThat(release(admin, path, "effect_ids", List.of(findRowId(admin, path, "held_child b")))).isOne();
+            assertThatThrownBy(() -> release(admin, path, "effect_ids", discardedIds))
+                    .hasMessageContaining("is signed off");
+            assertThat(release(admin, path, "effect_ids", List.of(findRowId(admin, path, "held_child b"))))
+                    .isOne();
             assertThat(release(admin, path, "type", "email")).isEqualTo(2);
             assertThat(listOpenRows(admin, path)).containsExactly("held_child c");
             assertThat(release(admin, path, "handler", "remind")).isOne();
 
             assertThat(listOpenRows(admin, path)).isEmpty();
             assertThat(admin.get("/v1/status").path("pending_sends").asInt()).isEqualTo(2);
-            ProcessCluster.waitUntil("the emails", () -> admin.get("/v1/status").path("pending_effects").asInt() == 0);
+            ProcessCluster.waitUntil(
+                    "the emails",
+                    () -> admin.get("/v1/status").path("pending_effects").asInt() == 0);
             assertThat(payloadsByEffectId.values()).containsExactlyInAnyOrder("b", "c");
         }
     }
@@ -79,18 +91,25 @@ class HeldWorklistTest {
             cluster.awaitQuiescence();
             String id = cluster.repair(Selector.ofPrincipal("attacker")).getId();
             String path = AdminClient.getRepairPath(id) + "/worklist";
-            long staleDigest = admin.getWorklistSummary(id).at("/categories/0/digest").asLong();
-            Map<String, Object> byId = Map.of("effect_ids", List.of(findRowId(admin, path, "irreversible a")), "note", "Retracted");
+            long staleDigest =
+                    admin.getWorklistSummary(id).at("/categories/0/digest").asLong();
+            Map<String, Object> byId =
+                    Map.of("effect_ids", List.of(findRowId(admin, path, "irreversible a")), "note", "Retracted");
             admin.post(path + "/sign-offs", byId);
 
             cluster.repair(RepairRequest.resubmit(id));
 
             assertThat(listOpenRows(admin, path)).containsExactly("irreversible a");
             assertThatThrownBy(() -> admin.post(path + "/sign-offs", byId)).hasMessageContaining("has changed");
-            assertThatThrownBy(() -> admin.post(path + "/sign-offs", Map.of("all", true, "reviewed_digest", staleDigest, "note", "Done")))
+            assertThatThrownBy(() -> admin.post(
+                            path + "/sign-offs", Map.of("all", true, "reviewed_digest", staleDigest, "note", "Done")))
                     .hasMessageContaining("has changed");
-            assertThat(admin.post(path + "/sign-offs", Map.of("all", true, "note", "Unseen")).path("open").asInt()).isOne();
-            long digest = admin.getWorklistSummary(id).at("/categories/0/digest").asLong();
+            assertThat(admin.post(path + "/sign-offs", Map.of("all", true, "note", "Unseen"))
+                            .path("open")
+                            .asInt())
+                    .isOne();
+            long digest =
+                    admin.getWorklistSummary(id).at("/categories/0/digest").asLong();
             admin.post(path + "/sign-offs", Map.of("all", true, "reviewed_digest", digest, "note", "Sent again"));
             assertThat(listOpenRows(admin, path)).isEmpty();
             assertThat(payloadsByEffectId.values()).containsExactlyInAnyOrder("a", "b");
@@ -105,27 +124,41 @@ class HeldWorklistTest {
             cluster.call("buyer", RESERVE, "k", "honest");
             cluster.call("attacker", RESERVE, "other", "forged");
             cluster.awaitQuiescence();
-            String id = cluster.plan(RepairRequest.replay(Selector.ofPrincipal("attacker"))).getId();
+            String id = cluster.plan(RepairRequest.replay(Selector.ofPrincipal("attacker")))
+                    .getId();
             admin.awaitSummarySection(id, "changes");
 
-            assertThatThrownBy(() -> admin.applyRepair(id, ApplyBound.NONE)).hasMessageContaining("allow_compensations");
+            assertThatThrownBy(() -> admin.applyRepair(id, ApplyBound.NONE))
+                    .hasMessageContaining("allow_compensations");
 
             admin.applyRepair(id, ApplyBound.NONE, ApplyOption.ALLOW_COMPENSATIONS, ApplyOption.RELEASE_HELD);
-            ProcessCluster.waitUntil("the reservations", () -> List.copyOf(payloadsByEffectId.values()).equals(List.of("honest")));
+            ProcessCluster.waitUntil(
+                    "the reservations",
+                    () -> List.copyOf(payloadsByEffectId.values()).equals(List.of("honest")));
         }
     }
 
     private static int release(AdminClient admin, String path, String member, Object value) throws Exception {
         listOpenRows(admin, path);
-        return admin.post(path + "/releases", Map.of(member, value, "note", "Checked")).path("released").asInt();
+        return admin.post(path + "/releases", Map.of(member, value, "note", "Checked"))
+                .path("released")
+                .asInt();
     }
 
     private static List<String> listOpenRows(AdminClient admin, String path) throws InterruptedException {
-        return admin.getList(path + "?open=true").stream().map(HeldWorklistTest::formatRow).sorted().toList();
+        return admin.getList(path + "?open=true").stream()
+                .map(HeldWorklistTest::formatRow)
+                .sorted()
+                .toList();
     }
 
     private static String findRowId(AdminClient admin, String path, String text) throws InterruptedException {
-        return admin.getList(path).stream().filter(row -> formatRow(row).equals(text)).findFirst().orElseThrow().path("effect_id").asString();
+        return admin.getList(path).stream()
+                .filter(row -> formatRow(row).equals(text))
+                .findFirst()
+                .orElseThrow()
+                .path("effect_id")
+                .asString();
     }
 
     private static String formatRow(JsonNode row) {
@@ -135,22 +168,34 @@ class HeldWorklistTest {
     private Service createService() {
         return Service.named("shop")
                 .voidCommand(BLOCK, (context, _) -> context.set(BLOCKED, 1L), PUBLIC)
-                .voidCommand(ORDER, (context, name) -> {
-                    if (context.get(BLOCKED) == null) {
-                        context.emit(EMAIL, name);
-                        context.send(REMIND, name, name, Duration.ofDays(1));
-                    }
-                }, PUBLIC, RESUBMITTABLE)
+                .voidCommand(
+                        ORDER,
+                        (context, name) -> {
+                            if (context.get(BLOCKED) == null) {
+                                context.emit(EMAIL, name);
+                                context.send(REMIND, name, name, Duration.ofDays(1));
+                            }
+                        },
+                        PUBLIC,
+                        RESUBMITTABLE)
                 .voidCommand(REMIND, (context, name) -> context.emit(EMAIL, "reminder " + name), RESUBMITTABLE)
-                .voidCommand(NOTIFY, (context, name) -> {
-                    context.getOrDefault(BLOCKED, 0L);
-                    context.emit(EMAIL, name);
-                }, PUBLIC, RESUBMITTABLE)
-                .voidCommand(RESERVE, (context, name) -> {
-                    if (context.get(BLOCKED) == null) {
-                        context.emit(RESERVATION, name);
-                    }
-                }, PUBLIC, RESUBMITTABLE)
+                .voidCommand(
+                        NOTIFY,
+                        (context, name) -> {
+                            context.getOrDefault(BLOCKED, 0L);
+                            context.emit(EMAIL, name);
+                        },
+                        PUBLIC,
+                        RESUBMITTABLE)
+                .voidCommand(
+                        RESERVE,
+                        (context, name) -> {
+                            if (context.get(BLOCKED) == null) {
+                                context.emit(RESERVATION, name);
+                            }
+                        },
+                        PUBLIC,
+                        RESUBMITTABLE)
                 .effect(EMAIL, payloadsByEffectId::put)
                 .effect(RESERVATION, payloadsByEffectId::put, (effectId, _) -> payloadsByEffectId.remove(effectId))
                 .build();

@@ -145,7 +145,10 @@ public record StepDetails(
             return pairing == null ? effectId : pairing.partnerId;
         }
 
-        /** Returns whether the ops have the emit, under its partner's id. It creates no effect. */
+        /**
+         * Returns whether the ops have the emit, under its partner's id. It creates no effect, and may have another
+         * payload.
+         */
         public boolean isRepetition() {
             return !withheld && pairing != null && effectId == pairing.partnerId;
         }

@@ -238,7 +238,9 @@ public final class JournalLayout {
         for (int index = 0; index < step.details().pairedEmits().size(); index++) {
             StepDetails.PairedEmit paired = step.details().pairedEmits().get(index);
             if (paired.getPartnerId() != Ids.NONE) {
-                boolean consuming = paired.samePayload() || !paired.withheld() || replacingIndexes.contains(index);
+                boolean consuming = paired.samePayload()
+                        || (!paired.withheld() && !paired.isRepetition())
+                        || replacingIndexes.contains(index);
                 KeyedEffect pairing = KeyedEffect.createPairing(step.key(), consuming ? consumerRunId : Ids.NONE);
                 sink.accept(createEffectEntry(run, paired.getPartnerId(), pairing));
             }

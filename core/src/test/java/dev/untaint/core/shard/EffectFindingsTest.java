@@ -1,10 +1,10 @@
 package dev.untaint.core.shard;
 
-import dev.untaint.core.repair.FeedItem;
-import dev.untaint.core.effect.IrreversibleIndex;
-import dev.untaint.core.effect.PairingPlanner;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.core.effect.IrreversibleIndex;
+import dev.untaint.core.effect.PairingPlanner;
+import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.Finding;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -87,7 +87,8 @@ class EffectFindingsTest extends PairingFixture {
         var restored = new FeedItem.CallEmits("k", rerun.request(), "", rerun.originals(), rerun.emits(), false, true);
         var planner = new PairingPlanner(store, service, new IrreversibleIndex(store, epoch + 1), _ -> false, 0);
 
-        assertThat(planner.forecastKey("s", "k", List.of(restored)).lacksStatus()).isEqualTo(!hasStatus);
+        assertThat(planner.forecastKey("s", "k", List.of(restored)).lacksStatus())
+                .isEqualTo(!hasStatus);
     }
 
     private List<String> listFeedFindings() {

@@ -245,7 +245,9 @@ class EffectPairingTest extends PairingFixture {
 
         advance(200);
         assertThat(streamRows().map(EffectPairing::status)).containsExactly(EffectStatus.CHANGED, EffectStatus.HELD);
-        assertThat(group.getRecords(StreamRecord.EffectsPaired.class)).as("each large pairing has a record of its own").hasSize(2);
+        assertThat(group.getRecords(StreamRecord.EffectsPaired.class))
+                .as("each large pairing has a record of its own")
+                .hasSize(2);
         assertThat(group.summary.finishedEpoch()).isEqualTo(epoch);
     }
 

@@ -218,6 +218,28 @@ class ReconcilerTest extends PairingFixture {
     }
 
     @Test
+    void newRunWithAnotherPayloadIsReconciledAndRepeatsNothing() {
+        definePayouts(new StepResult.Sleep(300), "99");
+        submitKeyed("k", "pay");
+        advance(50);
+        service.executions.getLast().onCompletion().accept(true);
+        Emitter aborted = new Emitter(getSteps().getLast());
+        group.undoneIds.add(aborted.getRequest().id());
+        repair(aborted.createMember());
+        advance(200);
+
+        definePayouts(DONE, "80", "99");
+        submitKeyed("k", "pay");
+        advance(2_000);
+
+        assertValue("k", -19);
+        assertThat(listExecutedPayloads()).containsExactly("99");
+        assertThat(group.getRecords(StreamRecord.Withheld.class))
+                .map(withheld -> new String(withheld.payload(), UTF_8))
+                .containsExactly("99");
+    }
+
+    @Test
     void newRunThatTimesOutBehindTheRepairHasAnUnknownOutcome() {
         definePayouts(new StepResult.Sleep(300), "99");
         FeedItem reservation = execute("j", "reservation", "a").createMember();

@@ -142,7 +142,7 @@ final class IdempotencyInvariant implements Invariant {
                 var step = (StreamRecord.Step) durable.record();
                 for (StepDetails.PairedEmit paired : step.details().pairedEmits()) {
                     StepDetails.PairedEmit.Pairing pairing = Objects.requireNonNull(paired.pairing());
-                    if (paired.isRepetition() || (paired.withheld() && !paired.isListed())) {
+                    if ((paired.isRepetition() && paired.samePayload()) || (paired.withheld() && !paired.isListed())) {
                         repeatedIds.add(paired.effectId());
                     } else if (paired.withheld() && attemptedIds.contains(paired.effectId())) {
                         Content content = createContent(durable, pairing.type(), pairing.payloadDigest());

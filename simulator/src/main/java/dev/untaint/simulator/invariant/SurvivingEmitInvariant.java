@@ -49,7 +49,9 @@ final class SurvivingEmitInvariant implements Invariant {
                     StepDetails.PairedEmit.Pairing pairing = Objects.requireNonNull(paired.pairing());
                     var content =
                             new Content(durable.shard().service(), step.key(), pairing.type(), pairing.payloadDigest());
-                    if (!content.equals(contentsById.get(paired.effectId())) || !usedIds.add(paired.effectId())) {
+                    boolean isReconciled = paired.isRepetition() && !paired.samePayload();
+                    if (!(isReconciled || content.equals(contentsById.get(paired.effectId())))
+                            || !usedIds.add(paired.effectId())) {
                         report.accept(paired + " is neither executed nor on a worklist: " + durable);
                     }
                 }

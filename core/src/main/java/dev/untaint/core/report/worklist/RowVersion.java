@@ -1,6 +1,8 @@
 package dev.untaint.core.report.worklist;
 
 import dev.untaint.core.record.ByteSlice;
+import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.report.block.ReportRow;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +30,13 @@ public record RowVersion(long number, State state, List<RowEvent> events) {
     private static final int STATE_BITS = 2;
 
     static RowVersion create(List<RowEvent> events) {
-        State state = hasAmbiguousEvent(events)
+        RowEvent last = events.getLast();
+        // No later worklist has the pair that a new run has changed.
+        boolean isChangedLate =
+                last.isLate() && last.status().equals(ReportRow.Effect.formatStatus(EffectStatus.CHANGED));
+        State state = isChangedLate || hasAmbiguousEvent(events)
                 ? State.ACTIVE
-                : events.getLast().kind() == RowEvent.Kind.LISTED ? State.SUPERSEDED : State.SETTLED;
+                : last.kind() == RowEvent.Kind.LISTED ? State.SUPERSEDED : State.SETTLED;
         long hash = 0;
         for (RowEvent event : events) {
             hash = ByteSlice.computeHash(

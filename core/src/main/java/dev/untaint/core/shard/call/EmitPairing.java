@@ -40,6 +40,7 @@ final class EmitPairing {
     private final List<StreamRecord.Withheld> records = new ArrayList<>();
     private final List<StreamRecord.DeferredEmit> deferredEmits = new ArrayList<>();
     private final List<Op.Emit> listedEmits = new ArrayList<>();
+    private final Set<Long> pairedEffectIds = new HashSet<>();
     private final Set<Long> storedDigests = new HashSet<>();
     private final Map<Long, Long> runIdsByCancelledId = new HashMap<>();
     private final List<EffectPairing> latePairings = new ArrayList<>();
@@ -77,15 +78,25 @@ final class EmitPairing {
     }
 
     /**
-     * Pairs {@code emit} with the equal effect {@code partner}, which a repair has left without an emit, so that later
-     * repairs take it for one of this request. Returns false if the emit of another request has taken the effect since.
+     * Pairs {@code emit} with the attempted effect {@code effectId}, which a repair has left without an emit, so that
+     * later repairs take it for one of this request. Returns false if another emit has taken the effect since. Unless
+     * the payloads are {@code equal}, it also needs the effect's delay, and a reconciler that books the difference.
      */
-    private boolean addLatePairing(Op.Emit emit, PriorEffect partner) {
-        long effectId = partner.effectId();
+    private boolean addLatePairing(Op.Emit emit, long effectId, boolean equal) {
         EffectPairing previous = PairingLayout.readEffectPairing(context.store, call.key, effectId);
-        if (previous != null && previous.emit() != null) {
+        if ((previous != null && previous.emit() != null) || pairedEffectIds.contains(effectId)) {
             return false;
         }
+        byte[] payload = emit.payload();
+        if (!equal) {
+            if (previous == null
+                    || !context.code.hasReconciler(emit.type())
+                    || previous.kind().delayMillis() != emit.delayMillis()) {
+                return false;
+            }
+            payload = Objects.requireNonNull(previous.effect()).payload();
+        }
+        pairedEffectIds.add(effectId);
         EffectPairing.Reconciliation reconciliation = null;
         // A repair that has run the reconciler has left a pairing.
         if (previous != null && context.code.hasReconciler(emit.type())) {
@@ -102,7 +113,7 @@ final class EmitPairing {
                 new EffectPairing.Effect(
                         effectId,
                         call.request.id(),
-                        emit.payload(),
+                        payload,
                         marker != null && marker.status() == EffectStatus.UNKNOWN),
                 new EffectPairing.Emit(
                         call.request,
@@ -112,7 +123,7 @@ final class EmitPairing {
                         Timestamps.createFirst(timeMillis),
                         new byte[0],
                         Ids.NONE),
-                EffectStatus.UNCHANGED,
+                equal ? EffectStatus.UNCHANGED : EffectStatus.CHANGED,
                 false,
                 reconciliation));
         return true;
@@ -152,8 +163,11 @@ final class EmitPairing {
         // A partner without a due time is on a worklist, and was never attempted by the service.
         boolean isRepetition = false;
         if (kind == WithheldKind.UNCHANGED_EFFECT && partner != null && partner.dueMillis() != 0) {
-            isRepetition = addLatePairing(emit, partner);
+            isRepetition = addLatePairing(emit, partner.effectId(), true);
             kind = isRepetition ? kind : WithheldKind.CHANGED_EFFECT;
+        } else if (kind == null && partner != null && partner.status() != EffectStatus.CANCELLED) {
+            isRepetition = addLatePairing(emit, partner.effectId(), false);
+            kind = isRepetition ? WithheldKind.UNCHANGED_EFFECT : null;
         }
         // An emit that repeats an effect without an id stands for that effect from now on.
         long partnerId = partner != null

@@ -1,11 +1,11 @@
 package dev.untaint.core.shard.repair;
 
-import dev.untaint.core.record.Op;
 import dev.untaint.core.cluster.LayoutChange;
 import dev.untaint.core.effect.KeyForecast;
 import dev.untaint.core.effect.PairingPlanner;
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Op;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.Finding;
 import dev.untaint.core.shard.outbox.Effects;
@@ -102,7 +102,8 @@ final class FeedFindings {
     /** {@code item}, which has effects of {@code types}, is staged for the pairing. */
     void addPairedItem(FeedItem.EffectItem item, List<String> types, boolean mayHavePairings) {
         if (streamPayloads(item).anyMatch(payload -> payload.length > MAX_PAIRED_PAYLOAD_BYTES)) {
-            sizeProblem = "an effect of key " + item.key() + " cannot be paired, since its payload exceeds " + MAX_PAIRED_PAYLOAD_BYTES + " bytes";
+            sizeProblem = "an effect of key " + item.key() + " cannot be paired, since its payload exceeds "
+                    + MAX_PAIRED_PAYLOAD_BYTES + " bytes";
         }
         if (mayHavePairings
                 || types.stream().anyMatch(context.code::hasCompensator)
@@ -115,7 +116,10 @@ final class FeedFindings {
     private static Stream<byte[]> streamPayloads(FeedItem.EffectItem item) {
         return switch (item) {
             case FeedItem.MemberEffect effect -> Stream.of(effect.payload());
-            case FeedItem.CallEmits call -> Stream.concat(call.originals().stream().map(Op.Emit::payload), call.emits().stream().map(FeedItem.CorrectedEmit::payload));
+            case FeedItem.CallEmits call ->
+                Stream.concat(
+                        call.originals().stream().map(Op.Emit::payload),
+                        call.emits().stream().map(FeedItem.CorrectedEmit::payload));
             case FeedItem.CallEmitsWithdrawal _ -> Stream.empty();
         };
     }
