@@ -17,9 +17,8 @@ key can have a million changed steps. [The manual](../docs/replay-engine.md) des
 The second and third were not built.
 
 - **No record format changes.** A caller's key in each record would cost every request. The request index finds the caller, and its handler names the callees.
-- **All calls of a replayed request are verified**, since the specification defines reproduction per request. That costs about 10 executions per request of the benchmark.
-- **Derived ids are 63-bit hashes** of the sender and its position, so a repeated task gives the same id. A request id has only 22 bits beside its time, too few to avoid collisions, so a new
-  child is delivered under a fresh id.
+- **All calls of a replayed request are bound and run on their records**, since only a handler names its callees. That costs about 10 executions per request of the benchmark.
+- **Derived ids are hashes** of the sender and its position, so a repeated task gives the same id. See [new children](replay-new-children.md).
 - **A child that is no longer sent is a tentative member**, since its sender can run again. Other joins are final, and wait for the end of a pass. A removal joins at once.
 - **A request with missing records gets a pass of its own** in the first 32 passes: the effect of its stop on its callers is not known before it is removed.
 
@@ -34,8 +33,8 @@ The second and third were not built.
 | `sleep` | It returns at once. |
 | parallel calls | Steps that inherit one timestamp are ordered depth-first, in program order. |
 | `callOverHttp` | Its recorded reply is repeated if nothing before it in that call differs. Otherwise the request stops. |
-| resumed requests, withheld emits | They are ordinary records and emits. |
-| a code upgrade | A request that sees no difference needs no handler. Any other stops as `not_reproducible` unless the present code repeats its record. |
+| a withheld or deferred emit | Its request stops as `not_reproducible`, whichever call differs: a step without a handler may hold the emit, and a rerun that skips the emitting call would keep it. That includes the requests that an earlier release resubmitted with withheld emits. |
+| a code upgrade | A call that sees no difference needs no handler. See [What a handler sees](replayed-handlers.md). |
 | records lost in a crash | The request stops as `record_incomplete`, or as `old_record_format` for a record of version 1. |
 | a value whose last write has expired | It comes from the next write's record, or from the snapshot. |
 | a step that does not end | It is abandoned after 10 s, with its thread. A process abandons at most 8 threads. |
@@ -66,8 +65,7 @@ Tests of whole clusters found three more: the late origin of a redelivered child
 The second has no regression test of its own. The third was not reproduced, and is now a refusal.
 
 An upgrade found that two steps of version 1 shared a call path if they had equal positions on two shards. The simulator found a call that stopped at a pin, and was evaluated
-for ever while each evaluation removed and added its reads. One of its findings is open: an aborted child is not delivered again once its sender's record has expired, since the
-delivery is part of the sender's revision. The report lists it as `still_running`.
+for ever while each evaluation removed and added its reads. It also found [an aborted child whose sender had expired](replay-expired-sender.md).
 
 In seed 201427 of `--all-repairs`, a revert after a code upgrade removed requests that no pass of the oracle stops. The engine was wrong. On intermediate values, a call's
 original differed in field `b` and its base in field `a`, so it stopped as `not_reproducible`. The stop watched only the base's field. When `b` regained its recorded value, the
@@ -75,9 +73,29 @@ original was valid, but nothing evaluated the call again. A stop now watches the
 can become valid only when the other's placed step becomes invalid, which a fold detects. Evaluating all stopped calls before each decision would also work, at a cost per stop
 and pass; it was not built. The tests `revertRetractsStop...` in `ReplayEngineTest` delay one field through a chain of child requests.
 
+## Memory
+
+The estimate was compared with the heap that closing the engines freed, in one process with two groups.
+
+| replay | estimate | freed |
+|---|---|---|
+| 30,000 requests of three calls | 150 MiB | 130 MiB |
+| 30,000 requests that each replace a child | 230 MiB | 187 MiB |
+| a chain of 20,000 delayed new children | 33 MiB | 34 MiB |
+| new children that double without a delay, refused at a budget of 1,024 MiB | 956 MiB in one group | 1,979 MiB in both |
+
+The estimate has since included tie paths and queued messages, and a round's work is bounded by the budget, which is checked only between rounds.
+A replay of 6,000 requests with outputs of 3 KB was refused at 20 MiB although its calls could spill. The first guess, the queue of revisions, was not the cause, but it is bounded now too.
+The cause was that roots which waited for the check of their handler did not count as outstanding, so that 2,494 of them went to the executors at once.
+
+## Throttling
+
+A simulated chain grew 6.6 times as fast as it was replayed. Its staging rounds took 5.5, 36 and 232 s, because the throttle rose only at the end of a slow round.
+Counting the first staging round as slow still let 5,090 links in. The throttle now rises as soon as a round outlasts the previous one: 5.5, 36, 47 and 18 s.
+
 ## Speed
 
-[Performance](../docs/performance.md#the-replay-engine-alone) has the figures. A chain of a million links took 34.5 s and 2 million executions while its batch was split between
+A chain of a million links took 34.5 s and 2 million executions while its batch was split between
 tasks, since the second task had to guess its first value. It now takes one execution per link. The rest is the engine's bookkeeping on the key's thread, with a flat profile.
 
 | next step | why |

@@ -243,6 +243,7 @@ final class EngineState {
             case EngineMessage.HistoryExtended _ ->
                 partitions.all.forEach(partition -> partition.calls.repeatCallerSearches());
             case EngineMessage.WindowLimit limit -> window.setPeerLimit(senderGroup, limit);
+            case EngineMessage.LastStop stop -> passes.addLastStop(stop);
             case EngineMessage.StartTimes(MemberBatch batch) -> loader.retention.addReceived(batch);
         }
     }

@@ -15,7 +15,9 @@ import dev.untaint.core.replay.request.RequestTable;
 import dev.untaint.core.replay.state.CallState;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -28,6 +30,9 @@ final class Passes {
     /** By pass, from 1: the end offset when it ended. */
     private final Map<Integer, Long> endOffsets = new HashMap<>();
 
+    /** By pass: the timestamp of its last stop in any group. */
+    private final NavigableMap<Integer, Long> lastStops = new TreeMap<>();
+
     private int sequence;
     private int invalidPass = Integer.MAX_VALUE;
 
@@ -37,8 +42,8 @@ final class Passes {
         this.partitions = partitions;
     }
 
-    /** {@code onJoin} must tell all engines. Each engine finds the restored requests by itself. */
-    void applyDecision(PassDecision decision, Consumer<EngineMessage.Join> onJoin, LongConsumer onRestored) {
+    /** {@code broadcast} must tell all engines. Each engine finds the restored requests by itself. */
+    void applyDecision(PassDecision decision, Consumer<EngineMessage.Broadcast> broadcast, LongConsumer onRestored) {
         if (decision.sequence() <= sequence) {
             return;
         }
@@ -46,18 +51,37 @@ final class Passes {
         StepOrder horizon = decision.horizon();
         if (horizon == null) {
             invalidPass = invalidPass < decision.pass() ? invalidPass : Integer.MAX_VALUE;
+            lastStops.tailMap(decision.pass()).clear();
             requests.undoPasses(decision.pass(), onRestored);
             return;
         }
         endOffsets.put(decision.pass(), context.endOffset);
+        long lastTimestamp = -1;
         for (Partition partition : partitions.all) {
-            partition.scope.stops.forEach((call, stop) -> {
+            for (Map.Entry<CallState, CallScope.Stop> entry : partition.scope.stops.entrySet()) {
+                CallScope.Stop stop = entry.getValue();
                 if (!horizon.isBefore(stop.order())) {
-                    onJoin.accept(new EngineMessage.Join(
-                            call.requestId, new Removal(MemberBatch.STOPPED, stop.reason(), decision.pass())));
+                    lastTimestamp = Math.max(lastTimestamp, stop.order().timestamp());
+                    broadcast.accept(new EngineMessage.Join(
+                            entry.getKey().requestId,
+                            new Removal(MemberBatch.STOPPED, stop.reason(), decision.pass())));
                 }
-            });
+            }
         }
+        if (lastTimestamp >= 0) {
+            broadcast.accept(new EngineMessage.LastStop(decision.pass(), lastTimestamp));
+        }
+    }
+
+    void addLastStop(EngineMessage.LastStop stop) {
+        lastStops.merge(stop.pass(), stop.timestamp(), Math::max);
+    }
+
+    /** A stop may result from a new child that has since got an original, and so runs at another time. */
+    private void checkRefutedChildren(CallScope scope) {
+        lastStops.forEach((pass, timestamp) ->
+                invalidPass = timestamp >= scope.refutedTimestamp ? Math.min(invalidPass, pass) : invalidPass);
+        scope.refutedTimestamp = Long.MAX_VALUE;
     }
 
     /** Notes if {@code record} may refute why its request was removed. Any thread of a phase may call. */
@@ -81,6 +105,7 @@ final class Passes {
         StepOrder firstStop = StepOrder.MAX;
         StepOrder exactUntil = StepOrder.MAX;
         for (Partition partition : partitions.all) {
+            checkRefutedChildren(partition.scope);
             for (Map.Entry<CallState, CallScope.Stop> entry : partition.scope.stops.entrySet()) {
                 CallScope.Stop stop = entry.getValue();
                 firstStop = StepOrder.min(firstStop, stop.order());

@@ -5,6 +5,7 @@ import static dev.untaint.oracle.replay.EffectPairing.Status.UNPAIRED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.repair.Finding;
+import dev.untaint.core.repair.Pin;
 import dev.untaint.core.repair.RepairKind;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.replay.model.Removal;
@@ -110,6 +111,29 @@ class ReplayChildCasesTest extends ReplayCaseTestBase {
 
         assertThat(listHeldPayloads(repairs.commit(repair))).containsExactly("A");
         assertThat(listHeldInputs()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stopIsUndoneWhenTheReplacedPendingChildStarts(boolean stopsItself) {
+        repairs.pins.add(new Pin(SERVICE, "pinned"));
+        define("order", (step, _) -> send(step, "k", "child", getNumber(step, "rate"), 0));
+        define("child", (step, _) -> setNumber(step, stopsItself ? "pinned" : "s", 1));
+        define("fixed", (step, _) -> reply(getNumber(step, "s")));
+        forgeField("rate", 80, 99);
+        run("k", "order", "");
+        long childId = getPendingChild();
+        long readerId = run("k", "fixed", "");
+        long stoppedId = stopsItself ? childId : readerId;
+        advanceClock(1);
+        TestRepair repair = createReplay();
+        repair.runRound(cluster.getKnownOrder());
+        assertThat(findStopReason(stoppedId)).isNotNull();
+
+        finish(childId);
+        repairs.commit(repair);
+
+        assertThat(findStopReason(stoppedId)).isNull();
     }
 
     @Test

@@ -120,6 +120,13 @@ class ReplayPropertyTest {
             }
         }
 
+        /** A late start marks children without their senders. */
+        long chooseStartMillis() {
+            return random.nextBoolean()
+                    ? retainedFromMillis
+                    : Math.max(retainedFromMillis, cluster.nowMillis - random.nextInt(5_000));
+        }
+
         ReplayCounts runRepair() {
             RepairKind kind = RepairKind.values()[standingEpochs.isEmpty() ? choose(0, 1, 1, 1) : random.nextInt(4)];
             int targetEpoch = kind.hasTarget() ? standingEpochs.get(random.nextInt(standingEpochs.size())) : 0;
@@ -128,7 +135,7 @@ class ReplayPropertyTest {
             }
             Selector selector = kind.hasTarget()
                     ? Selector.NONE
-                    : new Selector("p" + random.nextInt(5), retainedFromMillis, cluster.nowMillis++, null, null);
+                    : new Selector("p" + random.nextInt(5), chooseStartMillis(), cluster.nowMillis++, null, null);
             var limits = random.nextBoolean()
                     ? new EngineLimits(0, 1 + random.nextInt(30), 8, 2, 1_000_000)
                     : EngineLimits.create(1 << 24);

@@ -12,6 +12,7 @@ import dev.untaint.core.replay.state.CallStore;
 import dev.untaint.core.replay.task.ItemResult;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -56,6 +57,12 @@ public final class CallScope {
 
     /** A call counts as repeated if it runs again twice without a change of this. */
     public int generation;
+
+    /** The earliest due timestamp of a new child that has turned out to have an original, or to be released. */
+    public long refutedTimestamp = Long.MAX_VALUE;
+
+    /** The roots that have run as new children while their earlier delivery waits, with their first due timestamps. */
+    final Map<CallState, Long> provisionalRoots = new HashMap<>();
 
     /** The active calls whose caller has not responded. */
     final Set<CallState> unbound = new LinkedHashSet<>();

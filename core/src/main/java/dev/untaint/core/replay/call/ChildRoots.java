@@ -9,6 +9,7 @@ import dev.untaint.core.replay.model.Removal;
 import dev.untaint.core.replay.read.ReplayRefusedException;
 import dev.untaint.core.replay.state.CallData;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The child's side of a send: decides from its binding whether the child request runs, waits, or is held. */
@@ -47,6 +48,13 @@ final class ChildRoots {
             scope.heldRoots.put(data.call, binding.getDueOrder().timestamp());
         } else {
             scope.heldRoots.remove(data.call);
+        }
+        if (binding != null && status == ChildStatus.DUE && sent.existed()) {
+            scope.provisionalRoots.merge(data.call, binding.getDueOrder().timestamp(), Math::min);
+        } else if (received == null || !data.original.records.isEmpty()) {
+            Long dueTimestamp = scope.provisionalRoots.remove(data.call);
+            scope.refutedTimestamp =
+                    Math.min(scope.refutedTimestamp, Objects.requireNonNullElse(dueTimestamp, Long.MAX_VALUE));
         }
         if (received != null) {
             markHeldChild(data);

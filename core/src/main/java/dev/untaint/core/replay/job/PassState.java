@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param firstStop the order of the first stop, or {@link StepOrder#MAX}
  * @param exactUntil a later stop may result from an earlier one of a request with missing records
- * @param invalidPass the first pass that has removed a request as unfinished which has ended since, or
+ * @param invalidPass the first pass with a stop that later records have refuted, or
  *     {@link Integer#MAX_VALUE}
  */
 public record PassState(StepOrder firstStop, StepOrder exactUntil, int invalidPass) {

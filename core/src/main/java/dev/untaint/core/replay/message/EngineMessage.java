@@ -75,6 +75,10 @@ public sealed interface EngineMessage {
     @Tag(9)
     record StartTimes(MemberBatch batch) implements Broadcast {}
 
+    /** The pass has removed a request of the sender that stopped at {@code timestamp}, and none that stopped later. */
+    @Tag(14)
+    record LastStop(int pass, long timestamp) implements Broadcast {}
+
     /** The request joins the removed ones. */
     @Tag(10)
     record Join(long requestId, Removal removal) implements RequestUpdate {}
