@@ -26,3 +26,19 @@ Reports of a stalled event loop counted for 10 s, since the log group cannot tel
 | **The process decides by the loop's CPU time** | Chosen. It reports while that time grows and is below 10 s. The group accepts reports for 60 s. |
 
 A blocked or spinning loop fails over as before. `StallClassifierTest` and `StalledOwnerTest` check both halves. It was not repeated on starved cores.
+
+## A step that leaves no record
+
+If a forged value makes a step end or block its process, its caller sees an outage, and may write a fallback. [No exact fix exists](bugs/aborted-step-recorded-no-reads.md) without a commit for each read:
+the records equal those of an ordinary crash.
+
+So the caller records the target of each call that it has sent and that got no reply, before its next step. The list `lost-replies` has the surviving callers whose target key the repair corrects.
+
+- Undoing those callers would undo honest requests after each crash.
+- The callee's next owner could record the call instead, but the caller cannot wait for a shard that is down.
+- The two ends are in different log groups. The server joins them by a hash of the key, and reads the repair's keys only if a reply was lost.
+- The list ignores when the key was corrupted, so it can have too many rows. It lacks a caller whose own callee has crashed together with the step.
+- It needs no confirmation, since no answer of the operator would change this repair. A second repair by request id removes a caller.
+
+**Left.** A process that outlives its lease knows which step was running, and could have the next owner record a `get_all` for it. That would undo the caller instead of listing it.
+`LostReplyTest` checks the list in the simulator, and `LostReplyListTest` on real processes. The simulator's random runs have no invariant for it.

@@ -25,4 +25,6 @@ That commit would be made under the key's lock, for each read in turn. It was no
 
 The third is the promising one for computations, and took 7% more CPU in the shards at 300 requests/s (`demo.yaml`, two runs each). It needs carriers that only handlers use, and a failover when steps occupy them all. That was not built.
 
-**Tests.** `LostReplyTest` has both runs. Its forged one and `FailedStepTest.stepThatBlocksItsProcessBeyondTheLeaseRecordsItsReads` are expected to fail.
+A plan now [lists the callers](../process-faults.md#a-step-that-leaves-no-record).
+
+**Tests.** `LostReplyTest` has both runs. `FailedStepTest.stepThatBlocksItsProcessBeyondTheLeaseRecordsItsReads` is expected to fail.

@@ -109,7 +109,7 @@ class ReportGapsTest extends MarketplaceTestBase {
         summary = admin.pollUntil(
                 path + "/summary",
                 polled -> polled.path("ready").asBoolean() && !polled.toString().contains("did not answer"));
-        assertThat(summary.findValues("incomplete_reasons")).hasSize(3).allMatch(JsonNode::isEmpty);
+        assertThat(summary.findValues("incomplete_reasons")).hasSize(5).allMatch(JsonNode::isEmpty);
         assertThat(summary.at("/changes/violations").asInt()).isEqualTo(KEY_COUNT);
         assertThat(countEffects(summary)).isEqualTo(Map.of("irreversible", KEY_COUNT, "compensated", KEY_COUNT));
     }

@@ -8,42 +8,66 @@ import static dev.untaint.simulator.Scenario.USER;
 import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
-import dev.untaint.faults.ExpectedFailure;
+import dev.untaint.core.report.ReportPart;
+import dev.untaint.core.report.block.ReportRow;
+import dev.untaint.core.report.lost.LostReplyList;
 import dev.untaint.simulator.environment.SimulatedStore;
+import dev.untaint.simulator.invariant.SimulatedReports;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
+import dev.untaint.simulator.workload.ServiceKey;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A callee's process ends in a step, and its caller makes a fallback write. The records do not show which field the
- * step has read, but that decides whether the write must survive a repair.
+ * step has read, so the write survives, and the plan lists the caller if the key is corrupted.
  */
 class LostReplyTest {
     private final Scenario scenario = new Scenario();
 
-    @Test
-    void keepsTheFallbackWriteIfTheStepHasReadAnHonestField() {
-        assertThat(repairAfterCrashInRead("stock")).isEqualTo(new Value.Int(1));
-    }
-
-    @Test
-    @ExpectedFailure(message = "the fallback write after the repair")
-    void undoesTheFallbackWriteIfTheStepHasReadAForgedField() {
-        assertThat(repairAfterCrashInRead(FIELD))
-                .as("the fallback write after the repair")
-                .isEqualTo(Value.ABSENT);
-    }
-
-    /** Returns the caller's field after the repair. */
-    private Object repairAfterCrashInRead(String field) {
+    @ParameterizedTest
+    @ValueSource(strings = {"stock", FIELD})
+    void listsTheCallerIfTheKeyIsCorrupted(String field) throws Exception {
         scenario.runCommand(FORGER, B, set(13));
+        crashInRead(USER, field);
+
+        assertThat(repairAndListLostReplies()).singleElement().satisfies(lost -> {
+            assertThat(lost.request().principal()).isEqualTo(USER);
+            assertThat(new ServiceKey(lost.service(), lost.key())).isEqualTo(B);
+        });
+        assertThat(scenario.readField(A)).isEqualTo(new Value.Int(1));
+    }
+
+    @Test
+    void omitsTheCallerIfAnotherKeyIsCorrupted() throws Exception {
+        scenario.runCommand(FORGER, new ServiceKey(B.service(), "other"), set(13));
+        crashInRead(USER, FIELD);
+
+        assertThat(repairAndListLostReplies()).isEmpty();
+        assertThat(scenario.readField(A)).isEqualTo(new Value.Int(1));
+    }
+
+    @Test
+    void omitsACallerThatTheRepairRemoves() throws Exception {
+        scenario.runCommand(FORGER, B, set(13));
+        crashInRead(FORGER, FIELD);
+
+        assertThat(repairAndListLostReplies()).isEmpty();
+        assertThat(scenario.readField(A)).isEqualTo(Value.ABSENT);
+    }
+
+    private void crashInRead(String principal, String field) {
         int calleeId = scenario.getShard(B).getInfo().id();
         var calleeMessages = scenario.holdMessages(envelope -> envelope.sender() == calleeId);
         ClientRequest caller = scenario.startCommand(
-                USER,
+                principal,
                 A,
                 new Instruction.Call(List.of(Program.createQuery(B, new Instruction.Get(field))), true),
                 set(1));
@@ -52,9 +76,19 @@ class LostReplyTest {
         calleeMessages.discard();
         scenario.getShard(B).restart(SimulatedStore.Recovery.INTACT);
         scenario.waitForOutcome(caller);
+    }
 
+    private List<StreamRecord.ReplyLost> repairAndListLostReplies() throws Exception {
         scenario.startRepair();
         scenario.waitForDone();
-        return scenario.readField(A);
+        var reports = new SimulatedReports(scenario.getCluster().getDurableState());
+        List<StreamRecord.ReplyLost> replies = new ArrayList<>();
+        LostReplyList.forEachLine(
+                LostReplyList.combineParts(
+                        reports.readPart(ReportPart.LOST_REPLIES, 1, false),
+                        reports.readPart(ReportPart.CORRUPTED_KEYS, 1, false)),
+                SimulatedReports.createMemory(),
+                line -> replies.add(((ReportRow.LostReply) reports.decodeRow(line)).lost()));
+        return replies;
     }
 }

@@ -84,6 +84,7 @@ final class ReportPrinter {
                 "writes");
         tables.printGaps("the handlers and writes of some requests are missing", requests);
         honestWork.printDetails();
+        printLostReplies();
         printExposed(committed || refresh);
         printConfirmations();
         options.getOut().flush();
@@ -110,6 +111,21 @@ final class ReportPrinter {
                             .formatted(
                                     required.path("name").asString().replace('_', '-'),
                                     required.path("description").asString()));
+        }
+    }
+
+    private void printLostReplies() throws InterruptedException {
+        JsonNode lostReplies = admin.awaitSummarySection(id, "lost_replies");
+        if (lostReplies.path("total").asLong() > 0) {
+            tables.printSample(
+                    "Kept requests whose call on a corrupted key got no reply; the attack may have caused that outage",
+                    "lost-replies",
+                    ReportTables.MAX_SAMPLE_ROWS,
+                    "request_id",
+                    "principal",
+                    "service",
+                    "key",
+                    "handler");
         }
     }
 

@@ -16,6 +16,7 @@ import dev.untaint.core.report.block.RowBlockWriter;
 import dev.untaint.core.report.change.ChangeScan;
 import dev.untaint.core.report.exposed.ExposedScan;
 import dev.untaint.core.report.honest.HonestScan;
+import dev.untaint.core.report.lost.LostReplyScan;
 import dev.untaint.core.report.member.MemberScan;
 import dev.untaint.core.report.revision.RemovalFilter;
 import dev.untaint.core.report.scan.ClosureScan;
@@ -47,7 +48,10 @@ public enum ReportPart {
     /** The five before it, the counts of the replayed requests, and the handlers that a replay can run. */
     HONEST,
     EXPOSED,
-    EXPOSED_COUNT;
+    EXPOSED_COUNT,
+    LOST_REPLIES,
+    /** What selects among the part before it. */
+    CORRUPTED_KEYS;
 
     /** Returns whether the part reads much of the log, which may take far longer than the trace. */
     public boolean readsLog() {
@@ -57,7 +61,7 @@ public enum ReportPart {
     /** Returns whether the part takes enough work to need threads of its own. */
     public boolean isScan(GroupClosure source) {
         return switch (this) {
-            case MEMBER_IDS, TIMED_OUT -> false;
+            case MEMBER_IDS, TIMED_OUT, LOST_REPLIES -> false;
             case HONEST ->
                 source.closure().engineRun() != null || !source.closure().pins().isEmpty();
             case CHANGES, EFFECTS -> !source.committed();
@@ -70,6 +74,9 @@ public enum ReportPart {
         try {
             GroupClosure removed =
                     source.closure().engineRun() == null ? source : RemovalFilter.selectRemoved(source, scan.memory());
+            if (this == LOST_REPLIES) {
+                LostReplyScan.listReplies(source, removed.closure(), output);
+            }
             runScan(removed, removed.createScan(scan.tasks(), scan.memory()), shards, output);
             if (this != MEMBER_IDS && source.mayHaveLostMemberSteps()) {
                 output.addBlock(new ReportBlock.Gap(
@@ -93,6 +100,8 @@ public enum ReportPart {
                             "records of the oldest requests have expired in log group " + source.group()));
                 }
             }
+            case LOST_REPLIES -> {} // It also needs the requests that the repair restores.
+            case CORRUPTED_KEYS -> LostReplyScan.listCorruptedKeys(scan, output);
             case TIMED_OUT -> listTimedOut(source, shards, output);
             case CHANGES -> new ChangeScan(source, scan, shards, Set.of(RowBlock.Kind.CHANGE), output).run();
             case EFFECTS -> new ChangeScan(source, scan, shards, Set.of(RowBlock.Kind.EFFECT), output).run();

@@ -39,17 +39,17 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs selections and reports on the durable state of a finished run, in place of the admin server and its RPC. */
-final class SimulatedReports implements RequestSource, ShardAccess, ShardEvaluation {
+public final class SimulatedReports implements RequestSource, ShardAccess, ShardEvaluation {
     private final DurableState state;
 
     /** A row's line is its index. */
     private final List<ReportRow> rows = new ArrayList<>();
 
-    SimulatedReports(DurableState state) {
+    public SimulatedReports(DurableState state) {
         this.state = state;
     }
 
-    static ReportMemory createMemory() {
+    public static ReportMemory createMemory() {
         return new ReportMemory(new MemoryBudget(1L << 30));
     }
 
@@ -58,7 +58,7 @@ final class SimulatedReports implements RequestSource, ShardAccess, ShardEvaluat
     }
 
     /** Without {@code committed}, it is the part of the plan as it was right before the commit of {@code epoch}. */
-    ReportBlock.Source readPart(ReportPart part, int epoch, boolean committed) {
+    public ReportBlock.Source readPart(ReportPart part, int epoch, boolean committed) {
         return readPart(part, epoch, committed, SimulatedReports::createMemory);
     }
 
@@ -92,7 +92,7 @@ final class SimulatedReports implements RequestSource, ShardAccess, ShardEvaluat
                 line -> members.add((ReportRow.Member) decodeRow(line)));
     }
 
-    ReportRow decodeRow(byte[] line) {
+    public ReportRow decodeRow(byte[] line) {
         return rows.get(Integer.parseInt(new String(line, StandardCharsets.UTF_8)));
     }
 

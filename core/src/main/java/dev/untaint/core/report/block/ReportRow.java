@@ -3,6 +3,7 @@ package dev.untaint.core.report.block;
 import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.replay.model.CallChanges;
@@ -91,6 +92,8 @@ public sealed interface ReportRow {
             implements ReportRow {}
 
     record ExposedQuery(long requestId, String principal) implements ReportRow {}
+
+    record LostReply(StreamRecord.ReplyLost lost) implements ReportRow {}
 
     record TimedOut(long requestId, String service) implements ReportRow {}
 }

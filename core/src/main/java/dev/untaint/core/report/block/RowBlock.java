@@ -60,7 +60,11 @@ public record RowBlock(Category category, int rowCount, byte[] compressedLines, 
         /** Moved requests that set a field, and now get another value. Has ids, but no lines. The labels name it. */
         PIN_CANDIDATE,
         /** The labels are the service, the handler and the status. */
-        NEW_CHILD
+        NEW_CHILD,
+        /** In place of an id, each row has the hash of its call's key. */
+        LOST_REPLY,
+        /** Has such hashes, which may repeat, but no lines. */
+        CORRUPTED_KEY
     }
 
     /** What all rows of a block have in common. */

@@ -9,6 +9,7 @@ import dev.untaint.core.report.block.ReportGaps;
 import dev.untaint.core.report.block.RowBlock.Kind;
 import dev.untaint.core.report.exposed.ExposedCount;
 import dev.untaint.core.report.exposed.ExposedList;
+import dev.untaint.core.report.lost.LostReplyList;
 import dev.untaint.core.report.member.RequestSummary;
 import dev.untaint.core.report.scan.ReportMemory;
 import dev.untaint.server.admin.format.ApiException;
@@ -61,6 +62,7 @@ public final class Report implements AutoCloseable {
     private final ReportSection<Result<ChangesSection>> committedEffects;
 
     private final ReportSection<Result<HonestSection>> honest;
+    private final ReportSection<Result<RowFile>> lostReplies;
     private final ReportSection<Result<RowFile>> exposed;
     private final ReportSection<Result<Long>> exposedCount;
     private final ReportSection<WorklistSection> worklist;
@@ -77,6 +79,10 @@ public final class Report implements AutoCloseable {
         changes = createSection(ReportPart.PREVIEW, (blocks, files, _) -> ChangesSection.build(blocks, files));
         committedEffects = createSection(ReportPart.EFFECTS, (blocks, files, _) -> ChangesSection.build(blocks, files));
         honest = createSection(ReportPart.HONEST, HonestSection::build);
+        lostReplies = createSection(
+                () -> LostReplyList.combineParts(
+                        readPart(ReportPart.LOST_REPLIES), readPart(ReportPart.CORRUPTED_KEYS)),
+                Report::buildLostReplies);
         exposed = createSection(ReportPart.EXPOSED, this::buildExposed);
         exposedCount = createSection(
                 ReportPart.EXPOSED_COUNT, (blocks, _, memory) -> ExposedCount.countQueries(blocks, memory));
@@ -98,7 +104,8 @@ public final class Report implements AutoCloseable {
 
     /** Ignores the exposed queries, for which nobody need wait. */
     boolean isRunning() {
-        return Stream.of(requests, changes, committedEffects, honest, worklist).anyMatch(ReportSection::isRunning);
+        return Stream.of(requests, changes, committedEffects, honest, lostReplies, worklist)
+                .anyMatch(ReportSection::isRunning);
     }
 
     /** Returns the rows of {@code list}, or throws 202 while they are being computed. */
@@ -112,6 +119,7 @@ public final class Report implements AutoCloseable {
             case EFFECTS ->
                 getChangeRows(subject.committed ? committedEffects : changes, ChangesSection::effects, true);
             case VIOLATIONS -> getChangeRows(changes, ChangesSection::violations, true);
+            case LOST_REPLIES -> lostReplies.getResult(POLL_TIMEOUT);
             case EXPOSED -> exposed.getResult(POLL_TIMEOUT);
             case RESPONSES -> getHonestRows(Kind.RESPONSE);
             case STOPPED -> getHonestRows(Kind.STOPPED);
@@ -183,11 +191,13 @@ public final class Report implements AutoCloseable {
                 .putNull("requests")
                 .putNull("changes")
                 .putNull("honest_requests")
+                .putNull("lost_replies")
                 .putNull("exposed");
         try {
             changes.start();
             requests.start();
             honest.start();
+            lostReplies.start();
             json.set(
                     "changes",
                     summarizeSection(changes, ChangesSection::summary).without("findings"));
@@ -201,6 +211,7 @@ public final class Report implements AutoCloseable {
             json.set("requests", summarizeSection(requests, section -> section.describeSummary(repair)));
             RequestSummary members = requests.getResult(POLL_TIMEOUT).value.summary();
             json.set("honest_requests", summarizeSection(honest, section -> section.describeSummary(members, repair)));
+            json.set("lost_replies", summarizeSection(lostReplies, rows -> Map.of("total", rows.getRowCount())));
             json.set("exposed", summarizeSection(exposedCount, count -> Map.of("total", count)));
             return json.put("ready", true);
         } catch (ApiException error) {
@@ -213,7 +224,7 @@ public final class Report implements AutoCloseable {
 
     @Override
     public void close() {
-        Stream.of(requests, changes, committedEffects, honest, exposed, exposedCount, worklist)
+        Stream.of(requests, changes, committedEffects, honest, lostReplies, exposed, exposedCount, worklist)
                 .forEach(ReportSection::close);
     }
 
@@ -224,12 +235,26 @@ public final class Report implements AutoCloseable {
     }
 
     private <T> ReportSection<Result<T>> createSection(ReportPart part, SectionBuilder<T> builder) {
+        return createSection(() -> readPart(part), builder);
+    }
+
+    private <T> ReportSection<Result<T>> createSection(Callable<ReportBlock.Source> source, SectionBuilder<T> builder) {
         return new ReportSection<>(sources.directory(), sources.budget(), (files, memory) -> {
             ReportGaps gaps = new ReportGaps();
-            return new Result<>(
-                    builder.build(gaps.extractFrom(sources.readPart(subject, refreshMillis, part)), files, memory),
-                    gaps);
+            return new Result<>(builder.build(gaps.extractFrom(source.call()), files, memory), gaps);
         });
+    }
+
+    private ReportBlock.Source readPart(ReportPart part) {
+        return sources.readPart(subject, refreshMillis, part);
+    }
+
+    private static RowFile buildLostReplies(ReportBlock.Source blocks, Callable<RowFile> files, ReportMemory memory)
+            throws Exception {
+        RowFile rows = files.call();
+        LostReplyList.forEachLine(blocks, memory, rows::addLine);
+        rows.finish();
+        return rows;
     }
 
     private RowFile buildExposed(ReportBlock.Source source, Callable<RowFile> files, ReportMemory memory)

@@ -5,6 +5,7 @@ import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RecordedOutput;
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.MemberBatch;
@@ -132,6 +133,15 @@ public final class RowJson {
                 createRequestRow(requestId)
                         .put("principal", principal)
                         .put("time", Json.formatTime(Ids.getTimeMillis(requestId)));
+            case ReportRow.LostReply(StreamRecord.ReplyLost lost) ->
+                createRequestRow(lost.request().id())
+                        .put("principal", lost.request().principal())
+                        .put(
+                                "time",
+                                Json.formatTime(Ids.getTimeMillis(lost.request().id())))
+                        .put("service", lost.service())
+                        .put("key", lost.key())
+                        .put("handler", lost.handler());
             case ReportRow.TimedOut(long requestId, String service) ->
                 createRequestRow(requestId).put("service", service);
         };

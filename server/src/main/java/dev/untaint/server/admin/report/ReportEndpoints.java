@@ -9,6 +9,7 @@ import dev.untaint.core.report.block.ReportGaps;
 import dev.untaint.core.report.block.ReportRow;
 import dev.untaint.core.report.exposed.ExposedList;
 import dev.untaint.core.report.honest.StoppedList;
+import dev.untaint.core.report.lost.LostReplyList;
 import dev.untaint.core.report.member.MemberList;
 import dev.untaint.core.report.scan.ReportMemory;
 import dev.untaint.server.admin.access.AuditEndpoints;
@@ -154,13 +155,20 @@ public final class ReportEndpoints {
         long repairId = Parameters.getRepairId(context);
         boolean needsRows = needsRows(context, list);
         // No group alone can describe the members, so one group's part of the requests has only their ids.
-        boolean isGroupPart =
-                !needsRows && Routing.isGroupCall(context) && list != RepairList.EXPOSED && list != RepairList.UNDONE;
+        boolean isGroupPart = !needsRows
+                && Routing.isGroupCall(context)
+                && list != RepairList.EXPOSED
+                && list != RepairList.LOST_REPLIES
+                && list != RepairList.UNDONE;
         boolean hasMembers = list == RepairList.UNDONE || (list == RepairList.REQUESTS && !isGroupPart);
         ReportPart part = list == RepairList.REQUESTS && !hasMembers ? ReportPart.MEMBER_IDS : list.getPart();
         ReportBlock.Source parts = groups.mergeBlocks(
                 GroupReportEndpoints.getPath(repairId, part.name()),
                 isGroupPart ? routing.selectGroups(context) : _ -> true);
+        if (list == RepairList.LOST_REPLIES) {
+            parts = LostReplyList.combineParts(
+                    parts, GroupReportEndpoints.mergeParts(groups, repairId, ReportPart.CORRUPTED_KEYS));
+        }
         ReportGaps gaps = new ReportGaps();
         try (SpooledBlocks blocks = SpooledBlocks.readAll(
                         gaps.extractFrom(requireStableRepair(parts, repairId, list)),
@@ -171,6 +179,8 @@ public final class ReportEndpoints {
             LineSource lines = sink -> {
                 if (list == RepairList.EXPOSED) {
                     ExposedList.forEachLine(blocks, memory, sink);
+                } else if (list == RepairList.LOST_REPLIES) {
+                    LostReplyList.forEachLine(blocks, memory, sink);
                 } else if (hasMembers) {
                     boolean withInputs = list == RepairList.UNDONE;
                     new MemberList(
