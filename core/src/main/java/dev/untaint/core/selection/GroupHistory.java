@@ -17,6 +17,7 @@ import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.Match;
 import dev.untaint.core.repair.RequestOrigin;
 import dev.untaint.core.repair.Selector;
+import dev.untaint.core.replay.read.NewChildIndex;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
@@ -140,6 +141,32 @@ public final class GroupHistory {
             Arrays.stream(selector.include().requestIds()).forEach(id -> visitRequest(id, stepVisitor));
             visitTraces(selector.include().traceIds(), selector.defaultFromMillis(), stepVisitor);
         }
+        if (selector.requestIds() == null
+                || selector.include() != null
+                || Arrays.stream(selector.requestIds()).anyMatch(Ids::isDerived)) {
+            visitNewChildren(selector, visitor);
+        }
+    }
+
+    /** Visits the matches among the child requests that only a replay has sent.  */
+    private void visitNewChildren(Selector selector, MatchVisitor visitor) {
+        Map<Long, NewChildIndex.Entry> children =
+                NewChildIndex.readEntries(reader, topology, closures, history.getEndOffset(), added -> {
+                    FoundRequest released = FoundRequest.ofChild(added.sender(), added.send());
+                    if (selector.matches(released.request())) {
+                        visitor.visit(released, findUndoingRepairId(released.getId()));
+                    }
+                });
+        children.forEach((id, child) -> {
+            byte[] input = child.input();
+            if (input != null
+                    && Ids.isDerived(id)
+                    && (selector.matches(child.request()) || selector.matches(child.selectable()))) {
+                var rootCall = new FoundRequest.RootCall(
+                        child.root().service(), child.root().key(), child.handler(), input);
+                visitor.visit(new FoundRequest(child.request(), rootCall), findUndoingRepairId(id));
+            }
+        });
     }
 
     /**

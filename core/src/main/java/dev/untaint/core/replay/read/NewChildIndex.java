@@ -1,8 +1,11 @@
 package dev.untaint.core.replay.read;
 
+import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.history.RevisionLog;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.repair.Closure;
 import dev.untaint.core.replay.model.CallAddress;
 import dev.untaint.core.replay.model.CallRevision;
 import dev.untaint.core.replay.model.ChildBinding;
@@ -15,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,10 +33,17 @@ public final class NewChildIndex {
      *
      * @param selectable see {@link ChildBinding#toSelectable}
      * @param sender the call that binds the root
+     * @param input null if it is not sent
      * @param hasRun it is neither held nor removed
      */
     public record Entry(
-            RequestInfo request, RequestInfo selectable, CallAddress root, CallAddress sender, boolean hasRun) {
+            RequestInfo request,
+            RequestInfo selectable,
+            CallAddress root,
+            CallAddress sender,
+            String handler,
+            byte @Nullable [] input,
+            boolean hasRun) {
         /** Returns whether the child replaces an aborted one, whose root is {@link #sender}. */
         public boolean isReplacement() {
             return sender.requestId() != request.parentId();
@@ -45,6 +56,8 @@ public final class NewChildIndex {
     /** By the id of a released child: the id under which it was held. */
     private final Long2LongOpenHashMap heldIds = new Long2LongOpenHashMap();
 
+    private long inputBytes;
+
     public NewChildIndex(ReplayContext context) {
         this.context = context;
     }
@@ -52,23 +65,40 @@ public final class NewChildIndex {
     /** Reads the history before the end offset. Returns the released children. */
     public List<RequestInfo> load(RecordReader records) {
         List<RequestInfo> releasedChildren = new ArrayList<>();
-        Map<Integer, Map<Long, Entry>> entriesByEpoch = new TreeMap<>();
-        RevisionLog.visitNewChildren(
-                records.reader, context.job.trace().earlierClosures(), context.endOffset, record -> {
-                    if (record instanceof StreamRecord.SendAdded added) {
-                        releasedChildren.add(addRelease(added));
-                    } else if (record instanceof StreamRecord.Revised revised) {
-                        Map<Long, Entry> added = entriesByEpoch.computeIfAbsent(revised.epoch(), _ -> new HashMap<>());
-                        addRevision(revised, added);
-                        records.checkSize((long) added.size() * ENTRY_BYTES, "the new children of earlier replays");
-                    }
-                });
-        entriesByEpoch.values().forEach(entries::putAll);
+        entries.putAll(readEntries(
+                records.reader,
+                context.topology,
+                context.job.trace().earlierClosures(),
+                context.endOffset,
+                added -> releasedChildren.add(addRelease(added))));
+        for (Entry entry : entries.values()) {
+            inputBytes += entry.input == null ? 0 : entry.input.length;
+        }
         return releasedChildren;
     }
 
-    private void addRevision(StreamRecord.Revised revised, Map<Long, Entry> added) {
-        String service = context.topology.getShard(revised.shardId()).service();
+    /** Returns the new children of {@code closures} by id, and passes their releases to {@code onRelease}. */
+    public static Map<Long, Entry> readEntries(
+            HistoryReader reader,
+            Topology topology,
+            List<Closure> closures,
+            long endOffset,
+            Consumer<StreamRecord.SendAdded> onRelease) {
+        Map<Integer, Map<Long, Entry>> entriesByEpoch = new TreeMap<>();
+        RevisionLog.visitNewChildren(reader, closures, endOffset, record -> {
+            if (record instanceof StreamRecord.SendAdded added) {
+                onRelease.accept(added);
+            } else if (record instanceof StreamRecord.Revised revised) {
+                addRevision(topology, revised, entriesByEpoch.computeIfAbsent(revised.epoch(), _ -> new HashMap<>()));
+            }
+        });
+        Map<Long, Entry> latest = new TreeMap<>();
+        entriesByEpoch.values().forEach(latest::putAll);
+        return latest;
+    }
+
+    private static void addRevision(Topology topology, StreamRecord.Revised revised, Map<Long, Entry> added) {
+        String service = topology.getShard(revised.shardId()).service();
         for (CallRevision call : KeyRevision.decode(revised.revision()).calls()) {
             long id = call.request().id();
             ChildBinding binding = call.binding();
@@ -80,6 +110,8 @@ public final class NewChildIndex {
                                 binding.toSelectable(call.request()),
                                 new CallAddress(service, revised.key(), id, ""),
                                 binding.sender(),
+                                call.handler(),
+                                binding.input(),
                                 call.kind() == CallRevision.Kind.RERUN));
             } else if (call.path().isEmpty()) {
                 added.remove(id);
@@ -107,6 +139,6 @@ public final class NewChildIndex {
     }
 
     long getAllocatedBytes() {
-        return ((long) entries.size() + heldIds.size()) * ENTRY_BYTES;
+        return ((long) entries.size() + heldIds.size()) * ENTRY_BYTES + inputBytes;
     }
 }
