@@ -1,4 +1,4 @@
-# Reports of a replay, and the end of the old resubmission
+# Reports of a replay
 
 ## Problem
 
@@ -30,24 +30,31 @@ The last two read all revisions of the key, since no index leads from a request 
 
 `ReplayReportsTest` compares the lists with the engines' own counts and the shards' compensations. It failed on the list `requests`, because a closure of the engine has
 more than what the repair removes: restored requests, requests that another selector retains, requests that an earlier cutover had aborted, and the old ids of
-redelivered children. A responder who took `undone` as the work to redo by hand would have done it twice. `RemovalFilter` omits them. 300 seeds then passed.
+redelivered children, which are now dropped deliveries. A responder who took `undone` as the work to redo by hand would have done it twice. `RemovalFilter` omits them. 300 seeds then passed.
 
 ## A field worth pinning
 
 | option | why not |
 |---|---|
 | The field that changes the most responses | That is the forged rate, or a balance. A pin would keep the attack. It also exists only for a replay. |
-| **A top field whose last 64 writes each added 1** | Chosen. It works in both modes. It also names counters that nobody has copied, and misses one inside a JSON record. |
+| A top field whose last 64 writes each added 1 | It was built first, and works in both modes. But it names counters that nobody has copied, and misses one inside a JSON record. |
+| **The field that the most moved requests set, and now get with another value** | Chosen. It names only a field that does harm, and only in a replay. |
+
+## What a removal's plan says of a replay
+
+Running the replay too would cost about ten times the removal's plan. So the plan counts its lost requests whose root handler is `RESUBMITTABLE` on every shard that responds. That is an upper bound, and is printed as one.
+
+## Stops by time
+
+A missing deployment shows as a period in which one handler's requests stop. Fixed buckets would give up to 720 hourly rows per handler, and daily ones would split a short incident at midnight.
+Adjacent days are therefore merged, and each row has the times of its first and last request.
+
+## Children without an original
+
+Their ids have no time or shard, and no index leads to their revisions. The list `requests` and `explain` find them by reading all revisions of the repair, and only if they meet such an id.
+That was not timed on a large replay. The timeline of the summary has them in its last bucket.
 
 ## Exposed queries
 
 A revision has the ranges of positions in which a field was wrong, and only its last clean value. So an `at_least` before the last write counts like a `get`. An exact
 list would need a clean value for each write of a hot counter in the log. The list is a lead for a person, so it errs toward more rows.
-
-## What remains of the old resubmission
-
-- Its metadata commands are still applied. The policy's version and the containments' ids follow from them, so ignoring them would leave the metadata behind the log groups.
-  A resubmission that runs at the upgrade is ended at once, as `interrupted`.
-- A stored child of a resubmitted request can be due years later. Its writes now apply when it runs, like those of any delayed child. Its emits are still compared with its
-  original's (`RerunEmits`), since it would otherwise pay twice.
-- A repair that the old release committed is never resubmitted or reverted. Its requests may already have run under new ids, and their records cannot be replayed.

@@ -9,11 +9,12 @@ Streamed searches had the same mistake between their pages. The failed CI run le
 
 **Fix.** Once the response has started, the node itself retries a group or page for up to 30 s. Opening all groups first, as the reports do, was not tried: the later parts of a large export would be idle until their connections close.
 
-**Cost.** If a group stays down, such a list is cut off 30 s later, and counts towards the node's limit of lists until then.
+**Cost.** If a group stays down, such a list is cut off 30 s later.
 
 **Failed attempt.** The first version went on after its client had disconnected, so four abandoned exports blocked a small node's other lists for 24 s.
 
-**Remains.** The check for a disconnect reads from the connection. While a list waits, a half-closed client is therefore cut off, and a pipelined call gets 400.
-It runs only between attempts, so with a paused group an abandoned list keeps its slot for about 10 s, as it did before. Neither has a test or an attempted fix.
+The second read from the connection to detect that, which cut off a half-closed client and broke a pipelined call. Now a list that waits does not count towards the limit, so nothing need be detected.
 
-**Tests.** `ListsDuringElectionsTest`. Both of its tests fail without the fix. `ListRetriesTest` covers a disconnected client. In a second run with repeated exports, none of 3,284 broke off.
+**Remains.** It stops counting only after its first failed attempt, which takes about 10 s if the group is paused. That has no test.
+
+**Tests.** `ListsDuringElectionsTest`. Both of its tests fail without the fix. `ListRetriesTest` covers a half-closed client and the limit. In a second run with repeated exports, none of 3,284 broke off.

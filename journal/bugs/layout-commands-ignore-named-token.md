@@ -10,6 +10,6 @@
 
 **Cost.** A change now fails if the variable names a viewer's token, or an invalid one.
 
-**Remains.** With a viewer's token, an addition fails only after its nodes are in the cluster file and run. No fix was attempted.
+**Second fix.** With a viewer's token, an addition failed only after its nodes were in the cluster file and ran. It now checks the token's role first, which `ReplayCommandTest` tests.
 
 **Test.** `StoppedClusterCommandTest.readsTheNamedToken`.

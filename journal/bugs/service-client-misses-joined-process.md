@@ -1,4 +1,4 @@
-# `ServiceClient` cannot reach a service that only joined processes serve (open)
+# `ServiceClient` cannot reach a service that only joined processes serve
 
 **Found by** a model-written test of the clients.
 
@@ -6,8 +6,7 @@
 
 **Cause.** The client takes its addresses from the cluster file, which a join does not change.
 
-**Not fixed.** The admin API lists the joined processes, but needs the admin token, which a client must not have. A discovery endpoint, or a way to give the client further URLs, would be a new feature.
+**Fix.** `ServiceClient.addProcess` takes further URLs. The admin API lists the joined processes, but needs the admin token, which a client must not have.
 Learning addresses from responses would not suffice: a client that starts after the last node of the file has stopped gets none.
-The Javadoc and `docs/placement.md` state the limit.
 
-**Test.** `AddedNodesTest.serviceClientReachesAServiceThatOnlyAJoinedProcessServes` is an expected failure.
+**Test.** `AddedNodesTest.serviceClientReachesAServiceThatOnlyAJoinedProcessServes`.

@@ -51,7 +51,7 @@ class ExternalEffectsTest {
             checkPins(cluster);
             checkReplay(cluster);
             checkRelease(cluster);
-checkEffectOfAnotherRequest(cluster);
+            checkEffectOfAnotherRequest(cluster);
         }
     }
 
@@ -139,7 +139,7 @@ checkEffectOfAnotherRequest(cluster);
         assertThat(getField(cluster, "replayed", "balance")).isZero();
         assertThat(listRows(cluster, revertId, "effects"))
                 .map(ExternalEffectsTest::formatRow)
-                .containsExactly("unchanged 99 99");
+                .containsExactly("unchanged 99 ");
         assertThat(listRows(cluster, revertId, "worklist")).isEmpty();
         assertThat(payouts).containsExactly(99L);
     }
@@ -154,7 +154,9 @@ checkEffectOfAnotherRequest(cluster);
         assertThat(formatRow(held)).isEqualTo("held 80 ");
         assertThat(payouts).isEmpty();
 
-        assertThat(runRepair("release", id, "--type", "payout", "--note", "it is owed").requireSuccess()).contains("Released: 1");
+        assertThat(runRepair("release", id, "--type", "payout", "--note", "it is owed")
+                        .requireSuccess())
+                .contains("Released: 1");
         cluster.awaitQuiescence();
         runRepair("release", id, "--effect-id", held.path("effect_id").asString(), "--note", "repeated")
                 .requireSuccess();

@@ -56,7 +56,8 @@ class ReplayPlanTest {
             assertThat(cluster.call("ada", GET_TOTAL, "1", null)).isEqualTo(7);
             assertThat(cluster.call("ada", GET_TOTAL, "inbox", null)).isEqualTo(7);
             assertThat(admin.getClusterStatus().path("pending_sends").asInt()).isEqualTo(1);
-            assertThat(runRepair("explain", 1, "--field", "shop", "inbox", "total").requireSuccess())
+            assertThat(runRepair("explain", 1, "--field", "shop", "inbox", "total")
+                            .requireSuccess())
                     .containsSubsequence("shop/notify", "was sent by", "shop/order", "mallory", "is marked");
             verifyRemovalOfNewChild(cluster);
             verifyHistoryDetails(cluster);
@@ -73,7 +74,9 @@ class ReplayPlanTest {
         assertThat(admin.getList("/v1/repairs/2/requests?handler=notify"))
                 .map(row -> row.path("request_id"))
                 .contains(child.path("request_id"));
-        assertThat(admin.awaitSummarySection("2", "requests").at("/timeline/bucket_seconds").asLong())
+        assertThat(admin.awaitSummarySection("2", "requests")
+                        .at("/timeline/bucket_seconds")
+                        .asLong())
                 .isLessThan(60);
         runRepair("apply", 2).requireSuccess();
         assertThat(cluster.call("ada", GET_TOTAL, "inbox", null)).isZero();
@@ -96,7 +99,9 @@ class ReplayPlanTest {
         assertThat(lines.stream().filter(line -> line.has("cutover_timestamp")))
                 .hasSize(2)
                 .allSatisfy(line -> assertThat(line.path("cutover_timestamp").asLong())
-                        .isBetween(lines.getFirst().path("timestamp").asLong(), steps.getFirst().path("timestamp").asLong()));
+                        .isBetween(
+                                lines.getFirst().path("timestamp").asLong(),
+                                steps.getFirst().path("timestamp").asLong()));
     }
 
     private static Service createShop() {
@@ -121,8 +126,9 @@ class ReplayPlanTest {
     }
 
     private CommandResult runRepair(Object... arguments) {
-        return CommandResult.runCommand(Stream.of(Stream.of("repair"), Stream.of(arguments), Stream.of("--dir", directory))
-                .flatMap(part -> part)
-                .toArray());
+        return CommandResult.runCommand(
+                Stream.of(Stream.of("repair"), Stream.of(arguments), Stream.of("--dir", directory))
+                        .flatMap(part -> part)
+                        .toArray());
     }
 }

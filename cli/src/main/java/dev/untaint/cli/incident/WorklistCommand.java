@@ -63,6 +63,7 @@ final class WorklistCommand implements Callable<Integer> {
                                 "type",
                                 "status",
                                 "payload",
+                                "new_payload",
                                 "undone_by_repair",
                                 "sign_off/actor",
                                 "sign_off/note",

@@ -29,6 +29,9 @@ public final class ListLimiter {
     private static final long POLL_MILLIS = 100;
     private static final long TIMEOUT_MILLIS = 3_000;
 
+    private static final long RESUME_TIMEOUT_MILLIS = 30_000;
+    private static final String LIMITER_ATTRIBUTE = "list-limiter";
+
     private final int maxCallCount;
     private final Predicate<Context> isLimited;
     private final Set<AbstractEndPoint> endPoints = new HashSet<>();
@@ -44,7 +47,8 @@ public final class ListLimiter {
             if (context.method().equals(HandlerType.GET)
                     && LIST_PATH.matcher(context.path()).matches()
                     && isLimited.test(context)) {
-                startCall(getEndPoint(context.req()));
+                startCall(getEndPoint(context.req()), TIMEOUT_MILLIS);
+                context.attribute(LIMITER_ATTRIBUTE, this);
             }
         });
         // A page is sent after Javalin's last handler.
@@ -60,8 +64,22 @@ public final class ListLimiter {
                 handler -> handler.addFilter(filter, "/v1/*", EnumSet.of(DispatcherType.REQUEST)));
     }
 
-    private void startCall(AbstractEndPoint endPoint) throws InterruptedException {
-        long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(TIMEOUT_MILLIS);
+    /** Stops counting a list while it waits for a log group. Its client may be gone, which only a write would show. */
+    public static void suspendCall(Context context) {
+        if (context.attribute(LIMITER_ATTRIBUTE) instanceof ListLimiter limiter) {
+            limiter.endCall(getEndPoint(context.req()));
+        }
+    }
+
+    /** Counts a list again after {@link #suspendCall}, or throws 503 if the bound is reached for too long. */
+    public static void resumeCall(Context context) throws InterruptedException {
+        if (context.attribute(LIMITER_ATTRIBUTE) instanceof ListLimiter limiter) {
+            limiter.startCall(getEndPoint(context.req()), RESUME_TIMEOUT_MILLIS);
+        }
+    }
+
+    private void startCall(AbstractEndPoint endPoint, long timeoutMillis) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
         while (!tryStartCall(endPoint)) {
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw ApiException.createUnavailable("this node is sending its limit of " + maxCallCount + " lists");

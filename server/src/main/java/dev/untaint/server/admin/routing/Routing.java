@@ -6,10 +6,12 @@ import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.group.LogGroup;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.http.ListLimiter;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
 import io.javalin.http.HttpStatus;
 import java.io.BufferedOutputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -126,9 +128,10 @@ public final class Routing {
     public static <T> LayoutCall<T> addRetriesIfCommitted(Context context, LayoutCall<T> call) {
         return topology -> {
             long deadlineNanos = System.nanoTime() + LEADER_TIMEOUT.toNanos();
-            while (true) {
+            for (boolean isSuspended = false; ; isSuspended = true) {
                 try {
-                    return call.call(topology);
+                    T result = call.call(topology);
+                    return isSuspended ? resumeList(context, result) : result;
                 } catch (ApiException error) {
                     if (!error.isUnavailable()
                             || !context.res().isCommitted()
@@ -136,10 +139,22 @@ public final class Routing {
                         throw error;
                     }
                 }
-                StaleCalls.requireConnectedClient(context);
+                ListLimiter.suspendCall(context);
                 Thread.sleep(LEADER_RETRY_INTERVAL);
             }
         };
+    }
+
+    private static <T> T resumeList(Context context, T part) throws IOException, InterruptedException {
+        try {
+            ListLimiter.resumeCall(context);
+            return part;
+        } catch (ApiException | InterruptedException error) {
+            if (part instanceof Closeable stream) {
+                stream.close();
+            }
+            throw error;
+        }
     }
 
     /**

@@ -2,40 +2,67 @@ package dev.untaint.server.admin.routing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.untaint.server.admin.format.ApiException;
+import dev.untaint.server.admin.http.ListLimiter;
 import io.javalin.Javalin;
+import io.javalin.http.Context;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(120)
 class ListRetriesTest {
+    private final CountDownLatch isWaiting = new CountDownLatch(2);
+    private volatile boolean hasLeader;
+
     @Test
-    void stopsOnceTheClientHasDisconnected() throws Exception {
-        CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    void waitingListBlocksNoOtherAndReachesAHalfClosedClient() throws Exception {
         Javalin server = Javalin.create(config -> {
                     config.startup.showJavalinBanner = false;
-                    config.routes.get("/v1/history", context -> {
-                        context.res().flushBuffer();
-                        Routing.LayoutCall<String> call = Routing.addRetriesIfCommitted(context, _ -> {
-                            throw ApiException.createUnavailable("log group 1 has no leader");
-                        });
-                        failure.complete(catchThrowable(() -> call.call(null)));
-                    });
+                    new ListLimiter(1, _ -> true).register(config);
+                    config.routes.get("/v1/history", this::sendList);
+                    config.routes.get("/v1/audit", context -> context.result("other list"));
                 })
                 .start("127.0.0.1", 0);
-        try (Socket client = new Socket(InetAddress.ofLiteral("127.0.0.1"), server.port())) {
-            client.getOutputStream().write("GET /v1/history HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(UTF_8));
-            assertThat(client.getInputStream().read()).isEqualTo('H');
-            client.shutdownOutput();
+        try (Socket waiting = sendCall(server, "/v1/history")) {
+            waiting.shutdownOutput();
+            isWaiting.await();
+            try (Socket other = sendCall(server, "/v1/audit")) {
+                assertThat(readResponse(other)).contains(" 200 ", "other list");
+            }
 
-            assertThat(failure.get()).hasMessageContaining("closed its connection");
+            hasLeader = true;
+
+            assertThat(readResponse(waiting)).contains(" 200 ", "last row");
         } finally {
             server.stop();
         }
+    }
+
+    private void sendList(Context context) throws IOException, InterruptedException {
+        context.res().flushBuffer();
+        Routing.LayoutCall<String> call = Routing.addRetriesIfCommitted(context, _ -> {
+            isWaiting.countDown();
+            if (!hasLeader) {
+                throw ApiException.createUnavailable("log group 1 has no leader");
+            }
+            return "last row";
+        });
+        context.res().getOutputStream().write(call.call(null).getBytes(UTF_8));
+    }
+
+    private static Socket sendCall(Javalin server, String path) throws IOException {
+        Socket client = new Socket(InetAddress.ofLiteral("127.0.0.1"), server.port());
+        client.getOutputStream()
+                .write(("GET " + path + " HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n").getBytes(UTF_8));
+        return client;
+    }
+
+    private static String readResponse(Socket client) throws IOException {
+        return new String(client.getInputStream().readAllBytes(), UTF_8);
     }
 }
