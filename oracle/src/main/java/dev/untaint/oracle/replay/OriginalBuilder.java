@@ -19,6 +19,7 @@ final class OriginalBuilder {
         final SortedMap<Integer, Node> callees = new TreeMap<>();
         int answeredCalleeCount;
         boolean hasEnd;
+boolean lacksReplies;
 
         Node(String path) {
             trace = new CallTrace(path);
@@ -41,6 +42,7 @@ final class OriginalBuilder {
         call.randomSeed = call.randomSeed != null ? call.randomSeed : record.randomSeed();
         call.input = call.input != null ? call.input : record.input();
         call.isIncomplete |= record.replies() == null;
+node.lacksReplies |= record.replies() == null;
         List<List<Reply>> waits = Objects.requireNonNullElse(record.replies(), List.of());
         while (call.steps.size() < record.stepIndex()) {
             call.steps.add(StepTrace.createUnrecorded());
@@ -84,11 +86,11 @@ final class OriginalBuilder {
         return root.trace;
     }
 
-    /** A caller that has ended has left out the reply, so it is unknown which step made the call. */
+    /** If the caller has ended, or a record has left out replies, it is unknown which step made the call. */
     private static void attachUnansweredCallee(Node caller, CallTrace callee) {
         List<StepTrace> steps = caller.trace.steps;
-        (caller.hasEnd ? steps.getFirst() : steps.getLast()).callees().add(callee);
-        callee.isAbandoned = caller.hasEnd;
+        callee.isAbandoned = caller.hasEnd || caller.lacksReplies;
+(callee.isAbandoned ? steps.getFirst() : steps.getLast()).callees().add(callee);
         callee.reply = Objects.requireNonNullElse(callee.reply, UNKNOWN_REPLY);
     }
 
