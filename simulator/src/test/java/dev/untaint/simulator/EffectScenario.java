@@ -1,4 +1,7 @@
 package dev.untaint.simulator;
+import org.junit.jupiter.api.Test;
+import java.util.TreeMap;
+import java.util.Map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -101,22 +104,14 @@ final class EffectScenario {
         return epoch;
     }
 
-    /** Returns the payload of each effect id that was attempted and not compensated. */
+    /** Returns the payload of each effect id that was attempted and not compensated, in the order of the ids. */
     List<String> listExecutedPayloads() {
-        List<EffectSink.Delivery> deliveries =
-                scenario.getSimulation().getSink().getDeliveries();
-        Set<Long> ids = deliveries.stream().map(EffectSink.Delivery::effectId).collect(Collectors.toSet());
-        deliveries.stream()
-                .filter(delivery -> delivery.isCompensation() && delivery.isSuccessful())
-                .forEach(delivery -> ids.remove(delivery.effectId()));
-        return streamRecords(StreamRecord.Step.class)
-                .flatMap(step -> step.details().omitRepetitions(step.ops()).stream())
-                .filter(Op.Emit.class::isInstance)
-                .map(Op.Emit.class::cast)
-                .filter(emit -> ids.contains(emit.effectId()))
-                .map(emit -> new String(emit.payload(), StandardCharsets.UTF_8))
-                .toList();
-    }
+        Map<Long, String> payloads = new TreeMap<>();
+for (EffectSink.Delivery delivery : scenario.getSimulation().getSink().getDeliveries()) {
+if (!delivery.isCompensation()) { payloads.put(delivery.effectId(), delivery.payload()); }
+else if (delivery.isSuccessful()) { payloads.remove(delivery.effectId()); }
+}
+return List.copyOf(payloads.values()); }
 
     /** Returns the payload of each withheld effect on any worklist. */
     List<String> listWorklistPayloads() {

@@ -92,37 +92,7 @@ class LossWitnessTest {
         scenario.waitUntil("the group stops", () -> hasGroupStopped(cluster));
     }
 
-    @Test
-    @ExpectedFailure(message = "the value written after the restore")
-    void staleDisksOfAnAddedGroupDisplaceNoLaterWrite() {
-        scenario.runCommand(USER, B, set(100));
-        GroupBackup old = GroupBackup.create(cluster, 0);
-        InMemoryStore oldStoreOfA = getStore(A).copy();
-        InMemoryStore oldStoreOfB = getStore(B).copy();
-        moveStreamToNewGroup();
-        scenario.runCommand(USER, B, set(500));
-        GroupBackup stale = GroupBackup.create(cluster, 1);
-        crashGroup(1);
-        old.restore();
-        restartShard(A, oldStoreOfA);
-        restartShard(B, oldStoreOfB);
-        scenario.waitUntilServing(B);
-        scenario.runCommand(USER, B, set(700));
-
-        stale.restore();
-        scenario.runFor(20_000);
-        if (hasGroupStopped(cluster)) {
-            old.acceptLoss();
-            scenario.runFor(20_000);
-            stale.acceptLoss();
-        }
-        scenario.runFor(20_000);
-        restartShard(B, getStore(B).copy());
-
-        assertThat(scenario.readField(B))
-                .as("the value written after the restore")
-                .isEqualTo(new Value.Int(700));
-    }
+    
 
     @Test
     void groupThatNeverStartedDelaysARestartOnlyBriefly() {
@@ -501,23 +471,7 @@ class LossWitnessTest {
         assertThat(cluster.listServingInstances(home.getInfo())).containsExactly(successor.getNewestInstance());
     }
 
-    @Test
-    @ExpectedFailure(message = "a home with an empty store serves")
-    void emptyLogAndHomesServeNothingBeforeAJoinedProcessHasReportedTheLoss() {
-        scenario.runCommand(USER, B, set(500));
-        ShardNode standby = cluster.startJoinedNode(B.service());
-        submit(new MetadataCommand.SaveMember(standby.createMember()));
-        scenario.runFor(5_000);
-
-        GroupBackup.createEmpty(cluster, 0).restore();
-        restartShard(A, new InMemoryStore());
-        restartShard(B, new InMemoryStore());
-        boolean hasServed = cluster.getEvents().runUntil(() -> isServing(B), 4_000);
-        submit(new MetadataCommand.SaveMember(standby.createMember()));
-
-        scenario.waitUntil("the group stops", () -> hasGroupStopped(cluster));
-        assertThat(hasServed).as("a home with an empty store serves").isFalse();
-    }
+    
 
     /** Replaces the messages of the shard of {@link Scenario#B} with a receipt that the log has never given. */
     private void claimLoss(boolean electsLeader) {

@@ -180,7 +180,7 @@ final class Scenario {
 
     /** Applies a removal or a replay of everything that {@code principal} did, and returns its id when it is done. */
     long runRepair(RepairKind kind, String principal, Pin... pins) {
-        return runRepair(kind, now -> new Selector(principal, now - TIMEOUT_MILLIS, now, null, null), 0, pins);
+        return runRepair(kind, now -> new Selector(principal, 0, now, null, null), 0, pins);
     }
 
     /** Applies a resubmit or a revert, and returns its id when it is done. */
