@@ -46,7 +46,7 @@ final class Scenario {
 
     private static final long TIMEOUT_MILLIS = 60_000;
 
-    private final EventQueue events = new EventQueue(Long.getLong("scenario.seed", 1), null);
+    private final EventQueue events = new EventQueue(Long.getLong("scenario.seed", 1), Boolean.getBoolean("scenario.transcript") ? System.out::println : null);
     private final Simulation simulation;
 
     /** Messages that the network keeps back. */

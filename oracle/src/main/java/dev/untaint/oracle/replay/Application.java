@@ -10,7 +10,7 @@ public interface Application {
 
     Handler createHandler(CallSite call, Value.Bytes input);
 
-    /** Returns the deployed versions of the code. A rerun uses the first that reproduces the original of {@code call}. */
+    /** Returns the deployed versions of the code. A rerun uses the first that reproduces its original. */
     default List<Application> listVersions(CallSite call) {
         return List.of(this);
     }

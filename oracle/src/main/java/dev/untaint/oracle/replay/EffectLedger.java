@@ -100,22 +100,22 @@ final class EffectLedger {
             heldByGroup.compute(group, (_, held) -> keepsPairs ? held : unpaired.isEmpty() ? null : unpaired);
             result.held().addAll(heldByGroup.getOrDefault(group, List.of()));
             boolean hasReconciler = application.hasReconciler(group.key.service(), group.type);
-            effects.forEach(effect -> resolveEffect(
+            boolean losesEmit = !keepsPairs && effects.stream().anyMatch(effect -> effect.isAttempted && effect.pairedEmit != null && !partners.containsKey(effect));
+effects.forEach(effect -> resolveEffect(
                     effect, keepsPairs ? effect.pairedEmit : partners.get(effect), hasReconciler, result));
-            addTypes(group, effects, application, result);
+            addTypes(group, effects, losesEmit && application.hasCompensator(group.key.service(), group.type), result);
         });
         return result;
     }
 
-    private void addTypes(Group group, List<Effect> effects, Application application, EffectPairing result) {
+    private void addTypes(Group group, List<Effect> effects, boolean compensates, EffectPairing result) {
         var type = new EffectPairing.Type(group.key.service(), group.type);
         List<EffectPairing.Status> statuses =
                 effects.stream().map(effect -> result.getStatus(effect.id)).toList();
         if (heldByGroup.containsKey(group) || statuses.contains(EffectPairing.Status.CHANGED)) {
             result.unexecutedTypes().add(type);
         }
-        if (statuses.contains(EffectPairing.Status.UNPAIRED)
-                && application.hasCompensator(type.service(), type.name())) {
+        if (compensates) {
             result.compensatedTypes().add(type);
         }
     }

@@ -1,4 +1,5 @@
 package dev.untaint.oracle.replay;
+import dev.untaint.oracle.Value.Bytes;
 
 import dev.untaint.oracle.Value;
 import java.util.List;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param pairs by effect id, for every effect that is not {@link Status#UNCHANGED}
  * @param held the emits without an effect
- * @param compensatedTypes those with a compensator and an {@link Status#UNPAIRED} effect
+ * @param compensatedTypes those with a compensator and an effect that this repair makes {@link Status#UNPAIRED}
  * @param unexecutedTypes those with a held or changed emit
  */
 public record EffectPairing(

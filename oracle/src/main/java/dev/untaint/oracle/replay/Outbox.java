@@ -21,7 +21,7 @@ final class Outbox {
         entries.put(send.childId(), new Entry(send.input(), false));
     }
 
-    /** Makes the held child {@code heldId} pending as the request {@code requestId}. Returns false if it is not held. */
+    /** Makes the child {@code heldId} pending as the request {@code requestId}. Returns false if it is not held. */
     boolean releaseChild(long heldId, long requestId) {
         Entry entry = entries.get(heldId);
         if (entry == null || !entry.isHeld) {
@@ -35,7 +35,7 @@ final class Outbox {
         return true;
     }
 
-    /** Returns the id of the request as which {@code childId} was last released, or else {@code childId}. */
+    /** Returns the id under which {@code childId} was last released, or else {@code childId}. */
     long getReleasedId(long childId) {
         return releasedIds.getOrDefault(childId, childId);
     }

@@ -167,7 +167,7 @@ final class Pass {
             List<Action> resolved = actions.stream()
                     .map(action -> action instanceof Action.Send send
                             ? new Action.Send(
-                                    resolveChild(request, send).id(), send.target(), send.input(), send.delayMillis())
+                                    resolveChild(request, send, order).id(), send.target(), send.input(), send.delayMillis())
                             : action)
                     .toList();
             listener.onStep(request, key, order, resolved, state.createOverlay(key));
@@ -180,7 +180,7 @@ final class Pass {
             } else if (action instanceof Action.Send send) {
                 sentChildren.add(new Delivery(
                         new RepairResult.Child(
-                                resolveChild(request, send), send.childId(), send.target(), send.input()),
+                                resolveChild(request, send, order), send.childId(), send.target(), send.input()),
                         setup.outbox.computeDueOrder(order, send.delayMillis())));
             } else if (action instanceof Action.Emit emit) {
                 emits.add(new RepairResult.Emit(request.id(), key, emit.type(), emit.payload(), emit.delayMillis()));
@@ -253,30 +253,21 @@ final class Pass {
     }
 
     /** Returns the request that {@code send} starts, after all releases and aborts of its children. */
-    private Request resolveChild(Request sender, Action.Send send) {
-        Request child = sender.createChild(send.childId());
+    private Request resolveChild(Request sender, Action.Send send, Order order) {
+        Request child = sender.createChild(send.childId(), order);
         while (true) {
             long nextId = removed.isOnlyAborted(child)
                     ? application.deriveReplacementId(child.id())
-                    : findReleasedId(child, send.input());
+                    : setup.outbox.getReleasedId(child.id());
             if (nextId == child.id()) {
                 return child;
             }
             sentIds.add(child.id());
-            child = sender.createChild(nextId);
+            child = sender.createChild(nextId, order);
         }
     }
 
-    /** A release no longer counts once its request is dropped before its start, unless that request is in R. */
-    private long findReleasedId(Request child, Value.Bytes input) {
-        long releasedId = setup.outbox.getReleasedId(child.id());
-        return setup.originals.findEntry(releasedId, setup.epoch) != null
-                        || setup.outbox.findEntry(releasedId, input) != null
-                        || removed.contains(
-                                new Request(releasedId, child.senderId(), child.principal(), child.traceId()))
-                ? releasedId
-                : child.id();
-    }
+    
 
     private void deliverChild(Delivery delivery, Order now) {
         RepairResult.Child child = delivery.child;

@@ -43,7 +43,7 @@ final class RemovalCheck implements Pass.StepListener {
         for (Action action : actions) {
             Object observation = fields.runAction(action);
             boolean sendsEarlierMember =
-                    action instanceof Action.Send send && earlier.contains(request.createChild(send.childId()));
+                    action instanceof Action.Send send && earlier.contains(request.createChild(send.childId(), order));
             if (!sendsEarlierMember
                     && !(action instanceof Action.FieldAction access
                             && setup.claim().isPinned().test(key.service(), access.field()))) {

@@ -212,7 +212,7 @@ final class ReplayInvariant implements Invariant {
         }
         Map<Long, Reply> reported = new TreeMap<>();
         for (ReportedRevisions.Row row : epoch.reportedCalls()) {
-            if (row.call().changes().outputAfter() instanceof RecordedOutput(Outcome outcome, byte[] body)) {
+            if (originals.containsKey(row.call().request().id()) && row.call().changes().outputAfter() instanceof RecordedOutput(Outcome outcome, byte[] body)) {
                 reported.put(row.call().request().id(), RecordConverter.convertReply(outcome, body));
             }
         }

@@ -1,4 +1,7 @@
 package dev.untaint.simulator.replay;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.repair.Selector;
+import dev.untaint.oracle.replay.Request;
 
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.coordinator.Repair;
@@ -98,7 +101,7 @@ public final class CorrectedHistories {
         for (Closure closure : state.getClosures(0)) {
             for (MemberBatch batch : closure.batches()) {
                 Arrays.stream(batch.ids()).forEach(removedIds::remove);
-                Arrays.stream(batch.ids()).filter(closure::contains).forEach(removedIds::add);
+                Arrays.stream(batch.ids()).filter(id -> !MemberBatch.isKept(closure.findCause(id))).forEach(removedIds::add);
             }
             List<ReportedRevisions.Row> calls = ReportedRevisions.listCalls(state, closure);
             RepairResult result =
@@ -172,10 +175,11 @@ public final class CorrectedHistories {
         epoch.steps.forEach(step -> events.log(() -> "expected in epoch " + number + ": " + step.record()));
     }
 
-    /** Any timestamp between the steps before and after the cutover will do, unless the repair runs new children. */
-    private long getCutoverTimestamp(Closure closure) {
-        return 0;
-    }
+    /** A selector marks a new child by its id, or as if it had been created by its send. */
+private boolean isMarked(Selector selector, Request request) {
+RequestInfo info = records.restoreRequest(request);
+return selector.matches(info) || (Ids.isDerived(request.id()) && selector.matches(new RequestInfo(Ids.create(request.timeMillis(), 0, true, 0), info.parentId(), info.principal(), info.traceId())));
+}
 
     private RepairClaim createClaim(Closure closure, LongSet removedIds, List<ReportedRevisions.Row> calls) {
         Repair repair = getRepair(closure.repairId());
@@ -206,8 +210,8 @@ public final class CorrectedHistories {
                                         getRepair(repair.targetRepairId()).findCommit())
                                 .epoch()
                         : 0,
-                getCutoverTimestamp(closure),
-                request -> !repair.kind().hasTarget() && closure.selector().matches(records.restoreRequest(request)),
+                closure.getCutoverTimestamp(),
+                request -> !repair.kind().hasTarget() && isMarked(closure.selector(), request),
                 (service, field) -> closure.pins().contains(new Pin(service, field)),
                 createApplication.apply(deployment.getVersion(closure.epoch())),
                 new LongOpenHashSet(removedIds),

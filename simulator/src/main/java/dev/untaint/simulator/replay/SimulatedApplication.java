@@ -90,11 +90,10 @@ record SimulatedApplication(
 
     private static String createPath(CallSite call) {
         if (call.originalPath() != null) {
-            return call.originalPath();
-        }
+            return call.originalPath(); } else if (call.caller() == null) { return ""; }
         Key key = call.target().key();
         return DerivedIds.createCalleePath(
-                createPath(Objects.requireNonNull(call.caller())),
+                createPath(call.caller()),
                 DerivedIds.deriveCalleeId(
                         key.service(), key.name(), call.target().handler(), call.occurrence()));
     }
