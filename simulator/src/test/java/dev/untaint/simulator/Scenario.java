@@ -201,9 +201,11 @@ final class Scenario {
     void releaseHeldWork() {
         DurableState state = getCluster().getDurableState();
         for (DurableRecord durable : List.copyOf(state.getRecords())) {
-            Release.listReleases(durable.record())
-                    .forEach(release ->
-                            release.send(getCluster(), durable.shard().service()));
+            for (Release release : Release.listReleases(durable.record())) {
+release.send(getCluster(), durable.shard().service());
+// A shard ignores a request while it serves another.
+runFor(50);
+}
         }
         runFor(1_000);
     }

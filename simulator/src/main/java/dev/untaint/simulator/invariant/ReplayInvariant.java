@@ -227,7 +227,12 @@ final class ReplayInvariant implements Invariant {
                 expected.put(id, after);
             }
         });
-        compareRows(run, number, Check.RESPONSES, expected.entrySet().stream(), reported.entrySet().stream());
+        Stream.concat(expected.keySet().stream(), reported.keySet().stream()).distinct().forEach(id -> compareRows(run, number, Check.RESPONSES,
+Stream.ofNullable(expected.get(id)).map(reply -> describeReply( id, reply)), Stream.ofNullable(reported.get(id)).map(reply -> describeReply( id, reply))));
+}
+
+private static List<Object> describeReply( long requestId, Reply reply) {
+return List.of(requestId, reply.status(), HexFormat.of().formatHex(Objects.requireNonNull(reply.body()).bytes()));
     }
 
     /** The counts at the commit require exactly the confirmations that the oracle does, and each was given. */
