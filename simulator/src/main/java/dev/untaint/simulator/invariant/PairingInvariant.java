@@ -144,7 +144,7 @@ final class PairingInvariant implements Invariant {
             if (ended != null
                     && ended.hasEnded()
                     && !ended.error().contains("max_fields_per_key")
-                    && !ended.error().contains("cannot add")) {
+                    && !ended.error().contains("cannot add") && !ended.error().endsWith("is retired")) {
                 pairingsByRequest.put(ended.requestId(), pairing);
             }
         }
