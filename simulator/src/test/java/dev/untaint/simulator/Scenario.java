@@ -48,6 +48,7 @@ final class Scenario {
 
     private final EventQueue events = new EventQueue(Long.getLong("scenario.seed", 1), Boolean.getBoolean("scenario.transcript") ? System.out::println : null);
     private final Simulation simulation;
+private int releasedRecordCount;
 
     /** Messages that the network keeps back. */
     final class Hold {
@@ -200,11 +201,11 @@ final class Scenario {
     /** Releases all effects and child requests that are still held. */
     void releaseHeldWork() {
         DurableState state = getCluster().getDurableState();
-        for (DurableRecord durable : List.copyOf(state.getRecords())) {
+        while (releasedRecordCount < state.getRecords().size()) { DurableRecord durable = state.getRecords().get(releasedRecordCount++);
             for (Release release : Release.listReleases(durable.record())) {
 release.send(getCluster(), durable.shard().service());
 // A shard ignores a request while it serves another.
-runFor(50);
+runFor(300);
 }
         }
         runFor(1_000);

@@ -1,4 +1,5 @@
 package dev.untaint.simulator.invariant;
+import dev.untaint.oracle.Value.Bytes;
 
 import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.record.EffectStatus;
