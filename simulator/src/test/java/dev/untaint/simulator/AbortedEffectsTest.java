@@ -1,4 +1,5 @@
 package dev.untaint.simulator;
+import dev.untaint.core.record.WithheldKind;
 
 import static dev.untaint.simulator.Scenario.A;
 import static dev.untaint.simulator.Scenario.B;

@@ -1,4 +1,5 @@
 package dev.untaint.simulator;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.cluster.ClusterOptions;
 
 import static dev.untaint.core.record.Outcome.OK;
@@ -331,7 +332,7 @@ class ReplayScheduleTest {
         assertBalanceWhenDone(160);
     }
 
-    @Test @ExpectedFailure(message = "(?s).*to be between.*") void chainThatGrowsFasterThanItReplaysIsThrottledUntilAShortFenceSuffices() {
+    @Test  void chainThatGrowsFasterThanItReplaysIsThrottledUntilAShortFenceSuffices() {
         List<ClientRequest> links = new ArrayList<>();
         List<StreamMessage.ShardDirective> directives = recordDirectives();
         startReplay(true);

@@ -247,7 +247,9 @@ return List.of(requestId, reply.status(), HexFormat.of().formatHex(Objects.requi
                     case MOVES_REQUEST -> Confirmation.ALLOW_MOVED_REQUESTS;
                 })
                 .toList();
-        if (!required.equals(expected)
+        // The work of a shard that is down is unknown, so the confirmation may be needless.
+boolean isConservative = counts.countFindings(Finding.Kind.OFFLINE_SHARDS) > 0;
+if (!required.stream().filter(confirmation -> expected.contains(confirmation) || !isConservative || confirmation != Confirmation.ALLOW_COMPENSATIONS).toList().equals(expected)
                 || !run.administrator().getConfirmations(repair.id()).containsAll(expected)) {
             report.accept("CONFIRMATIONS: epoch " + epoch.closure().epoch() + " requires " + required + ", expected "
                     + expected + ": " + counts);

@@ -17,7 +17,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Timestamps are unique, and increase along a stream, a key, a call, and calls, replies and sends. So do epochs. */
+/** Timestamps are unique, and increase along a stream, a key, calls, replies, sends and cutovers. So do epochs. */
 final class TimestampInvariant implements Invariant {
     @Override
     public String getPromise() {
@@ -34,7 +34,11 @@ final class TimestampInvariant implements Invariant {
             if (step.timestamp() == Timestamps.NONE || !timestamps.add(step.timestamp())) {
                 report.accept("a timestamp is missing or repeated in " + durable);
             }
-            checkOrder(lastSteps.put(durable.shard().id(), step), step, report);
+            for (Closure closure : run.model().getClosures()) {
+if ((step.epoch() < closure.epoch()) != (step.timestamp() < closure.getCutoverTimestamp())) {
+report.accept("the cutover of epoch " + closure.epoch() + " has the timestamp " + closure.getCutoverTimestamp() + ", on the wrong side of " + durable);
+}}
+checkOrder(lastSteps.put(durable.shard().id(), step), step, report);
             checkOrder(lastSteps.put(new ServiceKey(durable.shard().service(), step.key()), step), step, report);
             checkOrder(sendingSteps.get(step.request().id()), step, report);
             for (Op op : step.ops()) {

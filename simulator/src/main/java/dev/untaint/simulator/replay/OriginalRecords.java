@@ -27,8 +27,8 @@ final class OriginalRecords {
     private final Map<String, TraceId> traceIds = new HashMap<>();
     /** The deferred emits that have entered an outbox, by effect id. */
     private final Map<Long, Op.Emit> deferredEmits = new HashMap<>();
-    /** By request, the paths of the calls whose ops lack an emit, which no code reproduces. */
-    private final Map<Long, Set<String>> withholdingPaths = new HashMap<>();
+    /** The requests whose ops lack an emit. No code counts as reproducing any of their calls. */
+private final Set<Long> withholdingIds = new HashSet<>();
 
     OriginalRecords(DurableState state) {
         SentChild.listAll(state).forEach(child -> requests.put(child.request().id(), child.request()));
@@ -59,12 +59,10 @@ final class OriginalRecords {
     }
 
     boolean hasWithheldEmit(long requestId) {
-        return withholdingPaths.containsKey(requestId);
+        return withholdingIds.contains(requestId);
     }
 
-    boolean hasWithheldEmit(long requestId, String callPath) {
-        return withholdingPaths.getOrDefault(requestId, Set.of()).contains(callPath);
-    }
+    
 
     /** Also works for a new child, which has no record. */
     RequestInfo restoreRequest(Request request) {
@@ -87,9 +85,7 @@ final class OriginalRecords {
             deferredEmits.put(emit.effectId(), emit);
         }
         if (step.details().pairedEmits().stream().anyMatch(StepDetails.PairedEmit::withheld)) {
-            withholdingPaths
-                    .computeIfAbsent(step.request().id(), _ -> new HashSet<>())
-                    .add(step.callPath());
+            withholdingIds.add(step.request().id());
         }
     }
 

@@ -43,7 +43,7 @@ record SimulatedApplication(
 
     @Override
     public List<Application> listVersions(CallSite call) {
-        if (records.hasWithheldEmit(call.request().id(), createPath(call))) {
+        if (records.hasWithheldEmit(call.request().id())) {
             return List.of();
         }
         return Stream.concat(Stream.of(version), deployment.listEarlierVersions(version).reversed().stream())
