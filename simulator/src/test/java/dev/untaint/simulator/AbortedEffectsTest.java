@@ -1,5 +1,4 @@
 package dev.untaint.simulator;
-import dev.untaint.core.record.WithheldKind;
 
 import static dev.untaint.simulator.Scenario.A;
 import static dev.untaint.simulator.Scenario.B;
@@ -12,19 +11,13 @@ import static dev.untaint.simulator.Scenario.set;
 import static dev.untaint.simulator.workload.Program.createCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.untaint.core.cluster.NodeIds;
-import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.message.CallMessage;
-import dev.untaint.core.message.InspectionMessage;
-import dev.untaint.core.record.EffectPairing;
-import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
+import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.repair.RepairKind;
-import dev.untaint.simulator.environment.Envelope;
 import dev.untaint.simulator.workload.ClientRequest;
-import dev.untaint.simulator.workload.EffectSink;
 import dev.untaint.simulator.workload.EffectType;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
@@ -190,10 +183,13 @@ class AbortedEffectsTest {
         scenario.runRepair(kind, FORGER);
         assertThat(scenario.waitForOutcome(aborted)).isEqualTo(Outcome.REQUEST_UNDONE);
 
-        startIdempotently(B, program); scenario.runFor(15_000);
+        startIdempotently(B, program);
+        scenario.runFor(15_000);
 
- assertThat(scenario.listDeliveredPayloads()).containsExactly("1");
-        assertThat(scenario.listDurableRecords(OTHER, StreamRecord.Withheld.class)).map(StreamRecord.Withheld::kind).containsExactly(WithheldKind.CHANGED_EFFECT);
+        assertThat(scenario.listDeliveredPayloads()).containsExactly("1");
+        assertThat(scenario.listDurableRecords(OTHER, StreamRecord.Withheld.class))
+                .map(StreamRecord.Withheld::kind)
+                .containsExactly(WithheldKind.CHANGED_EFFECT);
     }
 
     private static Instruction createEmit(long payload) {
@@ -223,8 +219,6 @@ class AbortedEffectsTest {
         scenario.runFor(1_000);
     }
 
-    
-
     private ClientRequest startIdempotently(ServiceKey key, Program program) {
         return scenario.getSimulation()
                 .getClients()
@@ -232,10 +226,10 @@ class AbortedEffectsTest {
     }
 
     /** Releases all that is held, so an emit that a repair has wrongly held shows as a repeated effect. */
-private void assertExecutedPayloads(Long... expected) { scenario.releaseHeldWork();
+    private void assertExecutedPayloads(Long... expected) {
+        scenario.releaseHeldWork();
         scenario.runFor(15_000);
         assertThat(scenario.readField(A)).isEqualTo(new Value.Int(1));
-        assertThat(scenario.listDeliveredPayloads()).map(Long::valueOf)
-                .containsExactlyInAnyOrder(expected);
+        assertThat(scenario.listDeliveredPayloads()).map(Long::valueOf).containsExactlyInAnyOrder(expected);
     }
 }

@@ -1,11 +1,7 @@
 package dev.untaint.simulator;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
-import java.util.Map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
@@ -22,8 +18,8 @@ import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.ServiceKey;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -107,11 +103,15 @@ final class EffectScenario {
     /** Returns the payload of each effect id that was attempted and not compensated, in the order of the ids. */
     List<String> listExecutedPayloads() {
         Map<Long, String> payloads = new TreeMap<>();
-for (EffectSink.Delivery delivery : scenario.getSimulation().getSink().getDeliveries()) {
-if (!delivery.isCompensation()) { payloads.put(delivery.effectId(), delivery.payload()); }
-else if (delivery.isSuccessful()) { payloads.remove(delivery.effectId()); }
-}
-return List.copyOf(payloads.values()); }
+        for (EffectSink.Delivery delivery : scenario.getSimulation().getSink().getDeliveries()) {
+            if (!delivery.isCompensation()) {
+                payloads.put(delivery.effectId(), delivery.payload());
+            } else if (delivery.isSuccessful()) {
+                payloads.remove(delivery.effectId());
+            }
+        }
+        return List.copyOf(payloads.values());
+    }
 
     /** Returns the payload of each withheld effect on any worklist. */
     List<String> listWorklistPayloads() {

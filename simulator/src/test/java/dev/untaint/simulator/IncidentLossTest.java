@@ -1,10 +1,4 @@
 package dev.untaint.simulator;
-import dev.untaint.core.repair.Finding;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.untaint.core.repair.Confirmation;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.untaint.core.repair.RepairKind;
-import dev.untaint.simulator.workload.Administrator;
 
 import static dev.untaint.simulator.Scenario.A;
 import static dev.untaint.simulator.Scenario.B;
@@ -22,9 +16,13 @@ import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.LineageMessage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.Confirmation;
+import dev.untaint.core.repair.Finding;
+import dev.untaint.core.repair.RepairKind;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.GroupBackup;
 import dev.untaint.simulator.environment.SimulatedStore;
+import dev.untaint.simulator.workload.Administrator;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.EffectSink;
 import dev.untaint.simulator.workload.EffectType;
@@ -34,6 +32,8 @@ import dev.untaint.simulator.workload.Responder;
 import dev.untaint.simulator.workload.ServiceKey;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A containment or a repair that survives an accepted loss. */
 class IncidentLossTest {
@@ -65,52 +65,61 @@ class IncidentLossTest {
         assertThat(sink.getDeliveries()).as("effects of later requests").hasSize(1);
     }
 
-    @Test void repairAcrossALossNeedsAConfirmation() {
-scenario.runCommand(FORGER, B, set(999));
-GroupBackup backup = GroupBackup.create(cluster, 1);
-scenario.runCommand(USER, B, GET, Scenario.add(1));
-scenario.restoreAndAcceptLoss(backup);
-scenario.runCommand("second", B, Scenario.add(1));
+    @Test
+    void repairAcrossALossNeedsAConfirmation() {
+        scenario.runCommand(FORGER, B, set(999));
+        GroupBackup backup = GroupBackup.create(cluster, 1);
+        scenario.runCommand(USER, B, GET, Scenario.add(1));
+        scenario.restoreAndAcceptLoss(backup);
+        scenario.runCommand("second", B, Scenario.add(1));
 
-long laterRepairId = scenario.runRepair(RepairKind.REMOVE, "second");
-long repairId = scenario.runRepair(RepairKind.REPLAY, FORGER);
+        long laterRepairId = scenario.runRepair(RepairKind.REMOVE, "second");
+        long repairId = scenario.runRepair(RepairKind.REPLAY, FORGER);
 
-Administrator administrator = scenario.getSimulation().getAdministrator();
-assertThat(administrator.getConfirmations(laterRepairId)).isEmpty();
-assertThat(administrator.getConfirmations(repairId)).containsExactly(Confirmation.ALLOW_HISTORY_GAPS);
-assertThat(scenario.readField(B)).isEqualTo(Value.ABSENT);
-}
+        Administrator administrator = scenario.getSimulation().getAdministrator();
+        assertThat(administrator.getConfirmations(laterRepairId)).isEmpty();
+        assertThat(administrator.getConfirmations(repairId)).containsExactly(Confirmation.ALLOW_HISTORY_GAPS);
+        assertThat(scenario.readField(B)).isEqualTo(Value.ABSENT);
+    }
 
-@ParameterizedTest @ValueSource(ints = {0, 1})
-void lostReplayIsReportedAndCanStillBeReverted(int group) {
-ServiceKey key = group == 0 ? A : B;
-scenario.runCommand(FORGER, key, Scenario.add(100));
-scenario.runCommand(USER, key, GET, Scenario.add(1));
-GroupBackup backup = GroupBackup.create(cluster, group);
-long repairId = scenario.runRepair(RepairKind.REPLAY, FORGER);
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void lostReplayIsReportedAndCanStillBeReverted(int group) {
+        ServiceKey key = group == 0 ? A : B;
+        scenario.runCommand(FORGER, key, Scenario.add(100));
+        scenario.runCommand(USER, key, GET, Scenario.add(1));
+        GroupBackup backup = GroupBackup.create(cluster, group);
+        long repairId = scenario.runRepair(RepairKind.REPLAY, FORGER);
 
-scenario.restoreAndAcceptLoss(backup);
+        scenario.restoreAndAcceptLoss(backup);
 
-assertThat(scenario.readField(key)).isEqualTo(new Value.Int(1));
-assertThat(scenario.getSimulation().getAdministrator().getPolls().stream().flatMap(poll -> poll.statuses().stream()).toList().getLast().counts().countFindings(Finding.Kind.LOST_REPLAYS)).isOne();
-scenario.runRepair(RepairKind.REVERT, repairId);
-assertThat(scenario.readField(key)).isEqualTo(new Value.Int(101));
-}
+        assertThat(scenario.readField(key)).isEqualTo(new Value.Int(1));
+        assertThat(scenario.getSimulation().getAdministrator().getPolls().stream()
+                        .flatMap(poll -> poll.statuses().stream())
+                        .toList()
+                        .getLast()
+                        .counts()
+                        .countFindings(Finding.Kind.LOST_REPLAYS))
+                .isOne();
+        scenario.runRepair(RepairKind.REVERT, repairId);
+        assertThat(scenario.readField(key)).isEqualTo(new Value.Int(101));
+    }
 
-@Test void lostRemovalThatFollowsAReplayIsAppliedAgain() {
-scenario.runCommand(FORGER, B, Scenario.add(100));
-scenario.runCommand("second", B, Scenario.add(5));
-scenario.runCommand(USER, B, GET, Scenario.add(1));
-scenario.runRepair(RepairKind.REPLAY, FORGER);
-GroupBackup backup = GroupBackup.create(cluster, 1);
-scenario.runRepair(RepairKind.REMOVE, "second");
+    @Test
+    void lostRemovalThatFollowsAReplayIsAppliedAgain() {
+        scenario.runCommand(FORGER, B, Scenario.add(100));
+        scenario.runCommand("second", B, Scenario.add(5));
+        scenario.runCommand(USER, B, GET, Scenario.add(1));
+        scenario.runRepair(RepairKind.REPLAY, FORGER);
+        GroupBackup backup = GroupBackup.create(cluster, 1);
+        scenario.runRepair(RepairKind.REMOVE, "second");
 
-scenario.restoreAndAcceptLoss(backup);
+        scenario.restoreAndAcceptLoss(backup);
 
-assertThat(scenario.readField(B)).isEqualTo(Value.ABSENT);
-}
+        assertThat(scenario.readField(B)).isEqualTo(Value.ABSENT);
+    }
 
-@Test
+    @Test
     void laterContainmentHoldsNoCleanEffectFromBeforeTheLoss() {
         GroupBackup backup = GroupBackup.create(cluster, 1);
         scenario.runCommand(USER, B, set(1));

@@ -92,8 +92,6 @@ class LossWitnessTest {
         scenario.waitUntil("the group stops", () -> hasGroupStopped(cluster));
     }
 
-    
-
     @Test
     void groupThatNeverStartedDelaysARestartOnlyBriefly() {
         scenario.runCommand(USER, B, set(100));
@@ -470,8 +468,6 @@ class LossWitnessTest {
 
         assertThat(cluster.listServingInstances(home.getInfo())).containsExactly(successor.getNewestInstance());
     }
-
-    
 
     /** Replaces the messages of the shard of {@link Scenario#B} with a receipt that the log has never given. */
     private void claimLoss(boolean electsLeader) {

@@ -1,15 +1,6 @@
 package dev.untaint.simulator;
-import dev.untaint.core.repair.TraceCounts;
-import java.util.Map;
-import dev.untaint.simulator.workload.ServiceKey;
-import java.util.Set;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import dev.untaint.core.repair.Confirmation;
-import dev.untaint.core.repair.Finding;
-import java.nio.charset.StandardCharsets;
-import static dev.untaint.simulator.EffectScenario.sendChild;
 
+import static dev.untaint.simulator.EffectScenario.sendChild;
 import static dev.untaint.simulator.Scenario.A;
 import static dev.untaint.simulator.Scenario.B;
 import static dev.untaint.simulator.Scenario.FORGER;
@@ -26,8 +17,11 @@ import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Value;
+import dev.untaint.core.repair.Confirmation;
+import dev.untaint.core.repair.Finding;
 import dev.untaint.core.repair.Pin;
 import dev.untaint.core.repair.RepairKind;
+import dev.untaint.core.repair.TraceCounts;
 import dev.untaint.core.shard.stream.ShardOptions;
 import dev.untaint.core.step.Limits;
 import dev.untaint.simulator.cluster.ClusterOptions;
@@ -36,7 +30,13 @@ import dev.untaint.simulator.workload.EffectSink;
 import dev.untaint.simulator.workload.EffectType;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
+import dev.untaint.simulator.workload.ServiceKey;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,7 +48,7 @@ class ReplayCaseTest {
 
     private static final long PENDING_MILLIS = 5_000;
 
-private final Scenario scenario = new Scenario();
+    private final Scenario scenario = new Scenario();
 
     @AfterEach
     void checkPromises() {
@@ -182,8 +182,8 @@ private final Scenario scenario = new Scenario();
 
         assertThat(listHeldDelays()).containsExactly(45_000L);
 
-scenario.releaseHeldWork();
-scenario.runFor(30_000);
+        scenario.releaseHeldWork();
+        scenario.runFor(30_000);
         assertThat(scenario.listDurableRecords(B, StreamRecord.Step.class)).hasSize(2);
         scenario.runFor(6_000);
         assertThat(scenario.listDurableRecords(B, StreamRecord.Step.class)).hasSize(3);
@@ -198,126 +198,153 @@ scenario.runFor(30_000);
         replay();
 
         assertThat(listPairings()).containsExactlyInAnyOrder("HELD 0", "UNCHANGED 1", "CANCELLED");
-        assertThat(listExecutedPayloads()).containsExactly("1"); }
+        assertThat(listExecutedPayloads()).containsExactly("1");
+    }
 
-@Test void renumberedOrdersAreMovedAndNotChargedAgain() {
-placeNumberedOrders(EffectType.PAYOUT);
+    @Test
+    void renumberedOrdersAreMovedAndNotChargedAgain() {
+        placeNumberedOrders(EffectType.PAYOUT);
 
-long repairId = replay();
+        long repairId = replay();
 
-assertThat(getCounts().countFindings(Finding.Kind.MOVED_REQUESTS)).isEqualTo(2);
-assertThat(getConfirmations(repairId)).containsExactly(Confirmation.ALLOW_MOVED_REQUESTS);
-assertThat(listPairings()).containsExactlyInAnyOrder("IRREVERSIBLE", "IRREVERSIBLE", "IRREVERSIBLE", "HELD a", "HELD b");
-assertThat(listExecutedPayloads()).containsExactlyInAnyOrder("m", "a", "b");
-}
+        assertThat(getCounts().countFindings(Finding.Kind.MOVED_REQUESTS)).isEqualTo(2);
+        assertThat(getConfirmations(repairId)).containsExactly(Confirmation.ALLOW_MOVED_REQUESTS);
+        assertThat(listPairings())
+                .containsExactlyInAnyOrder("IRREVERSIBLE", "IRREVERSIBLE", "IRREVERSIBLE", "HELD a", "HELD b");
+        assertThat(listExecutedPayloads()).containsExactlyInAnyOrder("m", "a", "b");
+    }
 
-@ParameterizedTest @ValueSource(booleans = {false, true})
-void refundOfAnHonestOrderNeedsAConfirmation(boolean isPinned) {
-placeNumberedOrders(EffectType.RESERVATION);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refundOfAnHonestOrderNeedsAConfirmation(boolean isPinned) {
+        placeNumberedOrders(EffectType.RESERVATION);
 
-long repairId = replay(listPins(isPinned));
+        long repairId = replay(listPins(isPinned));
 
-assertThat(getConfirmations(repairId).contains(Confirmation.ALLOW_COMPENSATIONS)).isEqualTo(!isPinned);
-assertThat(scenario.getSimulation().getSink().getDeliveries()).filteredOn(EffectSink.Delivery::isCompensation).map(EffectSink.Delivery::payload)
-.containsExactlyInAnyOrderElementsOf(isPinned ? List.of("m") : List.of("m", "a", "b"));
-}
+        assertThat(getConfirmations(repairId).contains(Confirmation.ALLOW_COMPENSATIONS))
+                .isEqualTo(!isPinned);
+        assertThat(scenario.getSimulation().getSink().getDeliveries())
+                .filteredOn(EffectSink.Delivery::isCompensation)
+                .map(EffectSink.Delivery::payload)
+                .containsExactlyInAnyOrderElementsOf(isPinned ? List.of("m") : List.of("m", "a", "b"));
+    }
 
-@Test void depositIsNotPairedWithAnInstalment() {
-scenario.runCommand(USER, A, set(80));
-scenario.runCommand(FORGER, A, set(99));
-scenario.runCommand(USER, A, GET, plusRegister(emit(PENDING_MILLIS, "instalment ")), plusRegister(emit(0, "deposit ")));
+    @Test
+    void depositIsNotPairedWithAnInstalment() {
+        scenario.runCommand(USER, A, set(80));
+        scenario.runCommand(FORGER, A, set(99));
+        scenario.runCommand(
+                USER, A, GET, plusRegister(emit(PENDING_MILLIS, "instalment ")), plusRegister(emit(0, "deposit ")));
 
-replay();
+        replay();
 
-assertThat(listPairings()).containsExactlyInAnyOrder("CHANGED deposit 80", "CANCELLED", "HELD instalment 80");
-assertThat(listExecutedPayloads()).containsExactly("deposit 99");
-}
+        assertThat(listPairings()).containsExactlyInAnyOrder("CHANGED deposit 80", "CANCELLED", "HELD instalment 80");
+        assertThat(listExecutedPayloads()).containsExactly("deposit 99");
+    }
 
-@Test void newChildRunsBeforeALaterWrite() {
-scenario.runCommand(FORGER, A, set(1));
-scenario.runCommand(USER, A, GET, choose(List.of(sendChild(B, 0, set(1), put("ran", 1))), List.of()));
-scenario.runFor(100);
-scenario.runCommand(USER, B, set(2));
+    @Test
+    void newChildRunsBeforeALaterWrite() {
+        scenario.runCommand(FORGER, A, set(1));
+        scenario.runCommand(USER, A, GET, choose(List.of(sendChild(B, 0, set(1), put("ran", 1))), List.of()));
+        scenario.runFor(100);
+        scenario.runCommand(USER, B, set(2));
 
-replay();
+        replay();
 
-assertThat(readFields(B)).isEqualTo(Map.of(Scenario.FIELD, new Value.Int(2), "ran", new Value.Int(1)));
-}
+        assertThat(readFields(B)).isEqualTo(Map.of(Scenario.FIELD, new Value.Int(2), "ran", new Value.Int(1)));
+    }
 
-@Test void effectsWithOtherPayloadsArePairedByRequest() {
-scenario.runCommand(USER, A, put("rate", 800));
-scenario.runCommand(FORGER, A, put("rate", 990));
-popTwice(new Instruction.Get("rate"), plusRegister(emit(PENDING_MILLIS, "")));
+    @Test
+    void effectsWithOtherPayloadsArePairedByRequest() {
+        scenario.runCommand(USER, A, put("rate", 800));
+        scenario.runCommand(FORGER, A, put("rate", 990));
+        popTwice(new Instruction.Get("rate"), plusRegister(emit(PENDING_MILLIS, "")));
 
-replay();
+        replay();
 
-assertThat(listPairings()).containsExactlyInAnyOrder("CHANGED 800", "CANCELLED", "HELD 801");
-assertThat(listExecutedPayloads()).containsExactly("991");
-}
+        assertThat(listPairings()).containsExactlyInAnyOrder("CHANGED 800", "CANCELLED", "HELD 801");
+        assertThat(listExecutedPayloads()).containsExactly("991");
+    }
 
-@Test void pendingChildWithAnotherInputIsDroppedAndHeld() {
-popTwice(sendChild(A, PENDING_MILLIS, plusRegister(emit(0, ""))));
+    @Test
+    void pendingChildWithAnotherInputIsDroppedAndHeld() {
+        popTwice(sendChild(A, PENDING_MILLIS, plusRegister(emit(0, ""))));
 
-replay();
-assertThat(listHeldDelays()).containsExactly(PENDING_MILLIS);
-assertThat(listExecutedPayloads()).containsExactly("1");
+        replay();
+        assertThat(listHeldDelays()).containsExactly(PENDING_MILLIS);
+        assertThat(listExecutedPayloads()).containsExactly("1");
 
-scenario.releaseHeldWork();
-assertThat(listExecutedPayloads()).as("the released child has the input 1").containsExactly("1", "1");
-}
+        scenario.releaseHeldWork();
+        assertThat(listExecutedPayloads())
+                .as("the released child has the input 1")
+                .containsExactly("1", "1");
+    }
 
-@Test void childWhoseDelayWasShortenedIsHeldAndDoesNotChargeAgain() {
-sendChargeAfterForgedDelay(45_000, 1_000);
+    @Test
+    void childWhoseDelayWasShortenedIsHeldAndDoesNotChargeAgain() {
+        sendChargeAfterForgedDelay(45_000, 1_000);
 
-replay();
-scenario.runFor(45_000);
+        replay();
+        scenario.runFor(45_000);
 
-assertThat(listHeldDelays()).containsExactly(45_000L);
-assertThat(listExecutedPayloads()).containsExactly("charge");
-}
+        assertThat(listHeldDelays()).containsExactly(45_000L);
+        assertThat(listExecutedPayloads()).containsExactly("charge");
+    }
 
-@Test void revertHoldsADroppedChildWhoseChargeWasReleased() {
-sendChargeAfterForgedDelay(1_000, 45_000);
-long repairId = replay();
-assertThat(listPairings()).containsExactly("HELD charge");
-scenario.releaseHeldWork();
+    @Test
+    void revertHoldsADroppedChildWhoseChargeWasReleased() {
+        sendChargeAfterForgedDelay(1_000, 45_000);
+        long repairId = replay();
+        assertThat(listPairings()).containsExactly("HELD charge");
+        scenario.releaseHeldWork();
 
-scenario.runRepair(RepairKind.REVERT, repairId);
-scenario.runFor(45_000);
+        scenario.runRepair(RepairKind.REVERT, repairId);
+        scenario.runFor(45_000);
 
-assertThat(listHeldDelays()).containsExactly(45_000L);
-assertThat(listExecutedPayloads()).containsExactly("charge");
-}
+        assertThat(listHeldDelays()).containsExactly(45_000L);
+        assertThat(listExecutedPayloads()).containsExactly("charge");
+    }
 
-/** A's field is 0 for a period of 10 s, and 1 for 20 s. */
-@Test void recurringJobRunsItsMissedPeriodsAndIsSuspended() {
-Instruction[] job = {};
-for (int period = 5; period >= 0; period--) {
-job = new Instruction[] { emit(0, "" + period), new Instruction.Load(0), GET, choose(List.of(sendChild(A, 10_000, job)), List.of(sendChild(A, 20_000, job))) };
-}
-scenario.runCommand(FORGER, A, set(1));
-scenario.runCommand(USER, A, job);
-scenario.runFor(34_000);
+    /** A's field is 0 for a period of 10 s, and 1 for 20 s. */
+    @Test
+    void recurringJobRunsItsMissedPeriodsAndIsSuspended() {
+        Instruction[] job = {};
+        for (int period = 5; period >= 0; period--) {
+            job = new Instruction[] {
+                emit(0, "" + period),
+                new Instruction.Load(0),
+                GET,
+                choose(List.of(sendChild(A, 10_000, job)), List.of(sendChild(A, 20_000, job)))
+            };
+        }
+        scenario.runCommand(FORGER, A, set(1));
+        scenario.runCommand(USER, A, job);
+        scenario.runFor(34_000);
 
-replay();
-scenario.runFor(20_000);
+        replay();
+        scenario.runFor(20_000);
 
-assertThat(listPairings()).filteredOn(pairing -> !pairing.startsWith("UNCHANGED")).containsExactlyInAnyOrder("HELD 2", "HELD 3");
-assertThat(listHeldDelays()).containsExactly(10_000L);
-assertThat(listExecutedPayloads()).containsExactly("0", "1");
-}
+        assertThat(listPairings())
+                .filteredOn(pairing -> !pairing.startsWith("UNCHANGED"))
+                .containsExactlyInAnyOrder("HELD 2", "HELD 3");
+        assertThat(listHeldDelays()).containsExactly(10_000L);
+        assertThat(listExecutedPayloads()).containsExactly("0", "1");
+    }
 
-@Test void abortedChildIsReplacedInThePast() {
-scenario.runCommand(FORGER, B, put("x", 1));
-scenario.runCommand(USER, A, sendChild(B, 0, new Instruction.Get("x"), set(1), new Instruction.Sleep(30_000), put("ran", 1)));
-scenario.runFor(100);
-scenario.runCommand(USER, B, set(2));
+    @Test
+    void abortedChildIsReplacedInThePast() {
+        scenario.runCommand(FORGER, B, put("x", 1));
+        scenario.runCommand(
+                USER,
+                A,
+                sendChild(B, 0, new Instruction.Get("x"), set(1), new Instruction.Sleep(30_000), put("ran", 1)));
+        scenario.runFor(100);
+        scenario.runCommand(USER, B, set(2));
 
-replay();
+        replay();
 
-assertThat(readFields(B)).isEqualTo(Map.of(Scenario.FIELD, new Value.Int(2), "ran", new Value.Int(1)));
-}
-
+        assertThat(readFields(B)).isEqualTo(Map.of(Scenario.FIELD, new Value.Int(2), "ran", new Value.Int(1)));
+    }
 
     @Test
     void emitIsNotPairedWithAnEqualEffectOfAnotherDelay() {
@@ -333,7 +360,8 @@ assertThat(readFields(B)).isEqualTo(Map.of(Scenario.FIELD, new Value.Int(2), "ra
         replay();
         scenario.runFor(30_000);
 
-        assertThat(listPairings()).containsExactlyInAnyOrder("CHANGED 0", "UNCHANGED"); assertThat(listExecutedPayloads()).containsExactly("1", "1");
+        assertThat(listPairings()).containsExactlyInAnyOrder("CHANGED 0", "UNCHANGED");
+        assertThat(listExecutedPayloads()).containsExactly("1", "1");
     }
 
     @Test
@@ -361,9 +389,11 @@ assertThat(readFields(B)).isEqualTo(Map.of(Scenario.FIELD, new Value.Int(2), "ra
         return new Instruction.Put(field, new Value.Int(number));
     }
 
-    private static Instruction emit(long delayMillis, String payload) { return new Instruction.Emit(EffectType.PAYOUT, delayMillis, payload); }
+    private static Instruction emit(long delayMillis, String payload) {
+        return new Instruction.Emit(EffectType.PAYOUT, delayMillis, payload);
+    }
 
-private static Instruction plusRegister(Instruction instruction) {
+    private static Instruction plusRegister(Instruction instruction) {
         return new Instruction.PlusRegister(instruction);
     }
 
@@ -389,43 +419,65 @@ private static Instruction plusRegister(Instruction instruction) {
     }
 
     /** Forges the index of a queue's head from 0 to 1. Two requests then pop, and only the first's output gets due. */
-private void popTwice(Instruction... outputs) {
-Instruction[] pop = Stream.concat(Stream.of(GET, plusRegister(set(1))), Stream.of(outputs)).toArray(Instruction[]::new);
-scenario.runCommand(FORGER, A, set(1));
-scenario.runCommand(USER, A, pop);
-scenario.runFor(PENDING_MILLIS + EFFECT_MILLIS);
-scenario.runCommand(USER, A, pop);
-}
+    private void popTwice(Instruction... outputs) {
+        Instruction[] pop = Stream.concat(Stream.of(GET, plusRegister(set(1))), Stream.of(outputs))
+                .toArray(Instruction[]::new);
+        scenario.runCommand(FORGER, A, set(1));
+        scenario.runCommand(USER, A, pop);
+        scenario.runFor(PENDING_MILLIS + EFFECT_MILLIS);
+        scenario.runCommand(USER, A, pop);
+    }
 
-/** The forger and two users each take a number, and send a child that emits on that number's key. */
-private void placeNumberedOrders(EffectType type) {
-for (String customer : List.of("m", "a", "b")) {
-List<List<Instruction>> sends = IntStream.range(0, 3).mapToObj(number -> List.of(sendChild(new ServiceKey(A.service(), "order" + number), 0, new Instruction.Emit(type, 0, customer)))).toList();
-scenario.runCommand(customer.equals("m") ? FORGER : USER, A, takeNumber(), new Instruction.Choose(sends));
-}}
+    /** The forger and two users each take a number, and send a child that emits on that number's key. */
+    private void placeNumberedOrders(EffectType type) {
+        for (String customer : List.of("m", "a", "b")) {
+            List<List<Instruction>> sends = IntStream.range(0, 3)
+                    .mapToObj(number -> List.of(sendChild(
+                            new ServiceKey(A.service(), "order" + number), 0, new Instruction.Emit(type, 0, customer))))
+                    .toList();
+            scenario.runCommand(customer.equals("m") ? FORGER : USER, A, takeNumber(), new Instruction.Choose(sends));
+        }
+    }
 
-private void sendChargeAfterForgedDelay(long honestMillis, long forgedMillis) {
-scenario.runCommand(FORGER, A, set(1));
-scenario.runCommand(USER, A, GET, choose(List.of(sendChild(A, honestMillis, emit(0, "charge"))), List.of(sendChild(A, forgedMillis, emit(0, "charge")))));
-scenario.runFor(PENDING_MILLIS);
-}
+    private void sendChargeAfterForgedDelay(long honestMillis, long forgedMillis) {
+        scenario.runCommand(FORGER, A, set(1));
+        scenario.runCommand(
+                USER,
+                A,
+                GET,
+                choose(
+                        List.of(sendChild(A, honestMillis, emit(0, "charge"))),
+                        List.of(sendChild(A, forgedMillis, emit(0, "charge")))));
+        scenario.runFor(PENDING_MILLIS);
+    }
 
-private Object readFields(ServiceKey key) {
-ClientRequest query = scenario.startQuery(key, new Instruction.GetAll());
-scenario.waitForOutcome(query);
-return Scenario.getLastResult(query);
-}
+    private Object readFields(ServiceKey key) {
+        ClientRequest query = scenario.startQuery(key, new Instruction.GetAll());
+        scenario.waitForOutcome(query);
+        return Scenario.getLastResult(query);
+    }
 
-private TraceCounts getCounts() { return scenario.getCluster().getDurableState().getRepairs().getLast().findCommit().counts(); }
+    private TraceCounts getCounts() {
+        return scenario.getCluster()
+                .getDurableState()
+                .getRepairs()
+                .getLast()
+                .findCommit()
+                .counts();
+    }
 
-private Set<Confirmation> getConfirmations(long repairId) { return scenario.getSimulation().getAdministrator().getConfirmations(repairId); }
+    private Set<Confirmation> getConfirmations(long repairId) {
+        return scenario.getSimulation().getAdministrator().getConfirmations(repairId);
+    }
 
-/** Returns the delay of each child that any repair has held on A. */
-private List<Long> listHeldDelays() {
-return scenario.listDurableRecords(A, StreamRecord.SendHeld.class).stream().map(held -> held.child().send().delayMillis()).toList();
-}
+    /** Returns the delay of each child that any repair has held on A. */
+    private List<Long> listHeldDelays() {
+        return scenario.listDurableRecords(A, StreamRecord.SendHeld.class).stream()
+                .map(held -> held.child().send().delayMillis())
+                .toList();
+    }
 
-private long replay(Pin... pins) {
+    private long replay(Pin... pins) {
         scenario.runFor(EFFECT_MILLIS);
         return scenario.runRepair(RepairKind.REPLAY, FORGER, pins);
     }
@@ -450,5 +502,8 @@ private long replay(Pin... pins) {
                 .toList();
     }
 
-    private List<String> listExecutedPayloads() { scenario.runFor(PENDING_MILLIS); return scenario.listDeliveredPayloads(); }
+    private List<String> listExecutedPayloads() {
+        scenario.runFor(PENDING_MILLIS);
+        return scenario.listDeliveredPayloads();
+    }
 }

@@ -1,6 +1,4 @@
 package dev.untaint.simulator;
-import dev.untaint.faults.ExpectedFailure;
-import dev.untaint.simulator.cluster.ClusterOptions;
 
 import static dev.untaint.core.record.Outcome.OK;
 import static dev.untaint.core.record.Outcome.REQUEST_UNDONE;
@@ -28,6 +26,7 @@ import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.RepairKind;
 import dev.untaint.core.repair.Selector;
+import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.cluster.ShardNode;
 import dev.untaint.simulator.environment.Envelope;
 import dev.untaint.simulator.environment.SimulatedStore;
@@ -233,7 +232,9 @@ class ReplayScheduleTest {
         scenario.getShard(B).restart(SimulatedStore.Recovery.INTACT);
         var tasks = scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.RunTask);
         decision.discard();
-        scenario.waitForDone(); scenario.releaseHeldWork(); scenario.runFor(3_000);
+        scenario.waitForDone();
+        scenario.releaseHeldWork();
+        scenario.runFor(3_000);
 
         tasks.discard();
         assertBalanceWhenDone(160);
@@ -251,7 +252,8 @@ class ReplayScheduleTest {
         changeLayout(getTopology().createSplit(0, node.getInfo()));
 
         long repairId = scenario.runRepair(RepairKind.REPLAY, FORGER);
-        scenario.releaseHeldWork(); scenario.runFor(10_000);
+        scenario.releaseHeldWork();
+        scenario.runFor(10_000);
         assertBalanceWhenDone(160);
         changeLayout(new LayoutChange.MoveStream(node.getInfo().id(), 0));
         scenario.runRepair(RepairKind.REVERT, repairId);
@@ -259,8 +261,6 @@ class ReplayScheduleTest {
         assertBalanceWhenDone(198);
         assertThat(scenario.readField(moving)).isEqualTo(new Value.Int(99));
     }
-
-    
 
     @Test
     void repeatedIdempotencyKeyGetsTheOutputOfTheCorrectedHistory() {
@@ -332,7 +332,8 @@ class ReplayScheduleTest {
         assertBalanceWhenDone(160);
     }
 
-    @Test  void chainThatGrowsFasterThanItReplaysIsThrottledUntilAShortFenceSuffices() {
+    @Test
+    void chainThatGrowsFasterThanItReplaysIsThrottledUntilAShortFenceSuffices() {
         List<ClientRequest> links = new ArrayList<>();
         List<StreamMessage.ShardDirective> directives = recordDirectives();
         startReplay(true);
@@ -375,7 +376,10 @@ class ReplayScheduleTest {
         scenario.runRepair(RepairKind.REPLAY, FORGER);
         scenario.getSimulation()
                 .getAdministrator()
-                .submitAfter(0, new MetadataCommand.Contain("second", 0, getNewestStepMillis(), false, ClusterOptions.LONG_RETENTION_MILLIS));
+                .submitAfter(
+                        0,
+                        new MetadataCommand.Contain(
+                                "second", 0, getNewestStepMillis(), false, ClusterOptions.LONG_RETENTION_MILLIS));
         scenario.runFor(5_000);
 
         scenario.runCommand(USER, other, GET, new Instruction.Emit(EffectType.PAYOUT, 0));

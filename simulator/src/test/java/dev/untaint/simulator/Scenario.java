@@ -46,9 +46,10 @@ final class Scenario {
 
     private static final long TIMEOUT_MILLIS = 60_000;
 
-    private final EventQueue events = new EventQueue(Long.getLong("scenario.seed", 1), Boolean.getBoolean("scenario.transcript") ? System.out::println : null);
+    private final EventQueue events = new EventQueue(
+            Long.getLong("scenario.seed", 1), Boolean.getBoolean("scenario.transcript") ? System.out::println : null);
     private final Simulation simulation;
-private int releasedRecordCount;
+    private int releasedRecordCount;
 
     /** Messages that the network keeps back. */
     final class Hold {
@@ -201,12 +202,13 @@ private int releasedRecordCount;
     /** Releases all effects and child requests that are still held. */
     void releaseHeldWork() {
         DurableState state = getCluster().getDurableState();
-        while (releasedRecordCount < state.getRecords().size()) { DurableRecord durable = state.getRecords().get(releasedRecordCount++);
+        while (releasedRecordCount < state.getRecords().size()) {
+            DurableRecord durable = state.getRecords().get(releasedRecordCount++);
             for (Release release : Release.listReleases(durable.record())) {
-release.send(getCluster(), durable.shard().service());
-// A shard ignores a request while it serves another.
-runFor(300);
-}
+                release.send(getCluster(), durable.shard().service());
+                // A shard ignores a request while it serves another.
+                runFor(300);
+            }
         }
         runFor(1_000);
     }

@@ -100,8 +100,11 @@ final class EffectLedger {
             heldByGroup.compute(group, (_, held) -> keepsPairs ? held : unpaired.isEmpty() ? null : unpaired);
             result.held().addAll(heldByGroup.getOrDefault(group, List.of()));
             boolean hasReconciler = application.hasReconciler(group.key.service(), group.type);
-            boolean losesEmit = !keepsPairs && effects.stream().anyMatch(effect -> effect.isAttempted && effect.pairedEmit != null && !partners.containsKey(effect));
-effects.forEach(effect -> resolveEffect(
+            boolean losesEmit = !keepsPairs
+                    && effects.stream()
+                            .anyMatch(effect ->
+                                    effect.isAttempted && effect.pairedEmit != null && !partners.containsKey(effect));
+            effects.forEach(effect -> resolveEffect(
                     effect, keepsPairs ? effect.pairedEmit : partners.get(effect), hasReconciler, result));
             addTypes(group, effects, losesEmit && application.hasCompensator(group.key.service(), group.type), result);
         });

@@ -1,5 +1,4 @@
 package dev.untaint.oracle.replay;
-import dev.untaint.oracle.Value.Bytes;
 
 import dev.untaint.oracle.Value;
 import java.util.List;

@@ -19,7 +19,7 @@ final class OriginalBuilder {
         final SortedMap<Integer, Node> callees = new TreeMap<>();
         int answeredCalleeCount;
         boolean hasEnd;
-boolean lacksReplies;
+        boolean lacksReplies;
 
         Node(String path) {
             trace = new CallTrace(path);
@@ -42,7 +42,7 @@ boolean lacksReplies;
         call.randomSeed = call.randomSeed != null ? call.randomSeed : record.randomSeed();
         call.input = call.input != null ? call.input : record.input();
         call.isIncomplete |= record.replies() == null;
-node.lacksReplies |= record.replies() == null;
+        node.lacksReplies |= record.replies() == null;
         List<List<Reply>> waits = Objects.requireNonNullElse(record.replies(), List.of());
         while (call.steps.size() < record.stepIndex()) {
             call.steps.add(StepTrace.createUnrecorded());
@@ -90,7 +90,7 @@ node.lacksReplies |= record.replies() == null;
     private static void attachUnansweredCallee(Node caller, CallTrace callee) {
         List<StepTrace> steps = caller.trace.steps;
         callee.isAbandoned = caller.hasEnd || caller.lacksReplies;
-(callee.isAbandoned ? steps.getFirst() : steps.getLast()).callees().add(callee);
+        (callee.isAbandoned ? steps.getFirst() : steps.getLast()).callees().add(callee);
         callee.reply = Objects.requireNonNullElse(callee.reply, UNKNOWN_REPLY);
     }
 

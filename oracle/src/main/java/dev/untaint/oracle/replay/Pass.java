@@ -167,7 +167,10 @@ final class Pass {
             List<Action> resolved = actions.stream()
                     .map(action -> action instanceof Action.Send send
                             ? new Action.Send(
-                                    resolveChild(request, send, order).id(), send.target(), send.input(), send.delayMillis())
+                                    resolveChild(request, send, order).id(),
+                                    send.target(),
+                                    send.input(),
+                                    send.delayMillis())
                             : action)
                     .toList();
             listener.onStep(request, key, order, resolved, state.createOverlay(key));
@@ -266,8 +269,6 @@ final class Pass {
             child = sender.createChild(nextId, order);
         }
     }
-
-    
 
     private void deliverChild(Delivery delivery, Order now) {
         RepairResult.Child child = delivery.child;

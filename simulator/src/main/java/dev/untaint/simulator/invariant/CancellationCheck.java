@@ -43,7 +43,10 @@ record CancellationCheck(RunRecord run, Repair repair) {
                     : "no repair has changed that field";
         } else if (retention.find()) {
             return findRetentionError(
-                    times, Instant.parse(retention.group("time")).toEpochMilli(), retention.group("id"), reason.startsWith("the repair reaches back"));
+                    times,
+                    Instant.parse(retention.group("time")).toEpochMilli(),
+                    retention.group("id"),
+                    reason.startsWith("the repair reaches back"));
         } else if (reason.contains(MemoryBudget.CONTENTION_TEXT)) {
             return run.cluster().getLogNodes().stream()
                             .anyMatch(node -> node.hasMemoryShortage(
@@ -54,7 +57,8 @@ record CancellationCheck(RunRecord run, Repair repair) {
         return reason.equals(Administrator.CANCEL_REASON) ? null : "no run can cause that";
     }
 
-    private @Nullable String findRetentionError(RepairTimes times, long coveredFromMillis, @Nullable String idText, boolean needsAnyRecord) {
+    private @Nullable String findRetentionError(
+            RepairTimes times, long coveredFromMillis, @Nullable String idText, boolean needsAnyRecord) {
         // History expires until the creation is durable.
         long delayMillis = times.createdMillis() - run.administrator().getSubmissionMillis(repair);
         double pinnedMillis = repair.createdMillis()
@@ -62,8 +66,8 @@ record CancellationCheck(RunRecord run, Repair repair) {
         if (coveredFromMillis > pinnedMillis - run.cluster().getOptions().retentionMillis()) {
             return "the retention covers an earlier time";
         } else if (idText == null && needsAnyRecord) {
-return hasStepBefore(coveredFromMillis) ? null : "all steps are retained";
-} else if (idText == null) {
+            return hasStepBefore(coveredFromMillis) ? null : "all steps are retained";
+        } else if (idText == null) {
             boolean restoresExpiredMember = findFirstRestorableMillis() < coveredFromMillis;
             return restoresExpiredMember || getSelector().getSearchStartMillis() < coveredFromMillis
                     ? null
@@ -79,11 +83,13 @@ return hasStepBefore(coveredFromMillis) ? null : "all steps are retained";
     }
 
     /** The replay engine does not name the record that it lacks. A rerun can need that of any sender or caller. */
-private boolean hasStepBefore(long timeMillis) {
-return run.getDurableState().getRecords().stream().anyMatch(durable -> durable.record() instanceof StreamRecord.Step step && step.timeMillis() - MAX_CLOCK_SKEW_MILLIS < timeMillis);
-}
+    private boolean hasStepBefore(long timeMillis) {
+        return run.getDurableState().getRecords().stream()
+                .anyMatch(durable -> durable.record() instanceof StreamRecord.Step step
+                        && step.timeMillis() - MAX_CLOCK_SKEW_MILLIS < timeMillis);
+    }
 
-/** Returns the time of the oldest member of the target repair or a later one, or {@link Long#MAX_VALUE}. */
+    /** Returns the time of the oldest member of the target repair or a later one, or {@link Long#MAX_VALUE}. */
     private long findFirstRestorableMillis() {
         if (!repair.kind().hasTarget()) {
             return Long.MAX_VALUE;

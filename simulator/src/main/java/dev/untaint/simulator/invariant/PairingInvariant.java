@@ -1,5 +1,4 @@
 package dev.untaint.simulator.invariant;
-import dev.untaint.oracle.Value.Bytes;
 
 import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.record.EffectStatus;
@@ -145,7 +144,8 @@ final class PairingInvariant implements Invariant {
             if (ended != null
                     && ended.hasEnded()
                     && !ended.error().contains("max_fields_per_key")
-                    && !ended.error().contains("cannot add") && !ended.error().endsWith("is retired")) {
+                    && !ended.error().contains("cannot add")
+                    && !ended.error().endsWith("is retired")) {
                 pairingsByRequest.put(ended.requestId(), pairing);
             }
         }

@@ -212,7 +212,8 @@ final class ReplayInvariant implements Invariant {
         }
         Map<Long, Reply> reported = new TreeMap<>();
         for (ReportedRevisions.Row row : epoch.reportedCalls()) {
-            if (originals.containsKey(row.call().request().id()) && row.call().changes().outputAfter() instanceof RecordedOutput(Outcome outcome, byte[] body)) {
+            if (originals.containsKey(row.call().request().id())
+                    && row.call().changes().outputAfter() instanceof RecordedOutput(Outcome outcome, byte[] body)) {
                 reported.put(row.call().request().id(), RecordConverter.convertReply(outcome, body));
             }
         }
@@ -227,12 +228,21 @@ final class ReplayInvariant implements Invariant {
                 expected.put(id, after);
             }
         });
-        Stream.concat(expected.keySet().stream(), reported.keySet().stream()).distinct().forEach(id -> compareRows(run, number, Check.RESPONSES,
-Stream.ofNullable(expected.get(id)).map(reply -> describeReply( id, reply)), Stream.ofNullable(reported.get(id)).map(reply -> describeReply( id, reply))));
-}
+        Stream.concat(expected.keySet().stream(), reported.keySet().stream())
+                .distinct()
+                .forEach(id -> compareRows(
+                        run,
+                        number,
+                        Check.RESPONSES,
+                        Stream.ofNullable(expected.get(id)).map(reply -> describeReply(id, reply)),
+                        Stream.ofNullable(reported.get(id)).map(reply -> describeReply(id, reply))));
+    }
 
-private static List<Object> describeReply( long requestId, Reply reply) {
-return List.of(requestId, reply.status(), HexFormat.of().formatHex(Objects.requireNonNull(reply.body()).bytes()));
+    private static List<Object> describeReply(long requestId, Reply reply) {
+        return List.of(
+                requestId,
+                reply.status(),
+                HexFormat.of().formatHex(Objects.requireNonNull(reply.body()).bytes()));
     }
 
     /** The counts at the commit require exactly the confirmations that the oracle does, and each was given. */
@@ -248,8 +258,13 @@ return List.of(requestId, reply.status(), HexFormat.of().formatHex(Objects.requi
                 })
                 .toList();
         // The work of a shard that is down is unknown, so the confirmation may be needless.
-boolean isConservative = counts.countFindings(Finding.Kind.OFFLINE_SHARDS) > 0;
-if (!required.stream().filter(confirmation -> expected.contains(confirmation) || !isConservative || confirmation != Confirmation.ALLOW_COMPENSATIONS).toList().equals(expected)
+        boolean isConservative = counts.countFindings(Finding.Kind.OFFLINE_SHARDS) > 0;
+        if (!required.stream()
+                        .filter(confirmation -> expected.contains(confirmation)
+                                || !isConservative
+                                || confirmation != Confirmation.ALLOW_COMPENSATIONS)
+                        .toList()
+                        .equals(expected)
                 || !run.administrator().getConfirmations(repair.id()).containsAll(expected)) {
             report.accept("CONFIRMATIONS: epoch " + epoch.closure().epoch() + " requires " + required + ", expected "
                     + expected + ": " + counts);

@@ -103,8 +103,13 @@ final class ResumptionInvariant implements Invariant {
         private boolean hasRefusedCall() {
             return steps.values().stream()
                     .filter(step -> step.request().id() == requestId)
-                    .map(StreamRecord.Step::details).flatMap(details -> Stream.concat(Stream.ofNullable(details.output()), details.suspensions().stream().flatMap(suspension -> suspension.replies().stream()).map(RecordedOutput::body)))
-.anyMatch(body -> new String(body, StandardCharsets.UTF_8).endsWith(" is retired"));
+                    .map(StreamRecord.Step::details)
+                    .flatMap(details -> Stream.concat(
+                            Stream.ofNullable(details.output()),
+                            details.suspensions().stream()
+                                    .flatMap(suspension -> suspension.replies().stream())
+                                    .map(RecordedOutput::body)))
+                    .anyMatch(body -> new String(body, StandardCharsets.UTF_8).endsWith(" is retired"));
         }
 
         /** Returns whether the caller has recorded that this call was refused, and the callee has no record. */

@@ -35,10 +35,12 @@ final class TimestampInvariant implements Invariant {
                 report.accept("a timestamp is missing or repeated in " + durable);
             }
             for (Closure closure : run.model().getClosures()) {
-if ((step.epoch() < closure.epoch()) != (step.timestamp() < closure.getCutoverTimestamp())) {
-report.accept("the cutover of epoch " + closure.epoch() + " has the timestamp " + closure.getCutoverTimestamp() + ", on the wrong side of " + durable);
-}}
-checkOrder(lastSteps.put(durable.shard().id(), step), step, report);
+                if ((step.epoch() < closure.epoch()) != (step.timestamp() < closure.getCutoverTimestamp())) {
+                    report.accept("the cutover of epoch " + closure.epoch() + " has the timestamp "
+                            + closure.getCutoverTimestamp() + ", on the wrong side of " + durable);
+                }
+            }
+            checkOrder(lastSteps.put(durable.shard().id(), step), step, report);
             checkOrder(lastSteps.put(new ServiceKey(durable.shard().service(), step.key()), step), step, report);
             checkOrder(sendingSteps.get(step.request().id()), step, report);
             for (Op op : step.ops()) {

@@ -1,12 +1,10 @@
 package dev.untaint.simulator.replay;
-import dev.untaint.core.record.Ids;
-import dev.untaint.core.repair.Selector;
-import dev.untaint.oracle.replay.Request;
 
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StepDetails;
@@ -16,6 +14,7 @@ import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.EffectBatch;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Pin;
+import dev.untaint.core.repair.Selector;
 import dev.untaint.core.replay.model.Removal;
 import dev.untaint.core.step.Limits;
 import dev.untaint.oracle.OperationEvaluator;
@@ -25,6 +24,7 @@ import dev.untaint.oracle.replay.Key;
 import dev.untaint.oracle.replay.RepairClaim;
 import dev.untaint.oracle.replay.RepairResult;
 import dev.untaint.oracle.replay.ReplayOracle;
+import dev.untaint.oracle.replay.Request;
 import dev.untaint.oracle.replay.StopCause;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.DurableRecord;
@@ -101,7 +101,9 @@ public final class CorrectedHistories {
         for (Closure closure : state.getClosures(0)) {
             for (MemberBatch batch : closure.batches()) {
                 Arrays.stream(batch.ids()).forEach(removedIds::remove);
-                Arrays.stream(batch.ids()).filter(id -> !MemberBatch.isKept(closure.findCause(id))).forEach(removedIds::add);
+                Arrays.stream(batch.ids())
+                        .filter(id -> !MemberBatch.isKept(closure.findCause(id)))
+                        .forEach(removedIds::add);
             }
             List<ReportedRevisions.Row> calls = ReportedRevisions.listCalls(state, closure);
             RepairResult result =
@@ -176,10 +178,16 @@ public final class CorrectedHistories {
     }
 
     /** A selector marks a new child by its id, or as if it had been created by its send. */
-private boolean isMarked(Selector selector, Request request) {
-RequestInfo info = records.restoreRequest(request);
-return selector.matches(info) || (Ids.isDerived(request.id()) && selector.matches(new RequestInfo(Ids.create(request.timeMillis(), 0, true, 0), info.parentId(), info.principal(), info.traceId())));
-}
+    private boolean isMarked(Selector selector, Request request) {
+        RequestInfo info = records.restoreRequest(request);
+        return selector.matches(info)
+                || (Ids.isDerived(request.id())
+                        && selector.matches(new RequestInfo(
+                                Ids.create(request.timeMillis(), 0, true, 0),
+                                info.parentId(),
+                                info.principal(),
+                                info.traceId())));
+    }
 
     private RepairClaim createClaim(Closure closure, LongSet removedIds, List<ReportedRevisions.Row> calls) {
         Repair repair = getRepair(closure.repairId());

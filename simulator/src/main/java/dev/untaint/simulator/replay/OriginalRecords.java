@@ -28,7 +28,7 @@ final class OriginalRecords {
     /** The deferred emits that have entered an outbox, by effect id. */
     private final Map<Long, Op.Emit> deferredEmits = new HashMap<>();
     /** The requests whose ops lack an emit. No code counts as reproducing any of their calls. */
-private final Set<Long> withholdingIds = new HashSet<>();
+    private final Set<Long> withholdingIds = new HashSet<>();
 
     OriginalRecords(DurableState state) {
         SentChild.listAll(state).forEach(child -> requests.put(child.request().id(), child.request()));
@@ -61,8 +61,6 @@ private final Set<Long> withholdingIds = new HashSet<>();
     boolean hasWithheldEmit(long requestId) {
         return withholdingIds.contains(requestId);
     }
-
-    
 
     /** Also works for a new child, which has no record. */
     RequestInfo restoreRequest(Request request) {

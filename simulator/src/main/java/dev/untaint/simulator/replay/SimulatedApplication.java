@@ -90,7 +90,10 @@ record SimulatedApplication(
 
     private static String createPath(CallSite call) {
         if (call.originalPath() != null) {
-            return call.originalPath(); } else if (call.caller() == null) { return ""; }
+            return call.originalPath();
+        } else if (call.caller() == null) {
+            return "";
+        }
         Key key = call.target().key();
         return DerivedIds.createCalleePath(
                 createPath(call.caller()),

@@ -25,7 +25,8 @@ public record Release(String key, IntFunction<InspectionMessage> createRequest) 
                         .filter(pairing -> pairing.status() == EffectStatus.HELD)
                         .map(pairing -> new Release(
                                 pairing.key(),
-                                epoch -> new InspectionMessage.ReleaseEffects(pairing.getEffectId(),
+                                epoch -> new InspectionMessage.ReleaseEffects(
+                                        pairing.getEffectId(),
                                         epoch,
                                         List.of(new InspectionMessage.HeldEffect(
                                                 pairing.key(), pairing.getEffectId())))))
@@ -33,7 +34,10 @@ public record Release(String key, IntFunction<InspectionMessage> createRequest) 
             case StreamRecord.SendHeld(HeldChild child) ->
                 List.of(new Release(
                         child.key(),
-                        epoch -> new InspectionMessage.ReleaseChildren(child.getId(), epoch, List.of(new InspectionMessage.HeldChildId(child.key(), child.getId())))));
+                        epoch -> new InspectionMessage.ReleaseChildren(
+                                child.getId(),
+                                epoch,
+                                List.of(new InspectionMessage.HeldChildId(child.key(), child.getId())))));
             default -> List.of();
         };
     }

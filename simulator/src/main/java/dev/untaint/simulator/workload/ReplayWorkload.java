@@ -57,7 +57,7 @@ final class ReplayWorkload {
                                 repair.state() instanceof Repair.Done || repair.state() instanceof Repair.Cancelled);
         if (!hasOpenRepair && events.drawBoolean(0.4)) {
             deployment.upgradeCode(state.getEpoch());
-events.log(() -> "the code is upgraded, and registers the versions " + deployment.listEarlierVersions(1));
+            events.log(() -> "the code is upgraded, and registers the versions " + deployment.listEarlierVersions(1));
         }
         if (pinProbability > 0 && events.drawBoolean(0.2)) {
             administrator.scheduleAction(

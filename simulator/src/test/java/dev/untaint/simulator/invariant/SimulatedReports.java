@@ -66,19 +66,23 @@ public final class SimulatedReports implements RequestSource, ShardAccess, Shard
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         PartOutput output = new PartOutput(this::encodeRow, block -> bytes.writeBytes(block.encode()));
         for (int group = 0; group < state.getTopology().getGroupCount(); group++) {
-            GroupClosure source = readClosure(group, epoch, committed);
+            List<Closure> closures = state.getClosures(group);
+            Closure closure = closures.get(epoch - 1);
+            var source = new GroupClosure(
+                    group,
+                    state.getTopology(),
+                    state.getHistory(group),
+                    closure,
+                    closures.subList(0, epoch - 1),
+                    committed,
+                    closure.endOffset(),
+                    0);
             part.produceBlocks(source, source.createScan(new ScanTasks(null), memory.get()), this, output);
         }
         return sink -> ReportBlock.readAll(new ByteArrayInputStream(bytes.toByteArray()), sink);
     }
 
-    GroupClosure readClosure(int group, int epoch, boolean committed) {
-List<Closure> closures = state.getClosures(group);
-Closure closure = closures.get(epoch - 1);
-return new GroupClosure(group, state.getTopology(), state.getHistory(group), closure, closures.subList(0, epoch - 1), committed, closure.endOffset(), 0);
-}
-
-MemberList createMemberList(List<ReportRow.Member> members) {
+    MemberList createMemberList(List<ReportRow.Member> members) {
         return new MemberList(
                 (ids, sink) -> forEachMatch(
                         new Selector(null, 0, Long.MAX_VALUE, ids, null), (found, _) -> sink.accept(found)),
