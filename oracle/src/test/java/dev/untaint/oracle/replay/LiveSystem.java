@@ -93,7 +93,10 @@ final class LiveSystem implements Application {
             for (Action action : result.actions()) {
                 if (action instanceof Action.Send send) {
                     outbox.add(new RepairResult.Child(
-                            request.createChild(send.childId()), send.childId(), send.target(), send.input()));
+                            new Request(send.childId(), request.id(), request.principal(), request.traceId()),
+                            send.childId(),
+                            send.target(),
+                            send.input()));
                 } else if (action instanceof Action.Emit emit) {
                     effectIds.add(emit.effectId());
                 }

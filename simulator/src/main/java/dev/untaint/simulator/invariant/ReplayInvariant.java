@@ -8,6 +8,7 @@ import dev.untaint.core.record.RecordedOutput;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Confirmation;
+import dev.untaint.core.repair.Finding;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.TraceCounts;
 import dev.untaint.core.replay.model.Removal;

@@ -5,6 +5,7 @@ import dev.untaint.core.record.RecordedOutput;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.Suspension;
 import dev.untaint.core.record.Timestamps;
+import dev.untaint.core.repair.Closure;
 import dev.untaint.simulator.workload.ExecutedStep;
 import dev.untaint.simulator.workload.ServiceKey;
 import java.util.ArrayList;
