@@ -33,7 +33,7 @@ A version reproduces a call if it gives the recorded writes, sends, emits, calls
 
 | subject | decision |
 |---|---|
-| a write of an earlier release | The rerun's nth write of a field keeps the format of the record's nth. Canonical bytes would make each later reader differ. |
+| a write of an earlier release | The rerun's nth write of a field keeps the bytes of the record's nth if its value is equal. Canonical bytes would make each later reader differ. |
 | an operation | On its recorded input it has its recorded result. Otherwise the engine and the rerun repeat it like a removal, through `OperationCall.applyTo`. |
 | a value that this version cannot decode or keep | The call is not reproduced. The exception is no result of the handler. |
 | an operation that is missing, or needs another version | The repair is refused. |
@@ -51,4 +51,4 @@ A version reproduces a call if it gives the recorded writes, sends, emits, calls
 | a withheld emit of a command that ran anew | It is in no op, so the call is not reproduced. |
 | a full heap | The call stops as `limit_exceeded`, since predictions can cause it. |
 
-**Checked** by `ReplayExecutorTest` on the engine, and by `ReplayedCodeTest` on a cluster. The cost of the further rounds was not measured.
+**Checked** by `ReplayExecutorTest` on the engine, by `ReplayedHandlersTest` on the runtime, and by `ReplayedCodeTest` on a cluster. The cost of the further rounds was not measured.

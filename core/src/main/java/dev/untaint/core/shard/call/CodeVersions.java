@@ -10,7 +10,10 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 
-/** Records which version of the service runs the stream's steps, whenever that changes. Owner thread only, except {@link #getVersionAt}. */
+/**
+ * Records which version of the service runs the stream's steps, whenever that changes. Owner thread only, except {@link
+ * #getVersionAt}.
+ */
 final class CodeVersions {
     private static final int MAX_STORED_VERSIONS = 1_000;
 

@@ -1,0 +1,170 @@
+package dev.untaint.runtime.handler;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.api.CommandContext;
+import dev.untaint.api.CommandRef;
+import dev.untaint.api.Field;
+import dev.untaint.api.HandlerFailedException;
+import dev.untaint.api.Operation;
+import dev.untaint.api.Service;
+import dev.untaint.api.ValueType;
+import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Op;
+import dev.untaint.core.record.Outcome;
+import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.ResumePoint;
+import dev.untaint.core.record.TraceId;
+import dev.untaint.core.record.Value;
+import dev.untaint.core.replay.executor.ReplayExecutor;
+import dev.untaint.core.replay.model.CallExecution;
+import dev.untaint.core.replay.model.StopReason;
+import dev.untaint.core.replay.task.ItemResult;
+import dev.untaint.core.replay.task.TaskItem;
+import dev.untaint.core.step.Limits;
+import dev.untaint.transport.NodeEventLoop;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Reruns a call that the release before canonical JSON has recorded. It read the rate 99, which is now 80. */
+@Timeout(60)
+class ReplayedHandlersTest {
+    enum Tier {
+        BASIC
+    }
+
+    record Totals(long sum, int count) {}
+
+    private static final Field<Long> RATE = Field.int64("rate");
+    private static final Field<Tier> TIER = Field.json("tier", Tier.class);
+    private static final Field<Totals> TOTALS = Field.json("totals", Totals.class);
+    private static final Operation<Totals, Long> ADD = new Operation<>(
+            "add", TOTALS.type(), ValueType.INT64, (totals, amount) -> new Totals(amount, totals == null ? 0 : 1));
+    private static final CommandRef<Void, Void> PAY = CommandRef.of("ledger", "pay", Void.class);
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {"99|{'sum':99,'count':0}", "0|\"{'sum':80} \""})
+    void writeKeepsItsRecordedBytesOnlyIfItsValueIsEqual(long minimum, String expectedJson) throws Exception {
+        CallExecution rerun = rerun(
+                context -> context.set(TOTALS, new Totals(Math.max(minimum, getRate(context)), 0)),
+                new Op.Put("totals", Value.ABSENT, createJson("{'sum':99,'count':0}")));
+
+        assertThat(getLastWrite(rerun).after()).isEqualTo(createJson(expectedJson));
+    }
+
+    @Test
+    void operationKeepsTheFormatOfItsRecord() throws Exception {
+        CallExecution rerun = rerun(
+                context -> context.apply(TOTALS, ADD, getRate(context)),
+                new Op.Apply(
+                        "totals", Value.ABSENT, "add", new Value.Int(99), createJson("{'sum':99,'count':0}"), true));
+
+        assertThat(getLastWrite(rerun))
+                .isEqualTo(new Op.Apply(
+                        "totals", Value.ABSENT, "add", new Value.Int(80), createJson("{'sum':80,'count':0}"), true));
+    }
+
+    @Test
+    void writeWithoutARecordIsCanonical() throws Exception {
+        CallExecution rerun = rerun(createCorrectedPath(context -> context.set(TOTALS, new Totals(80, 0))));
+
+        assertThat(getLastWrite(rerun).after()).isEqualTo(createJson("{'sum':80} "));
+    }
+
+    @Test
+    void valueOfALaterVersionStopsTheCallEvenIfItsHandlerCatchesTheFailure() throws Exception {
+        CallExecution rerun = rerun(createCorrectedPath(context -> {
+            try {
+                context.get(TIER);
+            } catch (HandlerFailedException _) {
+                context.set(RATE, 0L);
+            }
+        }));
+
+        assertThat(rerun.stopReason()).isEqualTo(StopReason.NOT_REPRODUCIBLE);
+        assertThat(rerun.output()).isNull();
+    }
+
+    @Test
+    void fullHeapIsNotTheCallsOutput() throws Exception {
+        CallExecution rerun = rerun(createCorrectedPath(_ -> {
+            throw new OutOfMemoryError("injected failure");
+        }));
+
+        assertThat(rerun.stopReason()).isEqualTo(StopReason.LIMIT_EXCEEDED);
+        assertThat(rerun.output()).isNull();
+    }
+
+    private static Consumer<CommandContext> createCorrectedPath(Consumer<CommandContext> body) {
+        return context -> {
+            if (getRate(context) == 80) {
+                body.accept(context);
+            }
+        };
+    }
+
+    private static long getRate(CommandContext context) {
+        return context.getOrDefault(RATE, 0L);
+    }
+
+    private static Value createJson(String json) {
+        return new Value.Bytes(json.replace('\'', '"').getBytes(UTF_8));
+    }
+
+    private static Op.Write getLastWrite(CallExecution execution) {
+        return (Op.Write) execution.steps().getLast().ops().getLast();
+    }
+
+    @SuppressWarnings("NullAway") // No handler here calls over HTTP, so the tickets need no network.
+    private static CallExecution rerun(Consumer<CommandContext> handler, Op... recordedWrites) throws Exception {
+        Service service = Service.named("ledger")
+                .operation(ADD)
+                .voidCommand(PAY, (context, _) -> handler.accept(context))
+                .build();
+        var step = new TaskItem.OriginalStep(
+                List.of(),
+                Stream.concat(Stream.of(new Op.Get("rate", 1)), Stream.of(recordedWrites))
+                        .toList(),
+                List.of(new ResumePoint.ObservedField("rate", new Value.Int(99))),
+                0,
+                1,
+                1);
+        var call = new TaskItem.RunCall(
+                new RequestInfo(1, Ids.NONE, "ada", TraceId.NONE),
+                "",
+                "ledger",
+                "k",
+                PAY.name(),
+                false,
+                new TaskItem.RecordedCall("null".getBytes(UTF_8), List.of(step), Outcome.OK, null, 0, 0, List.of()),
+                new TaskItem.Predictions(
+                        null,
+                        0,
+                        new long[0],
+                        List.of(
+                                new TaskItem.PredictedValue(0, "rate", new Value.Int(80), null),
+                                new TaskItem.PredictedValue(0, "tier", createJson("'PREMIUM'"), null)),
+                        List.of()));
+        try (NodeEventLoop loop = new NodeEventLoop("test")) {
+            var host = new ServiceHost(
+                    service, loop, HandlerScheduler.create(), new ContextTickets(0, loop, null, _ -> null), false);
+            CompletableFuture<byte[]> results = new CompletableFuture<>();
+            new ReplayExecutor(host, Limits.DEFAULTS, _ -> {}, _ -> "")
+                    .execute(TaskItem.LIST_CODEC.encode(List.of(TaskItem.CODEC.encode(call))), results::complete);
+            ItemResult result = ItemResult.CODEC.decode(
+                    TaskItem.LIST_CODEC.decode(results.get()).getFirst());
+            return Objects.requireNonNull(((ItemResult.CallRun) result).execution());
+        }
+    }
+}
