@@ -11,9 +11,13 @@ and a repair guessed the recorded version's encoding from the shapes of its resu
 | The marker is one trailing space | A prefix or a wrapper | The value stays valid JSON for reports. Scalar types have no marker, since their bytes are unchanged. |
 | A reader and a writer over fields, with Jackson for scalars, map keys and type ids | Jackson's bean modifiers (not tried) | An unchanged object is written back verbatim, which needs its source text. |
 | Each `Op.Apply` records the hashed member names of its type, 8 bytes each | A schema table per deployment | No further table, retention rule or lookup in the tracer. |
-| A repeated write takes the format of its recorded op (`StepContext.findRecordedWrite`) | Comparing old and new JSON as trees | Accessors, formats and type ids differ. Comparisons stay byte equality. |
+| A repeated write keeps an earlier release's recorded bytes if they read as its value, and is otherwise a new write | Comparing old and new JSON as trees, or copying unknown members by their paths | Accessors, formats and type ids differ. Comparisons stay byte equality. |
 | A write over an old value with an unknown member is refused | Copying the member | It has the accessors' mapping, which a later version would misread in a marked value. |
 | A class's own serializer counts only if it writes a scalar that reads back equal | Refusing classes without `equals` | Their fields can be stored. |
+| A repair that repeats an operation without a schema needs a confirmation, and its plan names the fields | Inferring the recorded members from the result's shapes | Each inference left a wrong case. The fold counts a field once it has made such an operation symbolic, also if its request joins the closure later. |
+| A passed value is compared with its copy field by field, after `equals` | Comparing their canonical JSON | That refuses classes that are never stored, such as subtypes without a type id, and cannot name the field. |
+| A resumed call does not check its recorded values again | Checking always | A child that an earlier release had left unfinished was interrupted after its debit. |
+| An embedded shard returns canonical JSON if the response does not read back, and the node that took the call converts it for any other caller | A flag in the request | A replay would need it in the record. A marker in the input would let a client ask for private fields. |
 
 **Costs.** Sets of objects are sorted by their sorted members, so their order can change at the first write after the upgrade. Setters no longer run,
 so one that builds a `transient` index leaves it unset. An added member is null despite an initializer. A primitive that becomes boxed reads its 0 as null.
@@ -21,24 +25,32 @@ so one that builds a `transient` index leaves it unset. An added member is null 
 **Checked.** `CanonicalHistoryTest` runs 1,000 seeded histories over four versions against a model without a codec, and repeats all their operations in the last
 version. Added members never block the repair. With rollbacks it has the model's bytes or is blocked, and it fails if the recorded schema is ignored.
 
-**Speed.** The last of five rounds of 250 ms, on three cores of a busy machine. The times were still falling, so measure them again with JMH.
-Records of scalars have lost the `PlainJson` fast path, and are now read back.
+`StoredJsonValuesTest` opens data that `4a12fc92` wrote, resumes its child request, and removes and replays on fields with operations in both formats.
 
-| value | verified write, before and after | read | bytes |
+**Speed.** JMH 1.37, three forks of each build in turn, each with 6 s of warm-up and 1.5 s of measurement, on three cores of a machine with a load of 60 on 32. Times are the range of the forks' means, in µs.
+The benchmark called `ValueCodec.encodeVerified`, `ValueCodec.decode` and `StoredJson.encodeCallInput`, and is not in the repository.
+
+| value | operation | `4a12fc92` | now |
 |---|---|---|---|
-| a record of three scalars | 0.16 and 8.5 µs | 0.18 and 3.3 µs | 39 and 40 |
-| a set of 100 such records | 221 and 755 µs | 288 and 343 µs | 4,151 and 3,491 |
+| a record of three scalars | verified write | 0.11-0.12 | 0.37-0.45 |
+| | read | 0.11-0.15 | 0.72-0.84 |
+| | call input | 0.10-0.12 | 0.22-0.26 |
+| an order with an enum, an instant, a map and five lines with decimals | verified write | 7.9-9.7 | 12.7-17.0 |
+| | read | 5.2-7.8 | 8.4-10.0 |
+| | call input | 7.4-8.5 | 7.2-9.6 |
+| a set of 100 of those records | verified write | 141-163 | 110-122 |
+| | read | 64-81 | 54-67 |
+| | call input | 153-164 | 149-171 |
+
+The first version took 8.5 µs for the small write, without JMH. It wrote each value three times, built a string and a sorted map for each object, hashed schema entries that only a repair
+needs, and asked Jackson for each name, scalar and type id. These were removed together, so their single gains are not known. A flat record is now verified by its constructor alone.
+The small record stays slower: `4a12fc92` never checked it, and read it with `PlainJson`, which keeps no sources. The effect on a whole request was not measured.
 
 ## What is left
 
-1. Replay's `KeyView` must implement `findRecordedWrite`, or a write that `4a12fc92` recorded is not reproduced. It must repeat an `Op.Apply` with a schema through
-   `reapplyWithSchema`, and one without through `reapplyOperation`, as `CleanValues` does. Wrappers of `Operations` must forward `getSchema`.
-2. Operations that earlier releases recorded still run through `AddedMembers`, `RecordedSetOrder` and `UnknownMembers`, with their known issues and expected failures.
-   Add a finding and a confirmation for each field whose repair repeats a JSON operation without a schema, which also covers the hash order of `346f68fe`.
-   Then delete the first two, `PathTypes`, `DeclaredMembers`, `ObjectShapes`, `ArrayDigests` and `OperationCall.resultShapes`.
-3. Sends, emits and calls still use `ReadBackComparison` and `InitializerCheck`, with their known issues. Compare the canonical JSON of the value and of its copy instead,
-   except in a repeated step. The output of `EmbeddedShard.call` is unchanged too.
-4. No test resumes a request of `4a12fc92` with a JSON field in a cluster, or repairs a field with operations in both formats. The simulator has no JSON fields.
-5. The schema has names only. It misses a changed member type, and subtypes or classes under one member name share their entries.
-
-This commit compiles only after `git apply journal/canonical-json.patch` and the formatter. Then delete that file and this paragraph.
+- The schema has names only. It misses a changed member type, and subtypes or classes under one member name share their entries.
+- The operations of a failed step have no schema, so repeating an earlier release's needs no confirmation.
+- A forged write of an equal value over an earlier release's bytes taints its readers.
+- A resumed handler diverges if it has caught the refusal of a call's input, and has then ended the step without another op.
+- A replay does not reproduce an earlier release's request whose passed value is now refused, or whose embedded output is now canonical.
+- The simulator has no JSON fields.
