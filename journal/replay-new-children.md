@@ -20,6 +20,7 @@ and later repairs must find it, although no step record names it. [The manual](.
 
 - A tracer's cutover first took its group's commit time as its timestamp. Shards' clocks can lead it, so the simulator found a child ordered after a cutover, although steps before that cutover had later timestamps.
   The coordinator now gives each commit a timestamp. Closures of earlier releases still use the commit time.
+- That timestamp was first taken from the shards' last statuses. A shard can fail after later steps, so each append now carries its shard's timestamp too.
 - A stop of a new child was taken as final. But the pending child that it replaces can start in a later window, and then has an original. The simulator found one that stopped at a pin for that reason.
   Such a start now repeats the passes from the first that has a stop at or after the child's due time.
 

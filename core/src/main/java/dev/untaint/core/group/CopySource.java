@@ -162,9 +162,7 @@ final class CopySource {
         History history = term.state.getStoredHistory();
         Topology previous =
                 layout.getTopology().withChanges(layout.getFollowed().changes());
-        StreamState stream = seal == null
-                ? term.state.getStream(shardId)
-                : StreamState.CODEC.decode(seal.handover().streamState());
+        StreamState stream = seal == null ? term.state.getStream(shardId) : StreamState.decode(seal.handover());
         return new CopyReader(
                 history,
                 layout.getStoredStream(shardId),

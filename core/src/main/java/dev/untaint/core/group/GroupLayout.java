@@ -7,6 +7,7 @@ import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.codec.ByteWriter;
+import dev.untaint.core.codec.VersionedCodec;
 import dev.untaint.core.group.GroupLayoutSnapshot.IncomingCopy;
 import dev.untaint.core.group.GroupLayoutSnapshot.Seal;
 import dev.untaint.core.history.History;
@@ -210,7 +211,8 @@ final class GroupLayout {
                         stored,
                         state.getStreamLineages().get(shardId),
                         shardId < 0 ? List.of() : state.listBases(topology, shardId),
-                        state.getStreamLineages().getLossMillis(shardId)));
+                        state.getStreamLineages().getLossMillis(shardId),
+                        VersionedCodec.SCHEMA_VERSION));
         setTopology(topology.withNextChange(change));
     }
 
@@ -274,7 +276,7 @@ final class GroupLayout {
         if (source == null) {
             state.setCommits(handover.commits());
         } else {
-            StreamState stream = StreamState.CODEC.decode(handover.streamState());
+            StreamState stream = StreamState.decode(handover);
             if (copy.lastPosition() < stream.endPosition()) {
                 // A fetch ends at the last record, which must therefore have the stream's end position.
                 byte[] empty = StreamRecord.CODEC.encode(new StreamRecord.BaseEntries(List.of(), List.of()));

@@ -17,8 +17,8 @@ public final class ImportedStreams {
     public static GroupSnapshot createSnapshot(
             int group, Topology topology, HistoryWriter history, Map<Integer, Long> endPositions, long idLimitMillis) {
         var state = new GroupState(group, topology, GroupSnapshot.EMPTY, history);
-        endPositions.forEach((shardId, endPosition) -> state.putStream(
-                new StreamState(shardId, 0, 0, 0, false, true, 0, endPosition, idLimitMillis, 0, StreamSummary.EMPTY)));
+        endPositions.forEach((shardId, endPosition) -> state.putStream(new StreamState(
+                shardId, 0, 0, 0, false, true, 0, endPosition, idLimitMillis, 0, StreamSummary.EMPTY, 0)));
         return state.createSnapshot();
     }
 }

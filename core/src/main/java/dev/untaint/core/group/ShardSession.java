@@ -226,8 +226,11 @@ final class ShardSession {
                         && stream.getState().endPosition() >= status.replay().cutPosition());
     }
 
+    /** A shard that has failed may have appended steps after its last status. */
     long getTimestamp() {
-        return status == null ? 0 : status.replay().timestamp();
+        return Math.max(
+                stream.getState().timestamp(),
+                status == null ? 0 : status.replay().timestamp());
     }
 
     boolean isDrained(Stamp attempt) {

@@ -1,7 +1,10 @@
 package dev.untaint.core.group;
 
+import dev.untaint.core.codec.ByteReader;
 import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.codec.Since;
+import dev.untaint.core.message.CopyPage;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.message.StreamSummary;
 import java.util.List;
@@ -14,6 +17,7 @@ import java.util.Objects;
  * @param sequence the last append of {@code writerEpoch}
  * @param lastCrashMillis the id limit of the last owner that ended without a release, or 0. Query records up to that
  *     time may be lost.
+ * @param timestamp no step of the stream has a later one, unless an earlier release has appended it
  */
 public record StreamState(
         int shardId,
@@ -26,12 +30,22 @@ public record StreamState(
         long endPosition,
         long idLimitMillis,
         long lastCrashMillis,
-        StreamSummary summary) {
+        StreamSummary summary,
+        @Since(9) long timestamp) {
 
     static final Codec<StreamState> CODEC = Codecs.get(StreamState.class);
 
+    private static final int LAST_UNRECORDED_SCHEMA_VERSION = 8;
+
+    /** A log or a snapshot of an earlier release may have the handover. */
+    static StreamState decode(CopyPage.Handover handover) {
+        ByteReader reader = new ByteReader(handover.streamState());
+        reader.setSchemaVersion(Math.max(handover.schemaVersion(), LAST_UNRECORDED_SCHEMA_VERSION));
+        return CODEC.read(reader);
+    }
+
     static StreamState createEmpty(int shardId) {
-        return new StreamState(shardId, 0, 0, 0, false, true, 0, 0, 0, 0, StreamSummary.EMPTY);
+        return new StreamState(shardId, 0, 0, 0, false, true, 0, 0, 0, 0, StreamSummary.EMPTY, 0);
     }
 
     /** Returns the stream of a shard that is split from this one. Its ids will be later than each commit's selector. */
@@ -44,7 +58,7 @@ public record StreamState(
         var inherited = new StreamSummary(
                 0, summary.pendingEffects(), summary.epoch(), summary.finishedEpoch(), 0, 0, summary.heldWork());
         return new StreamState(
-                newShardId, 0, 0, 0, false, true, 0, endPosition, idFloorMillis, lastCrashMillis, inherited);
+                newShardId, 0, 0, 0, false, true, 0, endPosition, idFloorMillis, lastCrashMillis, inherited, timestamp);
     }
 
     StreamState withOwner(StreamMessage.OpenStream owner, long nextWriterEpoch) {
@@ -59,7 +73,8 @@ public record StreamState(
                 endPosition,
                 idLimitMillis,
                 released ? lastCrashMillis : idLimitMillis,
-                summary);
+                summary,
+                timestamp);
     }
 
     StreamState withAppend(StreamMessage.Append append) {
@@ -75,7 +90,8 @@ public record StreamState(
                 endPosition + append.recordCount(),
                 release ? append.idLimitMillis() : Math.max(idLimitMillis, append.idLimitMillis()),
                 lastCrashMillis,
-                Objects.requireNonNullElse(append.summary(), summary));
+                Objects.requireNonNullElse(append.summary(), summary),
+                Math.max(timestamp, append.timestamp()));
     }
 
     StreamState withClose() {
@@ -90,7 +106,8 @@ public record StreamState(
                 endPosition,
                 idLimitMillis,
                 lastCrashMillis,
-                summary);
+                summary,
+                timestamp);
     }
 
     /** Closes the stream as after a crash of its owner, since appends up to {@code timeMillis} may be lost. */
@@ -107,7 +124,8 @@ public record StreamState(
                 endPosition,
                 limitMillis,
                 limitMillis,
-                summary);
+                summary,
+                timestamp);
     }
 
     boolean accepts(StreamMessage.Append append) {

@@ -39,6 +39,7 @@ public sealed interface CopyPage {
      * @param streamState the encoded state of the source's stream; empty if a group joins
      * @param stored how the source stores that stream
      * @param lossMillis the time of the last accepted loss that may have affected that stream, or 0
+     * @param schemaVersion that of {@code streamState}; 0 up to schema version 8
      */
     record Handover(
             List<StreamMessage.Commit> commits,
@@ -46,5 +47,6 @@ public sealed interface CopyPage {
             @Nullable StoredStream stored,
             @Since(4) @Nullable Lineage lineage,
             @Since(4) List<FoldBases.OfShard> bases,
-            @Since(5) long lossMillis) {}
+            @Since(5) long lossMillis,
+            @Since(9) int schemaVersion) {}
 }

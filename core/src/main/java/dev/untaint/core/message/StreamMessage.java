@@ -88,6 +88,7 @@ public sealed interface StreamMessage extends ShardMessage {
      * @param summary null while the shard is recovering
      * @param release the shard has stopped answering, so its lease ends now, and idLimitMillis is its last id's time
      * @param leaseExtensionMillis lengthens the lease while commits are slow. No lease ends before an earlier append's.
+     * @param timestamp no step up to the last record has a later one
      */
     @Tag(2)
     record Append(
@@ -99,8 +100,33 @@ public sealed interface StreamMessage extends ShardMessage {
             long idLimitMillis,
             @Nullable StreamSummary summary,
             boolean release,
-            @Since(4) int leaseExtensionMillis)
+            @Since(4) int leaseExtensionMillis,
+            @Since(9) long timestamp)
             implements FromShard {
+        /** Creates an append that says nothing of its timestamps. */
+        public Append(
+                long writerEpoch,
+                long sequence,
+                long firstPosition,
+                int recordCount,
+                byte[] records,
+                long idLimitMillis,
+                @Nullable StreamSummary summary,
+                boolean release,
+                int leaseExtensionMillis) {
+            this(
+                    writerEpoch,
+                    sequence,
+                    firstPosition,
+                    recordCount,
+                    records,
+                    idLimitMillis,
+                    summary,
+                    release,
+                    leaseExtensionMillis,
+                    0);
+        }
+
         public Append(
                 long writerEpoch,
                 long sequence,

@@ -293,7 +293,8 @@ public final class StreamWriter {
                 // The summary describes the present, so it must not precede records that are still unsent.
                 unsent.isEmpty() ? session.createSummary() : null,
                 releaseSent,
-                extensionMillis);
+                extensionMillis,
+                session.clock.getTimestamp());
         if (inFlight.isEmpty()) {
             resendMillis = nowMillis + RESEND_MILLIS;
         }
