@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.record.WithheldKind;
+import dev.untaint.core.repair.RepairKind;
 import dev.untaint.simulator.fault.FaultInjector;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.EffectType;
@@ -20,15 +21,17 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Takes keyed commands, with children and equal payloads, through several containments, repairs and resubmissions in a
+ * Takes keyed commands, with children and equal payloads, through several containments, removals and resubmits in a
  * random order. Forged flags decide which emits a run reaches. The invariants check that no surviving emit is dropped,
  * and this test that a command never has more executed and listed effects than its program has emits.
  */
@@ -106,7 +109,7 @@ class RandomIncidentsTest {
         void runIncidents() {
             List<String> forgers = new ArrayList<>(FORGERS);
             Collections.shuffle(forgers, random);
-            List<Integer> repairIds = new ArrayList<>();
+            List<Long> repairIds = new ArrayList<>();
             Responder responder = scenario.getSimulation().getResponder();
             for (String forger : forgers) {
                 boolean isContained = random.nextBoolean();
@@ -116,16 +119,24 @@ class RandomIncidentsTest {
                 }
                 repeatCommands();
                 runWithFaults(1 + random.nextLong(3_000));
-                repairIds.add(incidents.runRepair(forger));
+                repairIds.add(scenario.runRepair(RepairKind.REMOVE, forger));
                 if (isContained) {
                     responder.liftContainment(forger);
                 }
                 while (random.nextInt(3) > 0) {
+                    runResubmit(drawElement(repairIds));
                     scenario.runFor(random.nextLong(3_000));
                 }
             }
             repeatCommands();
             runWithFaults(2_000);
+            Collections.shuffle(repairIds, random);
+            repairIds.forEach(this::runResubmit);
+        }
+
+        void runResubmit(long repairId) {
+            scenario.runRepair(RepairKind.RESUBMIT, repairId);
+            scenario.releaseHeldWork();
         }
 
         void runWithFaults(long millis) {
@@ -161,8 +172,10 @@ class RandomIncidentsTest {
         Set<WithheldKind> kinds = EnumSet.noneOf(WithheldKind.class);
         int maxRunCount = 0;
         long repetitionCount = 0;
+        Map<String, Long> coverage = new TreeMap<>();
         for (long seed = 0; seed < SEED_COUNT; seed++) {
             Run run = runAndCheck(seed);
+            run.scenario.getSimulation().getCoverage().forEach((rule, count) -> coverage.merge(rule, count, Long::sum));
             for (Command command : run.commands) {
                 maxRunCount = Math.max(maxRunCount, command.attempts.size());
             }
@@ -174,6 +187,15 @@ class RandomIncidentsTest {
         }
         assertThat(maxRunCount).isGreaterThan(2);
         assertThat(repetitionCount).isPositive();
+        assertThat(List.of(
+                        "restored call",
+                        "rerun request",
+                        "effect CANCELLED",
+                        "effect UNPAIRED",
+                        "held effect",
+                        "new child",
+                        "unsent child"))
+                .allSatisfy(rule -> assertThat(coverage.get(rule)).as(rule).isPositive());
         assertThat(kinds).contains(WithheldKind.CHANGED_EFFECT);
     }
 

@@ -102,6 +102,12 @@ final class RequestRun {
                 causes.add(StopCause.NOT_REPRODUCIBLE);
             }
         }
+        if (original.target != null
+                && pass.application
+                        .listVersions(CallSite.create(request, null, original, 0))
+                        .isEmpty()) {
+            causes.add(StopCause.NOT_REPRODUCIBLE);
+        }
         if (causes.isEmpty()
                 && reproduceOriginal(request, original, pass.application, pass.state).stream()
                         .anyMatch(call -> !call.hasRecord)) {
