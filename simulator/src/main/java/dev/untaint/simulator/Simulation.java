@@ -123,7 +123,7 @@ public final class Simulation {
         }
         CorrectedHistories histories = new CorrectedHistories(cluster, calls, deployment);
         ReferenceModel model = new ReferenceModel(cluster, histories.getEpochs());
-        coverage = Coverage.countRules(histories);
+        coverage = Coverage.countRules(histories, cluster.getDurableState());
         List<ClientRequest> finalReads = readKeys(model.getWrittenKeys());
         if (!finalReads.stream().allMatch(ClientRequest::isAcknowledged)) {
             return List.of(new Violation(ExactlyOnceInvariant.PROMISE, "the final reads failed: " + finalReads));

@@ -231,4 +231,27 @@ class PlantedBugTest {
                 true,
                 plantFilter(envelope -> Tampering.removeFeedItems(envelope, FeedItem.Compensation.class)));
     }
+
+    @Test
+    void hiddenFindingsBreakTheConfirmations() {
+        assertDetected(
+                "P2",
+                "CONFIRMATIONS: .* requires \\[], expected \\[ALLOW_",
+                true,
+                plantFilter(Tampering::hideFindings));
+    }
+
+    @Test
+    void hiddenTimestampsBreakTheCutoverTimestamp() {
+        assertDetected("timestamps", "on the wrong side", plantFilter(Tampering::hideTimestamps));
+    }
+
+    @Test
+    void reconcilerThatBooksNothingBreaksEffects() {
+        assertDetected(
+                "P5",
+                "a reconciler ran twice, late or with other payloads",
+                true,
+                plantFilter(Tampering::removeReconcilerOps));
+    }
 }

@@ -9,6 +9,7 @@ import static dev.untaint.simulator.Scenario.B;
 import static dev.untaint.simulator.Scenario.FORGER;
 import static dev.untaint.simulator.Scenario.USER;
 import static dev.untaint.simulator.Scenario.add;
+import static dev.untaint.simulator.Tampering.copyStep;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.core.cluster.LayoutChange;
@@ -74,22 +75,6 @@ class ResumptionInvariantTest {
         scenario.getCluster()
                 .getNetwork()
                 .addFilter(envelope -> Tampering.rewriteRecords(envelope, StreamRecord.Step.class, rewrite));
-    }
-
-    private static StreamRecord.Step copyStep(StreamRecord.Step step, String callPath, List<Op> ops) {
-        return new StreamRecord.Step(
-                step.request(),
-                callPath,
-                step.key(),
-                step.handler(),
-                step.timeMillis(),
-                step.epoch(),
-                ops,
-                step.input(),
-                step.childDueMillis(),
-                step.outcome(),
-                step.timestamp(),
-                step.details());
     }
 
     private List<String> listViolations() {

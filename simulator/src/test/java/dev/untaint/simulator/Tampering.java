@@ -5,10 +5,16 @@ import dev.untaint.core.codec.ByteWriter;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.message.ControlMessage;
 import dev.untaint.core.message.StreamMessage;
+import dev.untaint.core.record.Op;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.Timestamps;
+import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem;
+import dev.untaint.core.repair.TraceCounts;
 import dev.untaint.simulator.environment.Envelope;
+import dev.untaint.simulator.workload.ReconcilerExecution;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 
 /** Rewrites simulated messages. Each method returns a message of any other type unchanged. */
@@ -133,5 +139,78 @@ final class Tampering {
                 ? envelope.withMessage(
                         new StreamMessage.RunningRequests(running.clearance(), running.writerEpoch(), new long[0]))
                 : envelope;
+    }
+
+    static Envelope hideFindings(Envelope envelope) {
+        return rewriteRunReports(
+                envelope,
+                counts -> new TraceCounts(
+                        counts.markedRequests(),
+                        counts.taintedRequests(),
+                        counts.dirtyFields(),
+                        counts.effects(),
+                        counts.replay()),
+                timestamp -> timestamp);
+    }
+
+    /** Makes each group report no timestamp of its steps. */
+    static Envelope hideTimestamps(Envelope envelope) {
+        return rewriteRunReports(envelope, counts -> counts, _ -> Timestamps.NONE);
+    }
+
+    private static Envelope rewriteRunReports(
+            Envelope envelope, UnaryOperator<TraceCounts> rewriteCounts, LongUnaryOperator rewriteTimestamp) {
+        if (!(envelope.message() instanceof ControlMessage.GroupReport report)) {
+            return envelope;
+        }
+        List<ControlMessage.RunReport> runs = report.runs().stream()
+                .map(run -> new ControlMessage.RunReport(
+                        run.id(),
+                        run.repairId(),
+                        run.settledRound(),
+                        run.batchCounts(),
+                        rewriteCounts.apply(run.counts()),
+                        run.oldestMemberMillis(),
+                        run.refusal(),
+                        run.unresponsiveMillis(),
+                        rewriteTimestamp.applyAsLong(run.maxTimestamp()),
+                        run.activity(),
+                        run.engine()))
+                .toList();
+        return envelope.withMessage(new ControlMessage.GroupReport(
+                report.stamp(),
+                runs,
+                report.prepared(),
+                report.finish(),
+                report.layout(),
+                report.policy(),
+                report.load()));
+    }
+
+    /** Makes each reconciler book nothing. */
+    static Envelope removeReconcilerOps(Envelope envelope) {
+        return rewriteRecords(
+                envelope,
+                StreamRecord.Step.class,
+                step -> step.request().isReconciler()
+                        ? copyStep(
+                                step, step.callPath(), List.of(new Op.Add(ReconcilerExecution.FIELD, Value.ABSENT, 0)))
+                        : step);
+    }
+
+    static StreamRecord.Step copyStep(StreamRecord.Step step, String callPath, List<Op> ops) {
+        return new StreamRecord.Step(
+                step.request(),
+                callPath,
+                step.key(),
+                step.handler(),
+                step.timeMillis(),
+                step.epoch(),
+                ops,
+                step.input(),
+                step.childDueMillis(),
+                step.outcome(),
+                step.timestamp(),
+                step.details());
     }
 }

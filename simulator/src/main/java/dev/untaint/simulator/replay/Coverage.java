@@ -1,5 +1,6 @@
 package dev.untaint.simulator.replay;
 
+import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.EngineRun;
 import dev.untaint.core.repair.RepairKind;
 import dev.untaint.core.replay.model.CallRevision;
@@ -8,6 +9,8 @@ import dev.untaint.oracle.replay.EffectPairing.Status;
 import dev.untaint.oracle.replay.RepairResult;
 import dev.untaint.oracle.replay.Risk;
 import dev.untaint.oracle.replay.StopCause;
+import dev.untaint.simulator.cluster.DurableRecord;
+import dev.untaint.simulator.cluster.DurableState;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,9 +26,13 @@ public final class Coverage {
         EnumSet.complementOf(EnumSet.of(StopCause.TAINTED)).forEach(cause -> addCount("stop " + cause, 0));
     }
 
-    public static Map<String, Long> countRules(CorrectedHistories histories) {
+    public static Map<String, Long> countRules(CorrectedHistories histories, DurableState state) {
         Coverage coverage = new Coverage();
         histories.getEpochs().forEach(coverage::addEpoch);
+        for (DurableRecord durable : state.getRecords()) {
+            coverage.addCount("released effect", durable.record() instanceof StreamRecord.EffectReleased ? 1 : 0);
+            coverage.addCount("released child", durable.record() instanceof StreamRecord.SendAdded ? 1 : 0);
+        }
         return coverage.counts;
     }
 

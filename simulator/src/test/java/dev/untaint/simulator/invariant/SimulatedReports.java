@@ -66,20 +66,24 @@ public final class SimulatedReports implements RequestSource, ShardAccess, Shard
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         PartOutput output = new PartOutput(this::encodeRow, block -> bytes.writeBytes(block.encode()));
         for (int group = 0; group < state.getTopology().getGroupCount(); group++) {
-            List<Closure> closures = state.getClosures(group);
-            Closure closure = closures.get(epoch - 1);
-            var source = new GroupClosure(
-                    group,
-                    state.getTopology(),
-                    state.getHistory(group),
-                    closure,
-                    closures.subList(0, epoch - 1),
-                    committed,
-                    closure.endOffset(),
-                    0);
+            GroupClosure source = readClosure(group, epoch, committed);
             part.produceBlocks(source, source.createScan(new ScanTasks(null), memory.get()), this, output);
         }
         return sink -> ReportBlock.readAll(new ByteArrayInputStream(bytes.toByteArray()), sink);
+    }
+
+    GroupClosure readClosure(int group, int epoch, boolean committed) {
+        List<Closure> closures = state.getClosures(group);
+        Closure closure = closures.get(epoch - 1);
+        return new GroupClosure(
+                group,
+                state.getTopology(),
+                state.getHistory(group),
+                closure,
+                closures.subList(0, epoch - 1),
+                committed,
+                closure.endOffset(),
+                0);
     }
 
     MemberList createMemberList(List<ReportRow.Member> members) {
