@@ -121,14 +121,13 @@ final class Children {
         boolean wasAborted = scope.context.earlier.findCause(data.call.requestId) == MemberBatch.ABORTED;
         ChildBinding before = wasAborted && data.revision != null ? data.revision.binding() : null;
         ChildBinding sent = findAbortedSend(data);
-        boolean isReplaced = sent != null
-                && !data.isSelectedBy(scope.context.job.trace()::marks)
-                && !data.isSelectedBy(scope.context::isRetained);
+        boolean isMarked =
+                data.isSelectedBy(scope.context.job.trace()::marks) || data.isSelectedBy(scope.context::isRetained);
         return bindChild(
                 data,
                 link,
                 before == null ? null : before.input(),
-                isReplaced
+                sent != null && !isMarked
                         ? new ChildBinding(data.call.getAddress(), sent.input(), sent.start(), sent.due())
                         : ChildBinding.createUnsent(data.call.getAddress()));
     }

@@ -55,8 +55,8 @@ public final class Observations {
     }
 
     /**
-     * Returns the fields that {@code ops} write before their first get_all, or null if they have none. In a failed step,
-     * a derived read stands for the discarded writes.
+     * Returns the fields that {@code ops} write before their first get_all, or null if they have none. In a failed
+     * step, a derived read stands for the discarded writes.
      */
     public static @Nullable Set<String> findWrittenBeforeScan(List<Op> ops) {
         for (int index = 0; index < ops.size(); index++) {
