@@ -70,6 +70,7 @@ declare namespace Api {
     position: number;
     ops: Operation[];
     omitted_ops?: number;
+    replay?: { repair_id: string; ops: Operation[]; new_calls: { service: string; key: string; handler: string }[] };
   }
   interface FieldChange {
     field: string;
@@ -111,6 +112,11 @@ declare namespace Api {
     unknown_request_ids: string[];
     unknown_trace_ids: string[];
   }
+  interface Finding {
+    kind: string;
+    subject: string | null;
+    count: number;
+  }
   /** Without a quorum of the metadata group, a status has only the required members. */
   interface Repair {
     id: string;
@@ -121,7 +127,14 @@ declare namespace Api {
     tainted_requests: number | null;
     changed_fields: number | null;
 
+    mode?: "remove" | "replay" | "resubmit" | "revert";
+    target_repair_id?: string | null;
+    pins?: string[];
+    moved_requests?: number;
+    findings?: Finding[];
+    replay?: { rerun_requests: number; restored_requests: number; new_children: number } | null;
     max_tainted_requests?: number | null;
+    max_rerun_requests?: number | null;
     progress?: { fraction: number | null; remaining_seconds: number | null };
     created_at?: string;
     done_at?: string;
@@ -136,7 +149,7 @@ declare namespace Api {
       trace_id_count: number | null;
       included_id_count: number | null;
       criteria: string | null;
-    };
+    } | null;
   }
   interface Timeline {
     start: string;
@@ -161,9 +174,50 @@ declare namespace Api {
   interface ChangeSummary extends Gaps {
     total: number;
     violations: number;
-    services: { service: string; fields: number }[];
+    services: { service: string; fields: number; added_fields: number }[];
     effects: { service: string; type: string; status: string; count: number }[];
+    held_effects: { service: string; type: string; held: number; attempted: number }[];
     top_fields: { service: string; key: string; field: string; tainted_requests: number }[];
+  }
+  interface HonestSummary {
+    kept: number;
+    corrected: number;
+    changed_responses: number;
+    failed: number;
+    lost: number;
+    replayable: number | null;
+    default_max_rerun_requests: number | null;
+    handlers: { service: string; handler: string; kept: number; changed_responses: number }[];
+    stop_reasons: { service: string; handler: string; reason: string; requests: number; from: string; to: string }[];
+    moved: number;
+    proposed_pin: { service: string; field: string; requests: number } | null;
+    new_children: { service: string; handler: string; status: "ran" | "held"; requests: number }[];
+    pinned_writes: { service: string; field: string; marked: boolean; writes: number }[];
+  }
+  interface ChangedResponse extends Request {
+    outcome_before: string;
+    output_before: unknown;
+    outcome_after: string;
+    output_after: unknown;
+  }
+  interface StoppedRequest extends Request {
+    reason: string;
+    pass: number | null;
+  }
+  interface MovedRequest extends Request {
+    target_service: string;
+    target_handler: string;
+    key_before: string;
+    key_after: string;
+  }
+  interface NewChild extends Request {
+    status: "ran" | "held";
+    due_at: string;
+  }
+  interface PinnedWrite extends Change {
+    request_id: string;
+    principal: string;
+    marked: boolean;
   }
   interface Summary {
     ready: boolean;
@@ -172,6 +226,9 @@ declare namespace Api {
     committed: boolean;
     requests: RequestSummary | null;
     changes: ChangeSummary | null;
+    honest_requests: HonestSummary | null;
+    /** Only in a plan whose changes are computed. */
+    required_confirmations?: { name: string; count: number; description: string }[];
     exposed: (Gaps & { total: number }) | null;
   }
   interface Change extends FieldChange {
@@ -190,6 +247,8 @@ declare namespace Api {
     type: string;
     payload: unknown;
     status: string;
+    new_payload?: unknown;
+    reconciliation?: { before: unknown; after: unknown; error: string | null };
   }
   interface SignOff {
     actor: string;
@@ -199,6 +258,8 @@ declare namespace Api {
   interface WorklistItem extends Effect {
     open: boolean;
     repeated: boolean;
+    ambiguous: boolean;
+    digest: number;
     undone_by_repair?: string | null;
     sign_off: SignOff | null;
     later_status?: string;
@@ -207,12 +268,31 @@ declare namespace Api {
   interface WorklistSummary extends Partial<Gaps> {
     total: number;
     open: number;
-    categories: { service: string; type: string; status: string; total: number; open: number; digest: number }[];
+    categories: {
+      service: string;
+      type: string;
+      status: string;
+      total: number;
+      open: number;
+
+      digest: number;
+    }[];
   }
   interface ChainLink {
     request: Request;
     reason: string;
-    via: { service: string; key: string; field: string; read: Operation | null; write: Operation | null } | null;
+    via: {
+      service: string;
+      key: string;
+      field: string;
+      read?: Operation | null;
+      write?: Operation | null;
+      recorded?: Value;
+      corrected?: Value;
+    } | null;
+    cause_request_id: string | null;
+    result?: "removed" | "replayed" | "restored";
+    stop?: { reason: string; pass: number } | null;
   }
   interface Explanation {
     next_request_id: string | null;
@@ -233,16 +313,6 @@ declare namespace Api {
       tainted_requests: number | null;
       problem: string | null;
     }[];
-  }
-  interface WithheldOperation {
-    original_request_id: string;
-    service: string;
-    key: string;
-    kind: string;
-    effect_id: string | null;
-    field: string | null;
-    type: string | null;
-    payload: unknown;
   }
   interface AuditEntry {
     time: string;

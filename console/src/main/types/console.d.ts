@@ -28,6 +28,8 @@ interface Column<Row> {
 
 interface Field {
   name: string;
+  /** The name in the admin API's error messages, if it differs. */
+  apiName?: string;
   label: string;
   value?: string;
   placeholder?: string;

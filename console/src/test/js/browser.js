@@ -37,7 +37,7 @@ export class ConsoleTab {
 
   /** @param {import("playwright-core").Browser} browser @param {string} url */
   static async open(browser, url) {
-    const tab = new ConsoleTab(await browser.newPage({ viewport: { width: 1400, height: 900 } }));
+    const tab = new ConsoleTab(await browser.newPage({ viewport: { width: 1280, height: 900 } }));
     await tab.page.goto(url);
     return tab;
   }

@@ -12,6 +12,8 @@ import { setTimeout } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
 const UNTAINT = fileURLToPath(new URL("../../../../bin/untaint", import.meta.url));
+const FIRST_PORT = Number(process.env.UNTAINT_TEST_FIRST_PORT ?? 22_000);
+const SEARCHED_PORT_COUNT = 1000;
 const PORT_COUNT = 50;
 const MAX_PORT_ATTEMPTS = 20;
 const IDLE_TIMEOUT_MILLIS = 60_000;
@@ -28,10 +30,10 @@ async function isPortFree(port) {
   return isFree;
 }
 
-/** Searches below the ephemeral ports, and below those that the demo and the build's training run choose. */
+/** By default, searches below the ephemeral ports, and below those that the demo and the build's training run choose. */
 async function findFreePortRange() {
   for (let attempt = 0; attempt < MAX_PORT_ATTEMPTS; attempt++) {
-    const basePort = randomInt(22_000, 23_000 - PORT_COUNT);
+    const basePort = randomInt(FIRST_PORT, FIRST_PORT + SEARCHED_PORT_COUNT - PORT_COUNT);
     const results = await Promise.all(Array.from({ length: PORT_COUNT }, (_, index) => isPortFree(basePort + index)));
     if (results.every(Boolean)) return basePort;
   }

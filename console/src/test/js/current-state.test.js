@@ -23,16 +23,10 @@ const PRECISE_PAYLOAD = '{"amount":12345678901234567.891,"fee":0.100000000000000
 const READ_RATE = { op: "call", service: "s1", key: "shop", ops: [{ op: "get", field: "rate" }] };
 const NOTE_LABEL = "What was done about it";
 
-/** Emits an email only once the forged stock is undone, so a resubmission withholds it. */
+/** Emits an email only once the forged stock is undone, so a resubmit holds it. */
 function createConditionalEmit() {
   const check = { op: "at_least", field: "stock", value: 0, stop_if_false: true };
   return { op: "call", service: "s1", key: "shop", ops: [check, createEmit("in stock")] };
-}
-
-/** @param {number} rate */
-async function resubmitRequests(rate = 500) {
-  await cluster.callAdmin("/repairs/1/resubmission", { requests_per_second: rate });
-  if (rate > 0) await waitForAdmin("/repairs/1/resubmission", (status) => status.state === "done");
 }
 
 /** Changes the responses to a path while check runs. @param {string} path @param {object} members @param {() => Promise<void>} check */
@@ -120,6 +114,7 @@ describe("the console's current state", () => {
     await tab.fillField("From", time);
     await tab.clickButton("Count matches");
     await tab.waitForMetric("Requests to mark", "1");
+    await tab.getField("Mode").selectOption("remove");
     await tab.clickButton("Plan the repair");
     await tab.waitForMetric("Requests to undo", "1");
   });
@@ -183,12 +178,26 @@ describe("the console's current state", () => {
     assert.match(repairRow[5], /^\d{4}-.*Z$/);
   });
 
+  it("creates one plan of a resubmit after a lost response, and applies nothing", async () => {
+    await openFragment("/repairs/1");
+    await tab.page.route("**/v1/repairs/1/resubmit", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+    await tab.clickButton("Resubmit…");
+    await tab.fillField("Fields to pin", "s0/serial");
+    await tab.clickButton("Plan the resubmit");
+    await tab.waitForDialogText("The action may have taken effect.");
+    await tab.clickButton("Plan the resubmit");
+    await tab.page.getByRole("heading", { name: "Repair 2" }).waitFor();
+    await tab.waitForMetric("Kept", String(READER_COUNT + 4));
+    assert.equal((await cluster.callAdmin("/repairs/2")).state, "planned");
+  });
 
-  it("lists each outcome and withheld effect once, and audits no page as an export", async () => {
-    const outcomes = await readAllPages("Outcome of each request", READER_COUNT + 5);
-    assert.equal(new Set(outcomes.map((row) => row[1])).size, READER_COUNT + 5);
-    const withheld = await readAllPages("Withheld writes and effects", READER_COUNT + 2);
-    assert.equal(new Set(withheld.map((row) => row[1])).size, READER_COUNT + 2);
+  it("lists each changed response and effect once, and audits no page as an export", async () => {
+    await tab.openPage("Responses");
+    const responses = await readAllPages("Changed responses", READER_COUNT + 4);
+    assert.equal(new Set(responses.map((row) => row[0])).size, READER_COUNT + 4);
+    await tab.openPage("Effects");
+    const effects = await readAllPages("Effects", READER_COUNT + 3);
+    assert.equal(new Set(effects.map((row) => row[5])).size, READER_COUNT + 3);
     await tab.openPage("Find");
     await tab.fillField("Request id", " ");
     await tab.clickButton("Open");
@@ -196,7 +205,27 @@ describe("the console's current state", () => {
     assert.deepEqual((await cluster.callAdmin("/audit?action=export&limit=10")).items, []);
   });
 
-
+  it("lists held effects on the worklist, and repeats a refused sign-off with the new count", async () => {
+    const receivedCount = receivedIds.size;
+    await cluster.callAdmin("/repairs/2/apply", {});
+    await waitForAdmin("/repairs/2", (repair) => repair.state === "done");
+    await openFragment("/repairs/2/summary");
+    await tab.page.getByRole("term").filter({ hasText: "Held effects" }).locator("+ dd a").click();
+    assert.equal(await tab.getField("Status").inputValue(), "held");
+    await tab.waitForText("1–2 of 2 rows");
+    await tab.page.getByRole("row", { name: /^held Not executed/ }).waitFor();
+    await tab.clickButton("Sign off all held email effects of s1");
+    await tab.fillField(NOTE_LABEL, "Not needed");
+    const [{ effect_id: effectId }] = (await cluster.callAdmin("/repairs/2/worklist?status=held&limit=1")).items;
+    await cluster.callAdmin("/repairs/2/worklist/sign-offs", { effect_ids: [effectId], note: "Sent manually" });
+    await tab.waitForText("1 of 2 effects open.");
+    await tab.page.getByRole("dialog").getByRole("button", { name: "Sign off" }).click();
+    await tab.waitForDialogText("Sign off 1 effect?");
+    await tab.waitForDialogText("nothing is signed off");
+    await tab.page.getByRole("dialog").getByRole("button", { name: "Sign off" }).click();
+    await tab.waitForText("No effect is open.");
+    assert.equal(receivedIds.size, receivedCount);
+  });
 
   it("keeps the secret of a token after a second click", async () => {
     await tab.openPage("Tokens");

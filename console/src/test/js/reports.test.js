@@ -144,7 +144,7 @@ describe("the console's reports", () => {
     await operator.waitForText("belongs to the viewer olga");
     await operator.fillField("Name", "not a name");
     await operator.clickButton("Create token");
-    await operator.waitForText("name must match");
+    await operator.waitForText("“Name” must match");
     assert.equal(await operator.page.getByText("Copy the token now").count(), 0);
   });
 

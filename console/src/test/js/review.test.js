@@ -208,7 +208,7 @@ describe("the console's reviews", () => {
       const { createButton } = await import(new URL("ui/forms.js", src).href);
       const container = document.createElement("div");
       let clicked = "";
-      for (const label of ["Resubmit requests", "Retry skipped requests"])
+      for (const label of ["Sign off", "Add note"])
         patchContent(
           container,
           createButton(label, () => (clicked = label)),
@@ -216,7 +216,7 @@ describe("the console's reviews", () => {
       container.querySelector("button")?.click();
       return clicked;
     });
-    assert.equal(clickedLabel, "Retry skipped requests");
+    assert.equal(clickedLabel, "Add note");
   });
 
   it("had no script error", () => assert.deepEqual(tab.problems, []));

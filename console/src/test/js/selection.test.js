@@ -108,6 +108,7 @@ describe("a selection in the console", () => {
     await tab.clickLink("Review selection");
     await countMatches(4);
     await tab.waitForMetric("Excluded", "1");
+    await tab.getField("Mode").selectOption("remove");
     await tab.clickButton("Plan the repair");
     await tab.waitForMetric("Requests to undo", "4");
     await tab.waitForText("except 1 request ids (resolved to 2 request ids)");

@@ -143,7 +143,7 @@ describe("the console", () => {
     await operator.clickButton("Lift support");
     await operator.fillField("Release at most", "-1");
     await operator.clickButton("Lift and release effects");
-    await operator.waitForText("max_held must not be negative");
+    await operator.waitForText("“Release at most” must not be negative");
     await operator.fillField("Release at most", "");
     await operator.clickButton("Lift and release effects");
     await operator.getButton("Lift support").waitFor({ state: "detached" });
@@ -168,11 +168,15 @@ describe("the console", () => {
     await operator.clickButton("Count matches");
     await operator.waitForMetric("Requests to mark", "4");
     await operator.waitForMetric("Excluded", "1");
+    await operator.getField("Mode").selectOption("remove");
     await operator.clickButton("Plan the repair");
     await operator.waitForMetric("Requests to undo", String(4 + ORDER_COUNT));
   });
 
   it("previews the spread, the broken rule and the exposed query", async () => {
+    await operator.waitForText(
+      `This removal loses ${ORDER_COUNT} honest requests. A replay would keep up to ${ORDER_COUNT}`,
+    );
     await operator.page.getByRole("img", { name: "Tainted writes per service over time" }).waitFor();
     assert.equal(
       await operator.page.locator(".flow").textContent(),
@@ -282,7 +286,6 @@ describe("the console", () => {
     await operator.waitForText("No effect is open.");
   });
 
-
   it("exports reports as JSON and CSV", async () => {
     await operator.openPage("Export");
     /** @param {string} report @param {string} name */
@@ -295,6 +298,41 @@ describe("the console", () => {
     assert.equal((await download("Undone legitimate requests", "Export CSV")).trim().split("\n").length, 1 + 61);
   });
 
+  it("resubmits the settlements at the repaired payout rate", async () => {
+    await operator.clickButton("Resubmit…");
+    await operator.clickButton("Plan the resubmit");
+    await operator.waitForMetric("Kept", "61");
+    await operator.waitForMetric("Corrected", "61");
+    await operator.waitForMetric("Lost", "0");
+    await operator.openPage("Stopped");
+    await operator.waitForText("No request is stopped as of this preview.");
+    await operator.clickLink("Continue to apply");
+    await operator.clickButton("Apply…");
+    await operator.waitForText("It loses 0 honest requests and keeps 61, or up to");
+    await operator.clickButton("Apply the repair");
+    await operator.waitForText("The repair is done.");
+    const { body } = await cluster.callGateway("ada", "view_dashboard", { id: "ada" });
+    assert.equal(JSON.parse(body).balanceCents, 61 * PRICE_CENTS * 0.8);
+    await operator.openPage("Key history");
+    await operator.fillField("Service", "ledger");
+    await operator.fillField("Key", "ada");
+    await operator.clickButton("Show history");
+    await operator.waitForText("Since repair 2 instead:");
+  });
+
+  it("explains the plan of a revert", async () => {
+    await operator.openPage("Overview");
+    await operator.clickLink("Repair 1");
+    await operator.clickButton("Revert…");
+    await operator.clickButton("Plan the revert");
+    await operator.waitForMetric("Kept", "65");
+    await operator.openPage("Changes");
+    const ledgerRow = operator.page.getByRole("row", { name: /^ledger/ }).first();
+    await ledgerRow.getByRole("link", { name: "Explain" }).click();
+    await operator.waitForText(/Reads .* instead of 8000/);
+    await operator.waitForText("An earlier repair had removed it.");
+  });
+
   it("lifts the containment, and cancels a plan", async () => {
     await operator.openPage("Contain");
     await operator.clickButton(`Lift ${ATTACKER}`);
@@ -304,7 +342,11 @@ describe("the console", () => {
     await operator.clickButton("Clear");
     await operator.fillField("Principal", "support");
     await operator.clickButton("Count matches");
+    await operator.fillField("Fields to pin", "ledger/statement_number");
     await operator.clickButton("Plan the repair");
+    await operator.waitForText("Pins ledger/statement_number");
+    await operator.openPage("Responses");
+    await operator.waitForText("No response changes as of this preview.");
     await operator.clickButton("Cancel repair");
     await operator.clickButton("Cancel the repair");
     await operator.waitForText("This repair was cancelled");
@@ -322,6 +364,8 @@ describe("the console", () => {
       "repair.apply",
       "repair.cancel",
       "repair.create",
+      "repair.resubmit",
+      "repair.revert",
       "worklist.sign_off",
     ];
     assert.deepEqual([...actions].sort(), expected);

@@ -54,6 +54,7 @@ function confirmRelease(path, body, { describe, ...texts }) {
     }
     const boundField = {
       name: "maxHeld",
+      apiName: "max_held",
       label: "Release at most",
       type: "number",
       value: String(status.held_effects + status.held_children),

@@ -1,7 +1,7 @@
 import { TIME_RANGE_FIELDS } from "../ui/forms.js";
 import { createCard, createEmptyState, createHeading } from "../ui/layout.js";
 import { createPagedList, createQueryView, createTimeRangeView } from "../ui/list.js";
-import { renderOmittedCount, renderOperation, renderRestoredField } from "../ui/operations.js";
+import { renderOmittedCount, renderRestoredField, renderStepOperations } from "../ui/operations.js";
 import { HANDLER_COLUMN, PRINCIPAL_COLUMN, REQUEST_COLUMN } from "../ui/table.js";
 import { createLink, renderTime } from "../ui/text.js";
 
@@ -38,8 +38,8 @@ const COLUMNS = [
     title: "Operations",
     render: (entry) =>
       entry.type === "step"
-        ? [...entry.ops.map(renderOperation), ...renderOmittedCount(entry.omitted_ops)]
-        : [...entry.changes.map(renderRestoredField), ...renderOmittedCount(entry.omitted_changes)],
+        ? renderStepOperations(entry)
+        : [entry.changes.map(renderRestoredField), renderOmittedCount(entry.omitted_changes)],
   },
   { title: "Ran at", render: (entry) => renderTime(entry.time) },
 ];

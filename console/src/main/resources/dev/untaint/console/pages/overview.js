@@ -19,9 +19,10 @@ import { describeSelector } from "./repair/header.js";
 const REPAIR_COLUMNS = [
   { title: "Repair", render: (repair) => createLink(`Repair ${repair.id}`, `/repairs/${repair.id}`, {}, "label") },
   { title: "State", render: (repair) => createBadge(repair.state) },
+  { title: "Mode", render: (repair) => renderText(repair.mode) },
   { title: "Selection", render: describeSelector },
   createCountColumn("Marked", "marked_requests"),
-  createCountColumn("Tainted", "tainted_requests"),
+  createCountColumn("Removed", "tainted_requests"),
   { title: "Created", render: (repair) => renderTime(repair.created_at) },
 ];
 

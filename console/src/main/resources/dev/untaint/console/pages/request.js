@@ -2,7 +2,7 @@ import { getJson } from "../lib/api.js";
 import { createAsyncView } from "../ui/async-view.js";
 import { createElement } from "../ui/dom.js";
 import { createCard, createDescriptionList, createEmptyState, createHeading, createNotice } from "../ui/layout.js";
-import { renderOmittedCount, renderOperation } from "../ui/operations.js";
+import { renderStepOperations } from "../ui/operations.js";
 import {
   createLink,
   renderHandler,
@@ -32,10 +32,7 @@ function renderCallTree(steps) {
       renderKeyLink(callSteps[0]),
       renderMuted(callPath ? ` · call ${callPath}` : " · root call"),
     );
-    const lines = callSteps.flatMap((step) =>
-      step.ops.map(renderOperation).concat(renderOmittedCount(step.omitted_ops)),
-    );
-    const item = createElement("li", {}, title, lines);
+    const item = createElement("li", {}, title, callSteps.map(renderStepOperations));
     item.style.setProperty("--depth", String(callPath ? Math.min(callPath.split(".").length, MAX_INDENT_DEPTH) : 0));
     return item;
   });

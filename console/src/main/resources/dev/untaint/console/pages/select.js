@@ -1,6 +1,5 @@
 import { postJson } from "../lib/api.js";
 import { parseIdsFile, parseTimeRange } from "../lib/input.js";
-import { navigateTo } from "../lib/location.js";
 import { addToDraft, clearDraft, createSelector, draft, updateDraft } from "../lib/selector.js";
 import { createElement, replaceContent } from "../ui/dom.js";
 import { createButton, createFields, createForm, getFormValues, TIME_RANGE_FIELDS } from "../ui/forms.js";
@@ -13,6 +12,7 @@ import {
   renderError,
 } from "../ui/layout.js";
 import { formatCount, formatQuantity, renderText } from "../ui/text.js";
+import { createPlanForm } from "./repair/plan.js";
 
 const MAX_LISTED_UNKNOWN_IDS = 100;
 
@@ -22,25 +22,50 @@ const TERM_FIELDS = [
   { name: "service", label: "Service" },
   { name: "handler", label: "Handler" },
   ...TIME_RANGE_FIELDS,
-  { name: "trace_id", label: "Trace id" },
+  { name: "trace_id", apiName: "selector.trace_ids", label: "Trace id" },
 ];
 
 /** @type {Field[]} */
 const ID_FIELDS = [
-  { name: "request_ids", label: "Request ids", type: "textarea", placeholder: "one per line" },
-  { name: "trace_ids", label: "Trace ids", type: "textarea", placeholder: "one per line" },
+  {
+    name: "request_ids",
+    apiName: "selector.include.request_ids",
+    label: "Request ids",
+    type: "textarea",
+    placeholder: "one per line",
+  },
+  {
+    name: "trace_ids",
+    apiName: "selector.include.trace_ids",
+    label: "Trace ids",
+    type: "textarea",
+    placeholder: "one per line",
+  },
 ];
 
 /** @type {Field[]} */
 const EXCLUSION_FIELDS = [
   {
     name: "excluded_handlers",
+    apiName: "selector.exclude.handlers",
     label: "Excluded handlers",
     type: "textarea",
     placeholder: "service/handler, one per line",
   },
-  { name: "excluded_request_ids", label: "Excluded request ids", type: "textarea", placeholder: "one per line" },
-  { name: "excluded_trace_ids", label: "Excluded trace ids", type: "textarea", placeholder: "one per line" },
+  {
+    name: "excluded_request_ids",
+    apiName: "selector.exclude.request_ids",
+    label: "Excluded request ids",
+    type: "textarea",
+    placeholder: "one per line",
+  },
+  {
+    name: "excluded_trace_ids",
+    apiName: "selector.exclude.trace_ids",
+    label: "Excluded trace ids",
+    type: "textarea",
+    placeholder: "one per line",
+  },
 ];
 
 /** A file input that appends the file's ids to a list field of its form. @param {string} label @param {string} namePrefix */
@@ -68,23 +93,13 @@ function createIdsFileInput(label, namePrefix) {
   return createElement("label", { class: "field" }, createElement("span", {}, label), input, status);
 }
 
-/** @param {Api.Selector} selector */
-function createPlanForm(selector) {
-  // A retry after a lost response then returns the same repair. randomUUID would need HTTPS.
-  const idempotencyKey = crypto.getRandomValues(new Uint32Array(4)).join("-");
-  const createPlan = async () => {
-    const { id } = await postJson("/repairs", { selector, idempotency_key: idempotencyKey });
-    navigateTo(`/repairs/${id}`);
-  };
-  return createForm({ content: null, submitLabel: "Plan the repair", onSubmit: createPlan });
-}
-
 /** @param {Api.Selector} selector @param {Api.Selection} selection @param {boolean} isOperator */
 function renderSelection(selector, selection, isOperator) {
   const unknownIds = [...selection.unknown_request_ids, ...selection.unknown_trace_ids];
   const listedIds =
     unknownIds.slice(0, MAX_LISTED_UNKNOWN_IDS).join(", ") + (unknownIds.length > MAX_LISTED_UNKNOWN_IDS ? ", …" : "");
   const addedIdCount = Object.values(selector.include ?? {}).flat().length;
+  const isEmpty = selection.matched_requests + selection.undone_requests === 0;
   return createCard(
     "Matches",
     "A plan traces everything that depended on these requests. It changes no data.",
@@ -103,12 +118,18 @@ function renderSelection(selector, selection, isOperator) {
     unknownIds.length > 0 &&
       createNotice("warning", `${formatQuantity(unknownIds.length, "unknown id")}: `, renderText(listedIds)),
     selection.matched_requests === 0 &&
+      selection.undone_requests > 0 &&
+      createNotice(
+        "warning",
+        "No command is left to mark. A repair would only keep the undone ones removed in a resubmit or a revert.",
+      ),
+    isEmpty &&
       selection.starts_at_retention &&
       createNotice("warning", "No command within the retention is left to mark. Check the spelling before you plan."),
-    selection.matched_requests === 0 && !selection.starts_at_retention
+    isEmpty && !selection.starts_at_retention
       ? createNotice("warning", "No command is left to mark. Check the spelling and the time range.")
       : isOperator
-        ? createPlanForm(selector)
+        ? createPlanForm(selector, selection.matched_requests)
         : createNotice("info", "Planning a repair needs an operator token."),
   );
 }
@@ -133,7 +154,7 @@ export function renderSelectPage({ isOperator, signal }) {
     ),
     createCard(
       "Exclude legitimate work",
-      "An excluded request is still undone if it read a tainted value.",
+      "An excluded request is still replayed or undone if it read a tainted value.",
       createRow(EXCLUSION_FIELDS.slice(0, 1)),
       createRow(EXCLUSION_FIELDS.slice(1)),
       createIdsFileInput("File of excluded ids", "excluded_"),

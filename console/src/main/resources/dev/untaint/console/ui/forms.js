@@ -1,13 +1,17 @@
 // Buttons, fields and forms.
 
+import { ApiError } from "../lib/api.js";
 import { createElement, replaceContent } from "./dom.js";
 import { renderError } from "./layout.js";
-import { escapeCharacter } from "./text.js";
+import { escapeCharacter, renderText } from "./text.js";
 
 /** @typedef {"primary" | "destructive" | "secondary"} ButtonStyle */
 
 /** An input element drops line breaks, so it shows them escaped. @type {WeakMap<object, {escaped: string, original: string}>} */
 const initialValuesByInput = new WeakMap();
+
+/** A message names a parameter in its first word, or in the advice at its end. The text between may be the user's. */
+const API_NAME = /^[\w.]+|(?<=; use )\w+$/g;
 
 /** @type {Field[]} */
 export const TIME_RANGE_FIELDS = [
@@ -32,7 +36,7 @@ export function createButton(label, onClick, { style = "secondary", subject } = 
 
 /** @param {Field} field @param {Record<string, string>} [values] initial values by field name */
 export function createField(
-  { name, label, value, placeholder, hint, isRequired, type = "text", options },
+  { name, apiName = name, label, value, placeholder, hint, isRequired, type = "text", options },
   values = {},
 ) {
   const attributes = {
@@ -42,7 +46,12 @@ export function createField(
     autocomplete: "off",
     spellcheck: "false",
     "aria-label": label,
+    "data-api-name": apiName,
   };
+  if (type === "checkbox") {
+    const text = createElement("span", {}, label, hint && createElement("small", {}, renderText(hint)));
+    return createElement("label", { class: "field checkbox" }, createElement("input", { ...attributes, type }), text);
+  }
   let control;
   if (options) {
     const items = Object.entries(options).map(([option, text]) => createElement("option", { value: option }, text));
@@ -80,6 +89,20 @@ export function getFormValues(form) {
   return /** @type {Record<string, string>} */ (Object.fromEntries(entries));
 }
 
+/** Renders an error, with the labels of the form's fields in place of their API names. @param {HTMLFormElement} form @param {unknown} error */
+function renderFormError(form, error) {
+  if (!(error instanceof ApiError)) return renderError(error);
+  const controls = [...form.querySelectorAll("[data-api-name]")];
+  /** @param {string} text */
+  function replaceName(text) {
+    const control = controls.find(
+      (other) => other.getAttribute("data-api-name") === text || other.getAttribute("name") === text,
+    );
+    return control ? `“${control.ariaLabel}”` : text;
+  }
+  return renderError(error.message.replace(API_NAME, replaceName));
+}
+
 /**
  * A form that ignores submissions while one is running, and shows the error that onSubmit throws.
  * @param {{content: Content, submitLabel: string, onSubmit: (values: Record<string, string>) => unknown,
@@ -102,7 +125,7 @@ export function createForm({ content, submitLabel, onSubmit, layout = "inline", 
     try {
       await onSubmit(getFormValues(form));
     } catch (error) {
-      replaceContent(errorView, renderError(error));
+      replaceContent(errorView, renderFormError(form, error));
     } finally {
       form.ariaBusy = null;
     }

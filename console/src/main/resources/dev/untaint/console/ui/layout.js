@@ -16,16 +16,20 @@ const STATUSES_BY_SEVERITY = [
       "unknown",
       "write",
       "open",
+      "changed",
+      "held",
+      "held_child",
       "changed_effect",
       "compensated_effect",
       "new_effect",
       "undone_effect",
       "expired_request_effect",
-      "conflicting_write",
-      "reordered_write",
     ],
   ],
-  ["danger", ["marked", "blocked", "irreversible", "compensation_failed", "failed", "effect", "down"]],
+  [
+    "danger",
+    ["marked", "blocked", "irreversible", "compensation_failed", "reconciliation_failed", "failed", "effect", "down"],
+  ],
   ["warning", ["failover", "not_ready", "draining", "stopping"]],
 ];
 

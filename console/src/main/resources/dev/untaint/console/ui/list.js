@@ -8,7 +8,7 @@ import { createAsyncView, createSlot } from "./async-view.js";
 import { createElement } from "./dom.js";
 import { createExportButtons } from "./export.js";
 import { createButton, createFields, createForm } from "./forms.js";
-import { createToolbar, renderError, renderGaps } from "./layout.js";
+import { createNotice, createToolbar, renderError, renderGaps } from "./layout.js";
 import { createTable } from "./table.js";
 import { formatCount, formatQuantity } from "./text.js";
 
@@ -31,8 +31,8 @@ export function createPagedList(signal, { path, columns, emptyText, renderPageHe
   /** @type {(typeof starts)[0] | null} */
   let nextStart = null;
 
-  /** @param {number} pageNumber */
-  function showPage(pageNumber, isRestored = false) {
+  /** @param {number} pageNumber @param {Content} [notice] */
+  function showPage(pageNumber, notice) {
     starts.length = pageNumber;
     saveViewState(path, starts);
     const { cursor, rowIndex } = starts[pageNumber - 1];
@@ -46,10 +46,16 @@ export function createPagedList(signal, { path, columns, emptyText, renderPageHe
         pageSignal,
         () =>
           loadPage(path, query, cursor, pageSignal).catch((error) => {
-            if (isRestored && error instanceof ApiError && error.code === "stale_cursor") showPage(1);
+            if (cursor !== null && error instanceof ApiError && error.code === "stale_cursor")
+              showPage(1, createNotice("warning", "The list has changed, so it starts again at its first page."));
             throw error;
           }),
-        (page) => [renderPageHeader?.(page), renderGaps("This list is incomplete", page), renderPage(page, rowIndex)],
+        (page) => [
+          notice,
+          renderPageHeader?.(page),
+          renderGaps("This list is incomplete", page),
+          renderPage(page, rowIndex),
+        ],
       ),
     );
   }
@@ -71,7 +77,7 @@ export function createPagedList(signal, { path, columns, emptyText, renderPageHe
     );
   }
 
-  showPage(starts.length, true);
+  showPage(starts.length);
   const toolbar = createToolbar(firstButton, previousButton, nextButton, position, createExportButtons(path, query));
   return createElement("div", { class: "stack" }, toolbar, slot.element);
 }

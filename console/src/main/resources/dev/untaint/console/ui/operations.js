@@ -3,6 +3,7 @@
 import { createElement } from "./dom.js";
 import { createBadge } from "./layout.js";
 import {
+  createLink,
   renderHandler,
   renderId,
   renderKeyLink,
@@ -32,10 +33,34 @@ export function renderRestoredField({ field, before, after }) {
   return createLine("write", [renderField(field), renderValue(before), renderMuted(" → "), renderValue(after)]);
 }
 
+/** Renders the original operations of a step, and then those that a replay has put in their place. @param {Api.Step} step */
+export function renderStepOperations({ ops, omitted_ops: omittedCount, replay }) {
+  const replayed = replay
+    ? [
+        ...replay.ops.map(renderOperation),
+        ...replay.new_calls.map((call) => createLine("call", [renderHandler(call), " ", renderKeyLink(call)])),
+      ]
+    : [];
+  return [
+    ops.map(renderOperation),
+    renderOmittedCount(omittedCount),
+    replay &&
+      ops.length + replayed.length > 0 &&
+      createElement(
+        "div",
+        { class: "muted" },
+        "Since ",
+        createLink(`repair ${replay.repair_id}`, `/repairs/${replay.repair_id}`),
+        replayed.length > 0 ? " instead:" : " instead: nothing",
+      ),
+    replayed,
+  ];
+}
+
 /** @param {Api.Operation} operation */
 export function renderOperation(operation) {
   const field = renderField(operation.field);
-  const before = renderValue(operation.before);
+  const before = operation.before !== undefined && renderValue(operation.before);
   switch (operation.op) {
     case "get":
       return createLine("read", field);
@@ -54,8 +79,7 @@ export function renderOperation(operation) {
         before,
         renderMuted(` ${operation.operation} `),
         renderValue(operation.argument),
-        renderMuted(" → "),
-        renderValue(operation.result),
+        operation.result !== undefined && [renderMuted(" → "), renderValue(operation.result)],
       ]);
     case "send":
       return createLine("send", [

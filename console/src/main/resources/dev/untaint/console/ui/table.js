@@ -7,6 +7,7 @@ import {
   renderHandler,
   renderId,
   renderKeyLink,
+  renderMuted,
   renderPrincipalLink,
   renderRequestLink,
   renderText,
@@ -72,12 +73,21 @@ export const HANDLER_COLUMN = { title: "Handler", render: renderHandler };
 /** @type {Column<Api.Request>[]} */
 export const REQUEST_COLUMNS = [REQUEST_COLUMN, TIME_COLUMN, PRINCIPAL_COLUMN, HANDLER_COLUMN, KEY_COLUMN];
 
+/** @param {Api.Effect} effect */
+function renderPayloads({ payload, new_payload: newPayload, reconciliation }) {
+  return [
+    renderValue(payload),
+    newPayload !== undefined && createElement("div", {}, renderMuted("corrected: "), renderValue(newPayload)),
+    reconciliation && createElement("div", {}, renderMuted(renderText(reconciliation.error ?? "with a reconciler"))),
+  ];
+}
+
 /** @type {Column<Api.Effect>[]} */
 export const EFFECT_COLUMNS = [
   STATUS_COLUMN,
   SERVICE_COLUMN,
   createTextColumn("Type", "type"),
-  { title: "Payload", render: (row) => renderValue(row.payload) },
+  { title: "Payload", render: renderPayloads },
   { title: "Effect", render: (row) => renderId(row.effect_id) },
   REQUEST_COLUMN,
 ];

@@ -9,6 +9,8 @@ import { createElement } from "./dom.js";
 const INVISIBLE_CHARACTER = /([\p{Cc}\p{Cf}\p{Cs}\p{Zl}\p{Zp}\p{Default_Ignorable_Code_Point}])/u;
 const PREVIEW_LENGTH = 160;
 const MAX_TEXT_LENGTH = 4096;
+/** In a table, a longer text can wrap at any character, so that it does not widen its column. */
+const MAX_UNWRAPPED_LENGTH = 16;
 
 /** @param {string} character */
 export function escapeCharacter(character) {
@@ -28,7 +30,7 @@ export function renderText(text) {
   const omittedLength = text.length - MAX_TEXT_LENGTH;
   return createElement(
     "bdi",
-    {},
+    { class: text.length > MAX_UNWRAPPED_LENGTH && "long" },
     parts,
     omittedLength > 0 && renderMuted(` … ${formatCount(omittedLength)} more characters`),
   );

@@ -11,8 +11,11 @@ import {
   renderMuted,
   renderPrincipalLink,
   renderRequestLink,
+  renderText,
   renderTime,
+  renderValue,
 } from "../../ui/text.js";
+import { describeStop } from "./honest.js";
 
 /** @type {Field[]} */
 const FIELDS = [
@@ -23,10 +26,24 @@ const FIELDS = [
 ];
 
 /** @param {Api.ChainLink} link */
-function renderCause({ reason, via }) {
+function renderCause({ reason, via, cause_request_id: causeId }) {
   if (reason === "marked") return renderMuted("Selected as malicious.");
   if (reason === "sent") return renderMuted("Sent by the request below.");
-  if (via === null) return renderMuted("Depended on the request below.");
+  if (reason === "retained") return renderMuted("Stays removed: the selector of another repair marks it.");
+  if (reason === "restored") return renderMuted("An earlier repair had removed it.");
+  if (via === null) return renderMuted(causeId ? "Depended on the request below." : "Read a value that has changed.");
+  if (via.corrected !== undefined) {
+    return renderMuted([
+      "Reads ",
+      renderValue(via.corrected),
+      via.recorded !== via.corrected && [" instead of ", renderValue(via.recorded)],
+      " from ",
+      renderText(via.field),
+      ` on ${via.service} key `,
+      renderKeyLink(via),
+      causeId ? ", because of the request below." : ".",
+    ]);
+  }
   return [
     via.read && renderOperation(via.read),
     renderMuted([`Read from ${via.service} key `, renderKeyLink(via), ", after the write below."]),
@@ -41,13 +58,20 @@ function renderLink(link, index, chain) {
   const title = createElement(
     "div",
     { class: "toolbar" },
-    createBadge(kind),
+    createBadge(kind === "marked" ? kind : (link.result ?? kind)),
     createElement("b", {}, renderHandler(request)),
     renderRequestLink(request.request_id),
     createElement("span", {}, renderMuted("by "), renderPrincipalLink(request.principal)),
     renderMuted(renderTime(request.time)),
   );
-  return createElement("li", { class: kind }, title, write && renderOperation(write), renderCause(link));
+  return createElement(
+    "li",
+    { class: kind },
+    title,
+    write && renderOperation(write),
+    link.stop && createElement("p", {}, `Stopped in pass ${link.stop.pass}. ${describeStop(link.stop)}.`),
+    renderCause(link),
+  );
 }
 
 /** @param {Api.Explanation} explanation @param {string} path */
@@ -75,5 +99,9 @@ export function renderExplainTab(context) {
       (explanation) => renderChain(explanation, path),
     );
   });
-  return createCard("Why is it undone?", "The chain of reads and writes back to a marked request, newest first.", view);
+  return createCard(
+    context.repair.replay ? "Why does it change?" : "Why is it undone?",
+    "The chain of reads and writes back to a marked request, newest first.",
+    view,
+  );
 }

@@ -2,7 +2,7 @@ import { formatJson } from "../../lib/json.js";
 import { createExportButton, createExportButtons } from "../../ui/export.js";
 import { createCard, createToolbar } from "../../ui/layout.js";
 import { createTable, createTextColumn } from "../../ui/table.js";
-import { waitForSummary } from "./report.js";
+import { computeSummary } from "./report.js";
 
 const REPORTS = [
   { name: "summary", title: "Summary", content: "Counts per service, handler and effect type, and the timeline." },
@@ -12,6 +12,20 @@ const REPORTS = [
     title: "Undone legitimate requests",
     content: "The requests that were not marked, with handler, principal and input.",
   },
+  { name: "replayed", title: "Replayed requests", content: "Every request that a replay runs again or restores." },
+  {
+    name: "responses",
+    title: "Responses",
+    content: "The replayed requests whose outcome or output changes, with both.",
+  },
+  {
+    name: "stopped",
+    title: "Stopped requests",
+    content: "The honest requests that a replay removes, with reason and pass.",
+  },
+  { name: "moved", title: "Moved requests", content: "The requests whose calls and sends go to other keys." },
+  { name: "new-children", title: "New children", content: "The child requests that only the replay sends." },
+  { name: "pinned-writes", title: "Pinned writes", content: "The writes of removed requests that pins keep." },
   { name: "changes", title: "Changes", content: "Every changed field, before and after." },
   { name: "effects", title: "Effects", content: "Every effect, with its payload and status." },
   { name: "violations", title: "Broken rules", content: "The keys that break a rule of their service." },
@@ -32,7 +46,7 @@ const REPORTS = [
 
 /** @param {string} path @param {AbortSignal} signal */
 async function loadCompleteSummary(path, signal) {
-  const summary = await waitForSummary(path, {}, signal, ({ ready }) => ready);
+  const summary = await computeSummary(path, signal, ({ ready }) => ready);
   const reasons = [summary.requests, summary.changes, summary.exposed].flatMap(
     (section) => section?.incomplete_reasons ?? [],
   );

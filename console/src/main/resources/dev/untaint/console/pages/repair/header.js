@@ -1,15 +1,18 @@
 // The status line of a repair, with its warnings and its next action.
 
 import { postJson } from "../../lib/api.js";
-import { findReview } from "../../lib/review.js";
+import { findMatchCount, findReview } from "../../lib/review.js";
 import { openConfirmation } from "../../ui/dialog.js";
 import { createElement } from "../../ui/dom.js";
 import { createButton } from "../../ui/forms.js";
 import { createBadge, createNotice, createToolbar } from "../../ui/layout.js";
 import { createLink, formatCount, formatQuantity, renderPrincipalLink, renderText, renderTime } from "../../ui/text.js";
+import { replaceConfirmationNames } from "./confirmations.js";
+import { createRestoreButtons } from "./plan.js";
 
 /** @param {Api.Repair} repair @returns {Content} */
-export function describeSelector({ selector }) {
+export function describeSelector({ selector, target_repair_id: targetId }) {
+  if (targetId) return ["Restores requests of ", createLink(`repair ${targetId}`, `/repairs/${targetId}`)];
   if (!selector) return null;
   const idCounts = [
     selector.request_id_count !== null && formatQuantity(selector.request_id_count, "request id"),
@@ -36,6 +39,15 @@ export function describeSelector({ selector }) {
   });
 }
 
+/** Returns the number of removed and rerun requests beyond this tab's review. @param {Api.Repair} repair */
+function countGrowth(repair) {
+  const review = findReview(repair);
+  return (
+    Math.max(0, Number(repair.tainted_requests) - (review?.requestCount ?? Infinity)) +
+    Math.max(0, (repair.replay?.rerun_requests ?? 0) - (review?.reruns?.count ?? Infinity))
+  );
+}
+
 /** @param {Api.Repair} repair @param {boolean} isOperator @param {string} tabName */
 export function renderHeader(repair, isOperator, tabName) {
   const { id, state, reason } = repair;
@@ -45,6 +57,7 @@ export function renderHeader(repair, isOperator, tabName) {
   cancelButton.dataset.planned = String(state === "planned");
   const actions = isOperator && [
     isCancellable && cancelButton,
+    state === "done" && createRestoreButtons(id),
     state === "planned" &&
       tabName !== "apply" &&
       createLink("Continue to apply", `/repairs/${id}/apply`, {}, "button primary"),
@@ -55,23 +68,43 @@ export function renderHeader(repair, isOperator, tabName) {
     createElement(
       "span",
       {},
-      `${formatCount(repair.marked_requests)} marked, ${formatCount(repair.tainted_requests)} tainted${isCancellable ? " so far" : ""}`,
+      `${formatCount(repair.marked_requests)} marked, ${formatCount(repair.tainted_requests)} ${repair.replay ? `removed, ${formatCount(repair.replay.rerun_requests)} rerun` : "tainted"}${isCancellable ? " so far" : ""}`,
     );
-  const reviewedCount = findReview(repair)?.requestCount ?? Infinity;
+  const growth = countGrowth(repair);
+  const matchCount = findMatchCount(repair) ?? Infinity;
   return [
-    createElement("div", { class: "status-line" }, createBadge(state), size, createToolbar(actions)),
-    createElement("p", { class: "muted" }, describeSelector(repair)),
+    createElement(
+      "div",
+      { class: "status-line" },
+      createBadge(state),
+      repair.mode && createBadge(repair.mode),
+      size,
+      createToolbar(actions),
+    ),
+    createElement(
+      "p",
+      { class: "muted" },
+      describeSelector(repair),
+      repair.pins?.map((pin) => [". Pins ", renderText(pin)]),
+    ),
     reason &&
       createNotice(
         state === "planned" ? "danger" : "info",
         state === "planned" ? "The apply stopped, and no data changed: " : "Cancelled: ",
-        renderText(reason),
+        renderText(replaceConfirmationNames(reason)),
       ),
-    state === "planned" &&
-      Number(repair.tainted_requests) > reviewedCount &&
+    isCancellable &&
+      Number(repair.marked_requests) > matchCount &&
       createNotice(
         "warning",
-        `The plan has grown by ${formatQuantity(Number(repair.tainted_requests) - reviewedCount, "request")} since the preview that you reviewed. Refresh the preview to see their changes and effects.`,
+        `The plan marks ${formatQuantity(Number(repair.marked_requests), "request")}, and you counted ${formatCount(matchCount)}: more have matched since. `,
+        createLink("Review the marked requests", `/repairs/${id}/requests`, { marked: "true" }),
+      ),
+    state === "planned" &&
+      growth > 0 &&
+      createNotice(
+        "warning",
+        `The plan has grown by ${formatQuantity(growth, "request")} since the preview that you reviewed. Refresh the preview to see their changes and effects.`,
       ),
     repair.blocked_on.length > 0 &&
       createNotice(
@@ -82,6 +115,8 @@ export function renderHeader(repair, isOperator, tabName) {
           ? "The repair continues when they respond and finish their part."
           : "A shard that is up may be waiting for an effect or a compensator, or lack an operation: see its log.",
       ),
-    repair.warnings?.map((warning) => createNotice("warning", "Warning: ", renderText(warning))),
+    repair.warnings?.map((warning) =>
+      createNotice("warning", "Warning: ", renderText(replaceConfirmationNames(warning))),
+    ),
   ];
 }

@@ -14,14 +14,30 @@ import {
   TIME_COLUMN,
 } from "../../ui/table.js";
 import { createLink, renderValue } from "../../ui/text.js";
-import { createPreviewToolbar, waitForSummary } from "./report.js";
+import { computeSummary, createPreviewToolbar } from "./report.js";
 
 const SERVICE_FILTER = { name: "service", label: "Service" };
-const PLANNED_EFFECT_STATUSES = ["pending", "compensable", "irreversible", "unknown", "not_evaluated"];
-const FINAL_EFFECT_STATUSES = ["cancelled", "compensated", "irreversible", "unknown", "compensation_failed"];
+const PAIRED_EFFECT_STATUSES = ["unchanged", "changed", "held"];
+const PLANNED_EFFECT_STATUSES = [
+  "pending",
+  "compensable",
+  "irreversible",
+  "unknown",
+  "not_evaluated",
+  ...PAIRED_EFFECT_STATUSES,
+];
+const FINAL_EFFECT_STATUSES = [
+  "cancelled",
+  "compensated",
+  "irreversible",
+  "unknown",
+  "compensation_failed",
+  ...PAIRED_EFFECT_STATUSES,
+  "reconciliation_failed",
+];
 
 /** @template Row @param {string} path @param {(row: Row) => Query} getQuery @returns {Column<Row>} */
-function createExplainColumn(path, getQuery) {
+export function createExplainColumn(path, getQuery) {
   return { title: "Cause", render: (row) => createLink("Explain", `${path}/explain`, getQuery(row), "label") };
 }
 
@@ -30,14 +46,14 @@ function createExplainColumn(path, getQuery) {
  * @template Row @param {RepairContext} context @param {Field[]} filters
  * @param {import("../../ui/list.js").ListOptions<Row>} options
  */
-function createReportList(context, filters, options) {
+export function createReportList(context, filters, options) {
   const { repair, path } = context;
   if (repair.epoch !== null) return createFilteredList(context, filters, options);
   const changes = new EventTarget();
   const refreshStatus = createSlot(context.signal);
   /** @param {AbortSignal} signal */
   const computePreview = (signal) =>
-    waitForSummary(path, { refresh: "true" }, signal, ({ requests, committed }) => committed || requests !== null);
+    computeSummary(path, signal, ({ requests, committed }) => committed || requests !== null);
   /** @param {Api.Summary} summary */
   function showNewPreview(summary) {
     replaceReview(repair, summary);
@@ -78,7 +94,10 @@ export function renderRequestsTab(context) {
     columns,
     emptyText: "No request.",
   });
-  return createCard("Requests", "Marked requests were selected. Tainted ones depended on them. Both are undone.", list);
+  const description = context.repair.replay
+    ? "The requests that the replay removes. Tainted ones are stopped, or are child requests that are no longer sent."
+    : "Marked requests were selected. Tainted ones depended on them. Both are undone.";
+  return createCard("Requests", description, list);
 }
 
 /** @param {RepairContext} context */
@@ -114,8 +133,8 @@ export function renderEffectsTab(context) {
     emptyText: "The requests emitted no effect.",
   });
   const description = isCommitted
-    ? "Irreversible, unknown and failed effects are on the worklist."
-    : "The repair cancels pending effects and compensates compensable ones. Irreversible ones go on the worklist.";
+    ? "Irreversible, unknown, changed, held and failed effects are on the worklist."
+    : "The repair cancels pending effects and compensates compensable ones. Irreversible, changed and held ones go on the worklist.";
   return createCard("Effects", description, list);
 }
 

@@ -75,8 +75,10 @@ function renderProgress(repair, path) {
         )
       : renderEstimate(repair),
     createDescriptionList("properties", {
-      "Tainted requests": formatCount(repair.tainted_requests),
+      [repair.replay ? "Removed requests" : "Tainted requests"]: formatCount(repair.tainted_requests),
+      "Rerun requests": repair.replay != null && formatCount(repair.replay.rerun_requests),
       Maximum: repair.max_tainted_requests != null && formatCount(repair.max_tainted_requests),
+      "Maximum of reruns": repair.max_rerun_requests != null && formatCount(repair.max_rerun_requests),
       "Changed fields": formatCount(repair.changed_fields),
       "Longest delay of a call": isDone && `${formatCount(repair.longest_hold_millis)} ms`,
       "Done at": isDone && renderTime(repair.done_at),

@@ -3,7 +3,7 @@
 import { recordRepairState } from "../../charts/throughput.js";
 import { getJson } from "../../lib/api.js";
 import { createAsyncView, createSlot } from "../../ui/async-view.js";
-import { createElement } from "../../ui/dom.js";
+import { createElement, replaceContent } from "../../ui/dom.js";
 import { createEmptyState, createLoadingState } from "../../ui/layout.js";
 import { renderText } from "../../ui/text.js";
 import { renderApplyTab } from "./apply.js";
@@ -17,14 +17,31 @@ import {
   renderRequestsTab,
   renderViolationsTab,
 } from "./lists.js";
+import {
+  renderMovedTab,
+  renderNewChildrenTab,
+  renderPinnedWritesTab,
+  renderResponsesTab,
+  renderStoppedTab,
+} from "./replay-lists.js";
 import { renderSummaryTab } from "./summary.js";
 import { renderWorklistTab } from "./worklist.js";
 
-/** @type {{name: string, label: string, render: (context: RepairContext) => Content, needsDone?: boolean}[]} */
+/** @type {{name: string, label: string, render: (context: RepairContext) => Content, needsDone?: boolean, isRelevant?: (repair: Api.Repair) => unknown}[]} */
 const TABS = [
   { name: "summary", label: "Summary", render: renderSummaryTab },
   { name: "requests", label: "Requests", render: renderRequestsTab },
+  { name: "responses", label: "Responses", render: renderResponsesTab, isRelevant: (repair) => repair.replay },
+  { name: "stopped", label: "Stopped", render: renderStoppedTab, isRelevant: (repair) => repair.replay },
+  { name: "moved", label: "Moved", render: renderMovedTab, isRelevant: (repair) => repair.moved_requests },
+  {
+    name: "new-children",
+    label: "New children",
+    render: renderNewChildrenTab,
+    isRelevant: (repair) => repair.replay?.new_children,
+  },
   { name: "changes", label: "Changes", render: renderChangesTab },
+  { name: "pinned-writes", label: "Pinned writes", render: renderPinnedWritesTab },
   { name: "effects", label: "Effects", render: renderEffectsTab },
   { name: "violations", label: "Broken rules", render: renderViolationsTab },
   { name: "exposed", label: "Exposed queries", render: renderExposedTab },
@@ -58,10 +75,26 @@ export function renderRepairPage(context) {
   const path = `/repairs/${id}`;
   const currentTab = TABS.find((tab) => tab.name === tabName) ?? TABS[0];
   const slot = createSlot(signal);
+  const navigation = createElement("nav", { class: "tabs", "aria-label": "Repair" });
+  /** Adds the tabs that have become relevant, and keeps the focus on the current one. @param {Api.Repair | null} repair */
+  function showTabs(repair) {
+    const tabs = TABS.filter((tab) => tab === currentTab || !tab.isRelevant || (repair && tab.isRelevant(repair)));
+    if (tabs.length <= navigation.childElementCount) return;
+    const hadFocus = navigation.contains(document.activeElement);
+    replaceContent(
+      navigation,
+      tabs.map((tab) =>
+        createElement("a", { href: `#${path}/${tab.name}`, "aria-current": tab === currentTab && "page" }, tab.label),
+      ),
+    );
+    if (hadFocus) /** @type {HTMLElement} */ (navigation.querySelector("[aria-current]")).focus();
+  }
+  showTabs(null);
   let renderedPhase = "";
   /** @param {Api.Repair} repair */
   function renderStatus(repair) {
     recordRepairState(repair);
+    showTabs(repair);
     // The reason changes when an apply stops at its bound, which can happen between two polls. The epoch ends the preview.
     const phase = `${getPhase(repair)} ${repair.reason} ${repair.epoch}`;
     if (phase !== renderedPhase) {
@@ -76,9 +109,6 @@ export function renderRepairPage(context) {
     renderStatus,
     (repair) => repair.state !== "cancelled",
   );
-  const links = TABS.map((tab) =>
-    createElement("a", { href: `#${path}/${tab.name}`, "aria-current": tab === currentTab && "page" }, tab.label),
-  );
   return [
     createElement(
       "div",
@@ -86,7 +116,7 @@ export function renderRepairPage(context) {
       createElement("h1", { tabindex: -1 }, "Repair ", renderText(id)),
       status,
     ),
-    createElement("nav", { class: "tabs", "aria-label": "Repair" }, links),
+    navigation,
     slot.element,
   ];
 }

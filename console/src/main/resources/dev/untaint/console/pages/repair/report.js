@@ -2,11 +2,14 @@
 
 import { getJson } from "../../lib/api.js";
 import { waitMillis } from "../../lib/delay.js";
-import { createReview, findReview, recordReview, replaceReview } from "../../lib/review.js";
+import { createReview, findReview, hasReviewedSize, recordReview, replaceReview } from "../../lib/review.js";
 import { createAsyncView, createSlot } from "../../ui/async-view.js";
 import { createButton } from "../../ui/forms.js";
 import { createDescriptionList, createNotice, createToolbar, renderGaps } from "../../ui/layout.js";
 import { createLink, formatCount, formatQuantity, renderMuted, renderText, renderTime } from "../../ui/text.js";
+import { renderHonestTotals, renderPinNotices } from "./honest.js";
+
+/** @typedef {Api.Summary & {repair: Api.Repair}} Report a summary, with the status that was read after it */
 
 const SUMMARY_POLL_MILLIS = 500;
 
@@ -16,8 +19,8 @@ export function countEffects({ effects }, ...statuses) {
 }
 
 /** @param {Api.Summary} summary */
-function hasPreview({ requests, changes, committed }) {
-  return committed || (requests !== null && changes !== null);
+function hasPreview({ requests, changes, honest_requests: honest, committed }) {
+  return committed || (requests !== null && changes !== null && honest !== null);
 }
 
 /**
@@ -25,7 +28,7 @@ function hasPreview({ requests, changes, committed }) {
  * @param {string} path @param {Query} query of the first call @param {AbortSignal} signal
  * @param {(summary: Api.Summary) => boolean} isSufficient
  */
-export async function waitForSummary(path, query, signal, isSufficient) {
+async function waitForSummary(path, query, signal, isSufficient) {
   /** @type {Api.Summary} */
   let summary = await getJson(`${path}/summary`, query, signal);
   while (!isSufficient(summary)) {
@@ -34,6 +37,16 @@ export async function waitForSummary(path, query, signal, isSufficient) {
     summary = await getJson(`${path}/summary`, {}, signal);
   }
   return summary;
+}
+
+/**
+ * Returns a summary that was computed after this call.
+ * @param {string} path @param {AbortSignal} signal @param {(summary: Api.Summary) => boolean} isSufficient
+ */
+export async function computeSummary(path, signal, isSufficient) {
+  // A refresh does not replace a preview that is still being computed, which may be older than this call.
+  await waitForSummary(path, {}, signal, hasPreview);
+  return waitForSummary(path, { refresh: "true" }, signal, isSufficient);
 }
 
 /** @param {string | undefined} asOf @param {() => void} onRefresh */
@@ -68,6 +81,9 @@ function renderMetrics({ requests, changes, exposed, committed }, path) {
     [committed ? "Requests undone" : "Requests to undo"]: renderCount(requests?.total, "requests"),
     [committed ? "Fields changed" : "Fields to change"]: renderCount(changes?.total, "changes"),
     "Irreversible effects": renderEffectCount("irreversible"),
+    "Changed effects": hasEffects("changed") && renderEffectCount("changed"),
+    "Held effects": hasEffects("held") && renderEffectCount("held"),
+    "Failed reconciliations": hasEffects("reconciliation_failed") && renderEffectCount("reconciliation_failed"),
     "Effects with unknown outcome": hasEffects("unknown") && renderEffectCount("unknown"),
     "Failed compensations": hasEffects("compensation_failed") && renderEffectCount("compensation_failed"),
     "Broken rules": renderCount(changes?.violations, "violations", { isMinimum: changes?.incomplete }),
@@ -78,7 +94,7 @@ function renderMetrics({ requests, changes, exposed, committed }, path) {
 /**
  * Shows the summary's totals above what render makes of it, and polls until it is complete.
  * @param {RepairContext} context
- * @param {(summary: Api.Summary, review: import("../../lib/review.js").Review | null,
+ * @param {(summary: Report, review: import("../../lib/review.js").Review | null,
  *   computePreview: (signal: AbortSignal) => Promise<Api.Summary>) => Content} render
  */
 export function createReportView({ signal, path, repair }, render) {
@@ -96,15 +112,14 @@ export function createReportView({ signal, path, repair }, render) {
   }
   /** Computes and shows the plan's current preview. One of another size still needs a review. @param {AbortSignal} previewSignal */
   async function computePreview(previewSignal) {
-    // A refresh does not replace a preview that is still being computed, which may be older than this call.
-    await waitForSummary(path, {}, previewSignal, hasPreview);
-    const summary = await waitForSummary(path, { refresh: "true" }, previewSignal, hasPreview);
-    if (summary.requests?.total === findReview(repair)?.requestCount) acceptPreview(summary);
+    const summary = await computeSummary(path, previewSignal, hasPreview);
+    if (hasReviewedSize(findReview(repair), summary)) acceptPreview(summary);
     else showReport(false);
     return summary;
   }
-  /** @param {Api.Summary} summary */
+  /** @param {Report} summary */
   const renderReport = (summary, review = recordPreview(summary)) => [
+    renderHonestTotals(summary, path),
     renderMetrics(summary, path),
     summary.error !== null &&
       createNotice("danger", "The report failed, and is being computed again: ", renderText(summary.error)),
@@ -114,6 +129,7 @@ export function createReportView({ signal, path, repair }, render) {
         `${formatQuantity(summary.changes?.violations ?? 0, "key rule")} ${summary.committed ? "broken by this repair" : "would be broken"}. `,
         createLink("Review the keys", `${path}/violations`),
       ),
+    renderPinNotices(summary, path),
     renderGaps("The handlers and writes of some requests are missing", summary.requests),
     renderGaps(
       summary.committed ? "More rules may be broken" : "Some rules, effects and values are not evaluated",
@@ -125,6 +141,9 @@ export function createReportView({ signal, path, repair }, render) {
       createNotice(
         "warning",
         `The preview was computed again since you reviewed it, and now has ${formatQuantity(summary.requests?.total ?? 0, "request")} where it had ${formatCount(review.requestCount)}. `,
+        review.reruns &&
+          summary.honest_requests &&
+          `It reruns ${formatCount(summary.honest_requests.kept)} where it reran ${formatCount(review.reruns.count)}. `,
         createButton("Accept the new preview", () => acceptPreview(summary), { subject: `of ${summary.as_of}` }),
       ),
     summary.requests !== null && !summary.committed && createPreviewToolbar(summary.as_of, refreshPreview),
@@ -138,7 +157,7 @@ export function createReportView({ signal, path, repair }, render) {
         const summary = await getJson(`${path}/summary`, { refresh: needsRefresh ? "true" : null }, reportSignal);
         needsRefresh = false;
         if (needsNewReview && replaceReview(repair, summary)) needsNewReview = false;
-        return summary;
+        return { ...summary, repair: await getJson(path, {}, reportSignal) };
       };
       return createAsyncView(reportSignal, loadSummary, renderReport, (summary) => !summary.ready);
     });

@@ -11,6 +11,8 @@ import {
   STATUS_COLUMN,
 } from "../../ui/table.js";
 import { createLink, formatCount, renderHandler, renderText } from "../../ui/text.js";
+import { renderHeldCounts } from "./held.js";
+import { renderHonestRequests, renderNewChildren } from "./honest.js";
 import { createReportView } from "./report.js";
 
 /** @param {Api.RequestSummary} requests */
@@ -43,7 +45,7 @@ function renderHandlers({ handlers }, path) {
   const rows = handlers.toSorted((left, right) => right.requests - left.requests || right.writes - left.writes);
   return createCard(
     "Requests by handler",
-    "Requests count root calls. Writes count every call.",
+    "The requests that are removed. They count by their root calls. Writes count every call.",
     createTable(columns, rows, "No request."),
   );
 }
@@ -73,6 +75,7 @@ function renderChangeCounts({ services, effects }, path) {
   const serviceColumns = [
     { title: "Service", render: ({ service }) => createLink(service, `${path}/changes`, { service }) },
     createCountColumn("Fields", "fields"),
+    createCountColumn("Absent before", "added_fields"),
   ];
   /** @type {Column<(typeof effects)[0]>[]} */
   const effectColumns = [
@@ -90,7 +93,9 @@ function renderChangeCounts({ services, effects }, path) {
     createCard("Effects by type", null, createTable(effectColumns, effects, "The requests emitted no effect.")),
     createCard(
       "Changed fields by service",
-      null,
+      services.some((row) => row.added_fields > 0)
+        ? "The repair adds fields that are absent now. Check that none was deleted on purpose."
+        : null,
       createTable(
         serviceColumns,
         services.toSorted((left, right) => right.fields - left.fields),
@@ -103,8 +108,10 @@ function renderChangeCounts({ services, effects }, path) {
 /** @param {RepairContext} context */
 export function renderSummaryTab(context) {
   const { path } = context;
-  return createReportView(context, ({ requests, changes, ready }) => [
-    requests && renderSpread(requests),
+  return createReportView(context, ({ requests, changes, honest_requests: honest, ready, repair }) => [
+    honest && repair.replay && renderHonestRequests(honest, path),
+    createColumns(changes && renderHeldCounts(repair, changes), honest && renderNewChildren(honest, path)),
+    requests && !repair.replay && renderSpread(requests),
     changes && renderChangeCounts(changes, path),
     createColumns(requests && renderHandlers(requests, path), changes && renderTopFields(changes, path)),
     !ready && createLoadingState(requests ? "Counting the exposed queries…" : "Computing the report…"),

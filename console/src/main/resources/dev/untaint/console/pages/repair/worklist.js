@@ -3,7 +3,7 @@ import { createAsyncView } from "../../ui/async-view.js";
 import { openConfirmation, openCurrentConfirmation } from "../../ui/dialog.js";
 import { createElement } from "../../ui/dom.js";
 import { createButton } from "../../ui/forms.js";
-import { createBadge, createCard, createNotice, renderGaps } from "../../ui/layout.js";
+import { createBadge, createCard, createNotice, createToolbar, renderGaps } from "../../ui/layout.js";
 import { createChoiceFilter, createFilteredList } from "../../ui/list.js";
 import {
   createCountColumn,
@@ -22,7 +22,8 @@ const MEANINGS_BY_STATUS = new Map([
   ["unknown", "May have been executed."],
   ["compensation_failed", "Executed, and its compensation failed."],
   ["changed", "Attempted. The repaired history has another payload, which is not executed."],
-  ["held", "Not executed. Release it with `untaint repair release`, or sign it off to discard it."],
+  ["held", "Not executed. Release it, or sign it off to discard it."],
+  ["held_child", "A child request that has not run. Release it, or sign it off to discard it."],
   ["reconciliation_failed", "Attempted, and its reconciler failed: book the difference."],
   ["changed_effect", "Withheld, not executed: it differs from an effect that an earlier run may have executed."],
   ["compensated_effect", "Withheld, not executed again: the repair compensated it."],
@@ -30,6 +31,11 @@ const MEANINGS_BY_STATUS = new Map([
   ["undone_effect", "On an earlier worklist, and now undone: do not execute it, and reverse it if it is in effect."],
   ["expired_request_effect", "Cancelled, not executed. Its request is past the retention, and keeps its writes."],
 ]);
+
+const HELD_STATUSES = ["held", "held_child"];
+
+/** New runs add rows of the last status at any time, so those are released only singly. */
+const RELEASABLE_STATUSES = [...HELD_STATUSES, "changed_effect"];
 
 /** @type {Field[]} */
 const FILTERS = [
@@ -63,6 +69,18 @@ function renderCategories(summary, createSignOffButton) {
   ];
 }
 
+/** @param {{status: string}} row */
+function getNoun({ status }) {
+  return status === "held_child" ? "child request" : "effect";
+}
+
+/** @param {Api.WorklistItem} item */
+function describeOpenReason({ repeated, ambiguous, later_status: laterStatus }) {
+  if (ambiguous) return "Data of an earlier release does not say whether a request relies on it. ";
+  if (repeated) return "A restored request relies on it: it must be in effect once. ";
+  return laterStatus && `It is now ${laterStatus.replaceAll("_", " ")}. `;
+}
+
 /** @param {Api.SignOff} signOff */
 function renderSignOff({ actor, time, note }) {
   return [renderText(note), createElement("div", {}, renderMuted([renderText(actor), ", ", renderTime(time)]))];
@@ -88,49 +106,64 @@ export function renderWorklistTab(context) {
     };
   }
 
-  /** @param {Category} category @param {Api.WorklistSummary} summary */
-  function createCategoryConfirmation({ service, type, status }, { categories }) {
+  /** @param {object} scope @param {string} subject @param {object} review what the signer has listed */
+  function createSignOff(scope, subject, review) {
+    return createConfirmation({ ...scope, ...review }, `Sign off ${subject}?`, "Sign off");
+  }
+
+  /** @param {object} scope @param {string} subject @returns {import("../../ui/dialog.js").Confirmation} */
+  function createRelease(scope, subject) {
+    return {
+      title: `Release ${subject}?`,
+      description:
+        "What you release runs when it is due, or at once. That cannot be undone, and can repeat an action that was already attempted.",
+      fields: [{ name: "note", label: "Why it is released", isRequired: true }],
+      confirmLabel: "Release",
+      onConfirm: ({ note }) => postJson(`${path}/releases`, { ...scope, note }).finally(reloadItems),
+    };
+  }
+
+  /** @param {Category} category @param {Api.WorklistSummary} summary @param {typeof createSignOff} createAction */
+  function createCategoryConfirmation({ service, type, status }, { categories }, createAction) {
     const current = categories.find(
       (other) => other.service === service && other.type === type && other.status === status,
     );
     if (!current?.open) throw new Error("No such effect is open any more.");
-    return createConfirmation(
-      {
-        service,
-        type,
-        status,
-        reviewed_total: current.total,
-        reviewed_open: current.open,
-        reviewed_digest: current.digest,
-      },
-      `Sign off ${formatQuantity(current.open, "effect")}?`,
-      "Sign off",
-    );
+    return createAction({ service, type, status }, formatQuantity(current.open, getNoun(current)), {
+      reviewed_total: current.total,
+      reviewed_open: current.open,
+      reviewed_digest: current.digest,
+    });
   }
 
-  /** Confirms the displayed summary, and a newer one only after the dialog has reported a refusal. @param {Category} category */
-  function confirmCategory(category) {
+  /** Confirms the displayed summary, and a newer one only after the dialog has reported a refusal. @param {Category} category @param {typeof createSignOff} createAction */
+  function confirmCategory(category, createAction) {
     let reviewedSummary = displayedSummary;
     openCurrentConfirmation(async (signal) => {
       /** @type {Api.WorklistSummary} */
       const summary = reviewedSummary ?? (await getJson(`${path}/summary`, {}, signal));
       reviewedSummary = null;
-      return createCategoryConfirmation(category, summary);
+      return createCategoryConfirmation(category, summary, createAction);
     });
   }
 
   /** @param {Category} category */
   function createCategoryButton(category) {
     if (!context.isOperator) return createBadge("open");
-    return createButton(category.open === 1 ? "Sign off" : "Sign off all", () => confirmCategory(category), {
-      subject: `${category.status} ${category.type} effects of ${category.service}`,
-    });
+    const suffix = category.open === 1 ? "" : " all";
+    const subject = `${category.status} ${category.type} ${getNoun(category)}s of ${category.service}`;
+    return createToolbar(
+      HELD_STATUSES.includes(category.status) &&
+        createButton(`Release${suffix}`, () => confirmCategory(category, createRelease), { subject }),
+      createButton(`Sign off${suffix}`, () => confirmCategory(category, createSignOff), { subject }),
+    );
   }
 
   /** @param {Api.WorklistItem} item */
   function createItemButton(item) {
-    const { effect_id: effectId, sign_off: signOff, open, repeated, undone_by_repair: undoingRepairId } = item;
-    if (!open && signOff === null && item.later_status) return renderMuted(`No action: it is now ${item.later_status}.`);
+    const { effect_id: effectId, sign_off: signOff, open, digest, undone_by_repair: undoingRepairId } = item;
+    if (!open && signOff === null && item.later_status && !undoingRepairId)
+      return renderMuted(`No action: it is now ${item.later_status.replaceAll("_", " ")}.`);
     if (!open && signOff === null)
       return renderMuted(
         undoingRepairId
@@ -138,15 +171,20 @@ export function renderWorklistTab(context) {
           : "A later run has repeated it: see its other worklist.",
       );
     if (!context.isOperator) return open && createBadge("open");
-    const subject = `effect ${effectId}`;
-    const scope = { effect_ids: [effectId], ...(repeated && { reviewed_repeated: 1 }) };
-    /** @param {string} title @param {string} confirmLabel */
-    const confirmNote = (title, confirmLabel) => openConfirmation(createConfirmation(scope, title, confirmLabel));
-    return signOff === null || open
-      ? createButton("Sign off", () => confirmNote("Sign off 1 effect?", "Sign off"), { subject })
-      : createButton("Add note", () => confirmNote(`Add a note to ${subject}?`, "Add the note"), {
-          subject: `to ${subject}`,
-        });
+    const subject = `${getNoun(item)} ${effectId}`;
+    const scope = { effect_ids: [effectId] };
+    const review = { reviewed_digest: digest };
+    if (signOff !== null && !open) {
+      const confirmNote = () =>
+        openConfirmation(createConfirmation({ ...scope, ...review }, `Add a note to ${subject}?`, "Add the note"));
+      return createButton("Add note", confirmNote, { subject: `to ${subject}` });
+    }
+    return createToolbar(
+      RELEASABLE_STATUSES.includes(item.status) &&
+        signOff === null &&
+        createButton("Release", () => openConfirmation(createRelease(scope, subject)), { subject }),
+      createButton("Sign off", () => openConfirmation(createSignOff(scope, `1 ${getNoun(item)}`, review)), { subject }),
+    );
   }
 
   /** @type {Column<Api.WorklistItem>[]} */
@@ -157,7 +195,7 @@ export function renderWorklistTab(context) {
       render: (item) => [
         item.sign_off && renderSignOff(item.sign_off),
         item.later_sign_offs?.map(renderSignOff),
-        item.open && item.repeated && renderMuted("A restored request relies on it: it must be in effect once. "),
+        item.open && renderMuted(describeOpenReason(item)),
         createItemButton(item),
       ],
     },
@@ -181,7 +219,7 @@ export function renderWorklistTab(context) {
   return [
     createCard(
       "Worklist",
-      "A person must follow up these effects. Some have left the system, and some were withheld: see their status.",
+      "A person must follow up these effects. Some have left the system, and some are held: see their status.",
       createAsyncView(
         context.signal,
         () => getJson(`${path}/summary`, {}, context.signal),
