@@ -78,6 +78,10 @@ class ReplayPlanTest {
                         .at("/timeline/bucket_seconds")
                         .asLong())
                 .isLessThan(60);
+        assertThat(runRepair("plan", "--request-id", child.path("request_id").asString(), "--replay")
+                        .requireSuccess())
+                .containsPattern("Marked requests +1\n")
+                .containsPattern("inbox +total +7 +absent");
         runRepair("apply", 2).requireSuccess();
         assertThat(cluster.call("ada", GET_TOTAL, "inbox", null)).isZero();
         assertThat(admin.getClusterStatus().path("pending_sends").asInt()).isZero();

@@ -161,11 +161,11 @@ class SignOffTest {
         Path file = directory.resolve("worklist.csv");
         run("worklist", "--all", "--output", file);
         List<String> lines = Files.readString(file).replace("\"", "").lines().toList();
-        assertThat(lines.getFirst()).endsWith(",open");
+        assertThat(lines.getFirst()).contains(",undone_by_repair,repeated,open,later_status,");
         assertThat(lines)
-                .filteredOn(line -> line.contains(",unchanged,true,"))
+                .filteredOn(line -> line.matches(".*,true,(true|false),unchanged,.*"))
                 .isNotEmpty()
-                .allMatch(line -> line.endsWith("," + expected));
+                .allMatch(line -> line.contains("," + expected + ",unchanged,"));
     }
 
     /** This settlement does not end while the rate is forged. */

@@ -17,7 +17,6 @@ import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Lists;
 import dev.untaint.server.admin.format.Parameters;
 import dev.untaint.server.admin.format.QueryCheck;
-import dev.untaint.server.admin.format.RequestRows;
 import dev.untaint.server.admin.format.RowJson;
 import dev.untaint.server.admin.routing.AccessControl;
 import dev.untaint.server.admin.routing.AdminServices;
@@ -44,6 +43,12 @@ import tools.jackson.databind.node.ObjectNode;
 /** The calls that list, release and sign off the rows that need a person. The coordinator answers them. */
 public final class WorklistEndpoints {
     private static final String PATH = "/v1/repairs/{id}/worklist";
+    /** A new column goes at the end, since scripts may read them by index. */
+    private static final List<String> COLUMNS = List.of(("effect_id request_id service type status payload"
+                    + " sign_off/actor sign_off/time sign_off/note later_sign_offs undone_by_repair repeated open"
+                    + " later_status ambiguous digest key new_payload")
+            .split(" "));
+
     private static final int MAX_EFFECT_IDS = 10_000;
     private static final int MAX_NOTE_LENGTH = 1_000;
     private static final int MAX_NAMED_IDS = 10;
@@ -149,20 +154,6 @@ public final class WorklistEndpoints {
                     "worklist",
                     new MetadataCommand.Barrier());
         }
-        List<String> columns = Stream.concat(
-                        RepairList.EFFECTS.getColumns().stream(),
-                        Stream.of(
-                                "sign_off/actor",
-                                "sign_off/time",
-                                "sign_off/note",
-                                "later_sign_offs",
-                                RequestRows.UNDOING_REPAIR_COLUMN,
-                                "later_status",
-                                "repeated",
-                                "ambiguous",
-                                "digest",
-                                "open"))
-                .toList();
         if (Lists.isPaged(context)) {
             Json.respond(
                     context,
@@ -170,7 +161,7 @@ public final class WorklistEndpoints {
                             section.readPage(view, context.queryParam("cursor"), Lists.getLimit(context), filter)));
         } else {
             RowJson.setGapHeaders(context, section.gaps());
-            Lists.respond(context, RowJson.addGapColumn(columns, section.gaps()), (cursor, limit) -> {
+            Lists.respond(context, RowJson.addGapColumn(COLUMNS, section.gaps()), (cursor, limit) -> {
                 Lists.Page page = section.readPage(view, cursor, limit, filter);
                 if (!section.gaps().isEmpty()) {
                     page.items().forEach(RowJson::markIncomplete);
