@@ -27,6 +27,8 @@ A version reproduces a call if it gives the recorded writes, sends, emits, calls
   This does not cover a call's input outside a resumable request, whose record has only a digest of the exact bytes.
 - **Earlier versions.** `Service.Builder.earlierVersion` takes a whole `Service`, so it needs no second set of builder methods. The shard's `CodeDeployed` records say which version ran a step.
   Trying only the present code first was rejected: a version that adds a cap reproduces each call below the cap, and then corrects it differently. The others are tried if the one that ran is not registered.
+- **A call that no version reproduces** first stopped its request at any difference, so a deployment of one unaffected callee lost every order. It now stops only if it must run again itself.
+  Only its handler knows its callees, so all calls of the request are loaded, and each finds its caller. One without a record still stops the request, since a crash may have lost that record.
 - **A callee's reply** is in its caller's record. The caller first compared it, which came too late to try another version, and blamed the wrong handler. The binding now carries its digest.
 
 ## Values

@@ -89,6 +89,40 @@ class ReplayExecutorTest {
         assertThat(changes.unreproduced()).isEqualTo(new HandlerVersion("s0", "query", ""));
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 1", "false, 0"})
+    void unreproducedCallThatSeesNoDifferenceIsRepeatedOrRetractedWithItsCallee(boolean isKept, long count) {
+        define("count", step -> {
+            step.add("notices", 1);
+            return DONE;
+        });
+        define("notify", _ -> createCall("count"), _ -> DONE);
+        define(
+                "pay",
+                step -> {
+                    addRate(step);
+                    return isKept || getNumber(step, "rate") == 99 ? createCall("notify") : DONE;
+                },
+                _ -> DONE);
+        long id = run("ada", "pay");
+        define("notify", _ -> DONE);
+
+        assertThat(replay(id)).isNull();
+        assertThat(getValue("balance")).isEqualTo(new Value.Int(80));
+        assertThat(getValue("notices")).isEqualTo(count == 0 ? Value.ABSENT : new Value.Int(count));
+    }
+
+    @Test
+    void calleeOfAnUnreproducedCallRunsAgainIfItsReplyStays() {
+        define("book", ReplayExecutorTest::addRate);
+        define("pay", _ -> createCall("book"), _ -> DONE);
+        long id = run("ada", "pay");
+        define("pay", _ -> DONE);
+
+        assertThat(replay(id)).isNull();
+        assertThat(getValue("balance")).isEqualTo(new Value.Int(80));
+    }
+
     @Test
     void getOfFieldThatTheOriginalOnlyComparedHasItsValue() {
         putNumber("seller", "stock", 7);
@@ -264,6 +298,10 @@ class ReplayExecutorTest {
 
     private Value getValue(String field) {
         return cluster.getKey("s0", "k").getValue(field);
+    }
+
+    private static StepResult createCall(String handler) {
+        return new StepResult.Call(List.of(new CallTarget("s0", "k", handler, false, new byte[0])));
     }
 
     private static StepResult addRate(StepContext step) {

@@ -18,6 +18,7 @@ import dev.untaint.core.replay.state.CallData;
 import dev.untaint.core.step.OpComparison;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,7 +129,11 @@ final class CallEvaluator {
         }
         StopReason obstacle = scope.requests.findObstacle(id);
         data.active |= !data.original.lacksHandler()
-                && (difference != null || obstacle != null || data.speculative || hasChangedSend(data));
+                && (difference != null
+                        || obstacle != null
+                        || scope.requests.hasUnreproducedCall(id)
+                        || data.speculative
+                        || hasChangedSend(data));
         if (!data.active || !data.hasCaller() || data.links.binding != null) {
             return;
         }
@@ -173,6 +178,7 @@ final class CallEvaluator {
         Boolean permission = binding != null
                 ? Boolean.valueOf(binding.permitted())
                 : own != null ? Boolean.FALSE : executions.findResubmittable(data);
+        boolean isUnreproduced = false;
         if (permission == null) {
             data.settled = false;
             return;
@@ -180,8 +186,11 @@ final class CallEvaluator {
             own = StopReason.NOT_RESUBMITTABLE;
         } else if (own == null && data.executorObstacle != null) {
             own = data.executorObstacle.reason();
+            isUnreproduced = own.concernsCode();
         }
-        setObstacle(data, own);
+        // A call without a record that is not reproduced may have lost it, which concerns the whole request.
+        boolean stopsOnlyThisCall = isUnreproduced && !data.original.records.isEmpty();
+        setObstacle(data, stopsOnlyThisCall ? null : own);
         StopReason known = scope.requests.findObstacle(data.call.requestId);
         StopReason obstacle = known == null ? own : known;
         boolean mayRun = permission && obstacle == null;
@@ -202,6 +211,9 @@ final class CallEvaluator {
             StepWalk walk = chooseExecution(data, obstacle != null);
             needsRerun = adoptExecution(data, walk, obstacle);
             orders = data.invalid ? StepWalk.computeOrders(data, data.getSteps(data.chosen)) : walk.orders;
+        }
+        if (isUnreproduced) {
+            reportUnreproduced(data, !stopsOnlyThisCall || scope.stops.containsKey(data.call));
         }
         callees.bindCallees(data, orders, Math.min(orders.size(), data.committedCount), permission);
         boolean awaits = data.awaitedCount > 0;
@@ -280,17 +292,18 @@ final class CallEvaluator {
         StopReason previous = data.links.obstacle;
         data.links.obstacle = reason;
         if (reason != null && reason != previous) {
-            scope.outbox.add(
-                    new EngineMessage.Obstacle(data.call.requestId, reason, true, findUnreproduced(data, reason)));
+            scope.outbox.add(new EngineMessage.Obstacle(data.call.requestId, reason, true));
         }
         if (previous != null && reason != previous) {
-            scope.outbox.add(new EngineMessage.Obstacle(data.call.requestId, previous, false, null));
+            scope.outbox.add(new EngineMessage.Obstacle(data.call.requestId, previous, false));
         }
     }
 
-    private static @Nullable HandlerVersion findUnreproduced(CallData data, StopReason reason) {
-        return reason.concernsCode() && data.executorObstacle != null
-                ? new HandlerVersion(data.fields.name.service(), data.origin.handler(), data.executorObstacle.version())
-                : null;
+    private void reportUnreproduced(CallData data, boolean stops) {
+        String version = Objects.requireNonNull(data.executorObstacle).version();
+        scope.outbox.add(new EngineMessage.Unreproduced(
+                data.call.requestId,
+                new HandlerVersion(data.fields.name.service(), data.origin.handler(), version),
+                stops));
     }
 }

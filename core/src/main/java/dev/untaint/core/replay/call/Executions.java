@@ -11,6 +11,7 @@ import dev.untaint.core.replay.message.CallBinding;
 import dev.untaint.core.replay.message.CallReport;
 import dev.untaint.core.replay.model.ExecutedStep;
 import dev.untaint.core.replay.model.Observations;
+import dev.untaint.core.replay.model.OriginalOutline;
 import dev.untaint.core.replay.model.StepOrder;
 import dev.untaint.core.replay.model.StopReason;
 import dev.untaint.core.replay.read.KeyName;
@@ -32,6 +33,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -144,12 +146,22 @@ final class Executions {
         scope.schedule(data.call);
         if (original == data.original && result instanceof ItemResult.NotReplayable obstacle) {
             data.executorObstacle = obstacle;
+            data.outline = data.outline == null ? createUnknownOutline(original) : data.outline;
         } else if (original == data.original && result instanceof ItemResult.CallRun run) {
             data.verified = replyDigest == getReplyDigest(data);
             data.outline = run.outline();
             data.rerun = run.execution() == null ? data.rerun : run.execution();
             data.missCount++;
         }
+    }
+
+    /** Without a run of its handler, any step with a record may have read the time. */
+    private static OriginalOutline createUnknownOutline(Original original) {
+        return new OriginalOutline(
+                List.of(),
+                LongStream.range(0, original.steps.size())
+                        .filter(index -> original.findRecord((int) index) != null)
+                        .toArray());
     }
 
     private static int getReplyDigest(CallData data) {

@@ -97,11 +97,15 @@ public sealed interface EngineMessage {
 
     /** One call has found a reason why its request cannot run again, or takes it back. */
     @Tag(12)
-    record Obstacle(
-            long requestId,
-            StopReason reason,
-            boolean present,
-            @Nullable HandlerVersion unreproduced) implements RequestUpdate {}
+    record Obstacle(long requestId, StopReason reason, boolean present) implements RequestUpdate {}
+
+    /**
+     * No code reproduces a call, so it does not know its callees, and they must find it.
+     *
+     * @param stops the call must run again
+     */
+    @Tag(15)
+    record Unreproduced(long requestId, HandlerVersion handler, boolean stops) implements RequestUpdate {}
 
     /** The sender of a child request must bind it. */
     @Tag(13)

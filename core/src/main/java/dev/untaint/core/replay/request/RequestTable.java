@@ -157,6 +157,11 @@ public final class RequestTable {
         return reason != null && reason.concernsCode() ? statuses.get(requestId).unreproduced : null;
     }
 
+    public boolean hasUnreproducedCall(long requestId) {
+        Status status = statuses.get(requestId);
+        return status != null && status.unreproduced != null;
+    }
+
     public boolean hasObstacle(long requestId, StopReason reason) {
         Status status = statuses.get(requestId);
         return status != null && status.obstacleCounts != null && status.obstacleCounts[reason.ordinal()] > 0;
@@ -165,7 +170,7 @@ public final class RequestTable {
     /** Returns whether the request's calls must be evaluated. */
     public boolean applyUpdate(EngineMessage.RequestUpdate update) {
         long id = update.requestId();
-        if (update instanceof EngineMessage.Join join && isExcludedEarlier(id)) {
+        if (update instanceof EngineMessage.Join && isExcludedEarlier(id)) {
             return false;
         }
         Status status = statuses.computeIfAbsent(id, _ -> new Status());
@@ -176,7 +181,11 @@ public final class RequestTable {
             case EngineMessage.Obstacle found -> {
                 status.obstacleCounts = status.obstacleCounts == null ? new int[REASONS.length] : status.obstacleCounts;
                 status.obstacleCounts[found.reason().ordinal()] += found.present() ? 1 : -1;
-                status.unreproduced = found.unreproduced() == null ? status.unreproduced : found.unreproduced();
+            }
+            case EngineMessage.Unreproduced call -> {
+                boolean isFirst = status.unreproduced == null;
+                status.unreproduced = isFirst || call.stops() ? call.handler() : status.unreproduced;
+                return isFirst;
             }
             case EngineMessage.Sent sent -> {
                 dueChildCount += (sent.status() == ChildStatus.DUE ? 1 : 0)
