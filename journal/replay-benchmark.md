@@ -46,3 +46,45 @@ it took 3.4 s and 70 ms. These were not alternating runs, so the cause is probab
 
 On 2 busy cores, a replay of the earlier demo (6,000 commands, 300 requests/s) took 37 s, and its removal 3 s. So the demo has 1,500 commands and 60 requests/s.
 Run side by side, once, the earlier and the present demo each took 49 s.
+
+## The second definition
+
+The sections above describe commit 507e7431. This one is model-written, about the port to the rules in which a repair starts no effect.
+
+- Tamberlo's replay is applied with two confirmations, and the verification compares those that it required with the oracle's. Held effects stay held.
+  Its sends have no delay, so the oracle needs no cutover timestamp. The senders of stopped children join the scope, since an aborted child is sent again as a new one.
+- The ordinary marketplace is applied with `release_held` and no confirmation. Its audit is unchanged.
+- Tamberlo's gateway commands are now `RESUBMITTABLE`, so each waits for one more commit, and a removal runs the payouts' reconciler. **Figures of this workload are therefore not
+  comparable with those of 4a12fc92.**
+- Left out, as speed work: the ramp-up, the balancing of log groups, the restart before a cold repair, and the new microbenchmarks.
+
+### An aborted payout run
+
+A nightly run calls each seller in turn, so a cutover often aborts one. Its client repeats it under the same key, and the new run finds other balances.
+
+| the new run's transfer to a seller who was already paid | result |
+|---|---|
+| Withheld, and listed | The handler has booked it, but the bank never pays: 14 and 10 of 40 accounts were wrong. |
+| Withheld, and released by the operator | The money is right, but 9 sellers got two transfers with one reference. |
+| **Paired with the aborted run's transfer as `changed`, and reconciled** | Chosen. Nothing is executed, and the next night pays the difference. |
+
+Transfers to the sellers that the aborted run did not reach are withheld, and the benchmark releases them. `AbortedPayoutTest` has both cases.
+
+### Runs
+
+All are `bin/untaint bench --profile profiles/PROFILE.yaml`, with `--set` for each parameter. Unless stated they had 4 cores, on a machine with a load average of 20 to 75,
+so the times say nothing about speed. "Leader" is `faults.kill_log_leader`, "coordinator" is `faults.kill_coordinator`, a share is `faults.kill_shard_share`, and the time is `faults.delay_millis`.
+
+| commit | profile and parameters | killed | reruns, removed honest | repair | result |
+|---|---|---|---|---|---|
+| 59863d55 with the port | `ordinary`, `history_orders=2000 orders_per_night=250 orders_per_second=50` | | 2,692, 0 | over 60 s | **Timed out.** The cores served only about 50 orders/s without a repair. |
+| a85cb762 | `ordinary`, A: `history_orders=1500 orders_per_night=200 orders_per_second=15 concurrency=32`, and `log_groups=1` | leader, 0.3, 3 s | 1,378, 1 | 35 s | **Failed**: 14 wrong accounts |
+| f9480658 | `ordinary`, A | coordinator, 0.5, 12 s | 1,718, 1 | 62 s | **Failed**: 10 wrong accounts |
+| bd491125 | `ordinary`, A and `log_groups=1` | leader, 0.3, 3 s | 1,403, 0 | 37 s | verified, but no run was aborted |
+| bd491125 | `ordinary`, B: `seed=2 history_orders=600 sellers=150 listings_per_seller=2 orders_per_night=60 orders_per_second=15 concurrency=32 log_groups=1` | leader, 0.3, 3 s | 305, 4 | 20 s | **Failed**: 9 repeated effects |
+| bd491125 | `ordinary`, `orders_per_second=10 concurrency=64` | leader, 0.3, 20 s | 11,021, 0 | 95 s | verified |
+| dd6088b1 | `ordinary`, B | leader, 0.3, 3 s | 333, 4 | 22 s | verified |
+| 398531b6 | `ordinary`, `seed=3 orders_per_second=40` | leader, coordinator, 0.3, 30 s | 14,662, 0 | 142 s | verified |
+| 2d5f3467 | `small`, `repair.mode=replay history.commands=12000 traffic.requests_per_second=100` | leader, 0.3, 3 s | 4,833, 2 | 37 s | verified |
+
+In the run of 398531b6, the status had 91 removed requests at the start of `staging`, and 60 at the end. So a plan's count of lost requests can be too high for a while. The cause was not examined.

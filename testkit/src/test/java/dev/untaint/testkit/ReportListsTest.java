@@ -9,6 +9,7 @@ import dev.untaint.api.HandlerOption;
 import dev.untaint.api.QueryRef;
 import dev.untaint.api.Service;
 import dev.untaint.client.AdminClient;
+import dev.untaint.client.RepairRequest;
 import dev.untaint.client.RepairStatus;
 import dev.untaint.client.Selector;
 import dev.untaint.config.ClusterFile;
@@ -132,6 +133,9 @@ class ReportListsTest {
                 assertThatThrownBy(() -> admin.getList("/v1/repairs/1/" + list))
                         .hasMessage("the records of repair 1 have expired (HTTP 410)");
             }
+            RepairStatus revert = scripts.cluster().repair(RepairRequest.revert("1"));
+            assertThat(revert.isCancelled()).as("%s", revert).isTrue();
+            assertThat(revert.getReason()).containsPattern("retention|expired");
         }
     }
 
