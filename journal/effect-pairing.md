@@ -29,6 +29,7 @@ worklists from the history, with aliases, repetitions and retained copies. [work
   Making those emits `held` pairings would have needed an op that creates no effect, and changed their status in the API. A release now appends the step that a positive decision would have.
   The release alone paid 9 sellers twice for one night, so an emit whose type has a reconciler is first paired as `changed` with the aborted run's effect on its key. That does not
   count as a repetition, so the run's further emits stay listed.
+- **A released or newly paired effect joins the keyed run of its emit.** A running command's effect was cancelled, restored and released, and the command's new run then executed it again.
 - **Two refusals.** A shard that an earlier release has split off has no markers, and would take a cancelled effect for executed. A pairing has up to three payloads, and an append 40 MiB.
 
 Nothing was timed.

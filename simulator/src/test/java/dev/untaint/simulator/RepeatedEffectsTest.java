@@ -15,7 +15,6 @@ import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.RepairKind;
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.Instruction;
@@ -139,7 +138,6 @@ class RepeatedEffectsTest {
     }
 
     @Test
-    @ExpectedFailure(message = "executed.*pay\", \"pay")
     void newRunDoesNotRepeatTheEffectOfAResubmittedChild() {
         Program program = Program.createCommand(
                 A,

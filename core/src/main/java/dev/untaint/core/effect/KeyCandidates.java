@@ -160,7 +160,8 @@ final class KeyCandidates {
                         corrected.payload(),
                         corrected.timestamp(),
                         corrected.tieOrder(),
-                        0);
+                        0,
+                        call.keyedRun());
                 if (!recordedIds.contains(emit.getId())) {
                     emits.add(new EmitCandidate(
                             new EffectPairing.Kind(corrected.type(), corrected.delayMillis()), emit, false));

@@ -52,6 +52,7 @@ public record EffectPairing(
      *
      * @param index increases within the call
      * @param heldId the id under which an operator can release it, or 0
+     * @param keyedRun that of its request, unless the request's own step has made the pairing
      */
     public record Emit(
             RequestInfo request,
@@ -61,9 +62,10 @@ public record EffectPairing(
 
             long timestamp,
             byte[] tieOrder,
-            long heldId) {
+            long heldId,
+            @Nullable KeyedRun keyedRun) {
         public Emit withHeldId(long id) {
-            return new Emit(request, callId, index, payload, timestamp, tieOrder, id);
+            return new Emit(request, callId, index, payload, timestamp, tieOrder, id, keyedRun);
         }
 
         /** Returns the effect that a release creates. */

@@ -84,7 +84,8 @@ public sealed interface FeedItem {
             List<Op.Emit> originals,
             List<CorrectedEmit> emits,
             boolean isRemoved,
-            boolean wasRemoved)
+            boolean wasRemoved,
+            @Nullable KeyedRun keyedRun)
             implements EffectItem {}
 
     /** The repair no longer changes the call of an earlier {@link CallEmits}. */

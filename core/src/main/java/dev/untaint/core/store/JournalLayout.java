@@ -223,7 +223,7 @@ public final class JournalLayout {
         addPairings(step, new KeyedRun(run.firstRequestId(), runId), run.requestId(), sink);
     }
 
-    private static void addEffect(KeyedRun run, long effectId, KeyedEffect effect, Consumer<Mutation> sink) {
+    static void addEffect(KeyedRun run, long effectId, KeyedEffect effect, Consumer<Mutation> sink) {
         sink.accept(createEffectEntry(run, effectId, effect));
         sink.accept(new Mutation(Table.UNREVERSED_EFFECT.createKey(effectId), KEY_CODEC.encode(effect.key())));
     }

@@ -7,6 +7,7 @@ import dev.untaint.core.codec.Evolvable;
 import dev.untaint.core.record.ByteSlice;
 import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.record.EffectStatus;
+import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.StreamRecord;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -108,6 +109,7 @@ public final class PairingLayout {
 
     static void addRelease(StreamRecord.EffectReleased record, Consumer<Mutation> sink) {
         addPairing(record.pairing(), sink);
+        addKeyedEffect(record.pairing(), sink);
         sink.accept(new Mutation(
                 Table.EFFECT.createKey(record.pairing().getEffectId()),
                 StoredEffect.CODEC.encode(createReleasedEffect(record.pairing()))));
@@ -137,12 +139,31 @@ public final class PairingLayout {
         if (effect != null) {
             sink.accept(new Mutation(createEffectKey(pairing.key(), effect.id()), value));
         }
+        if (effect != null
+                && emit != null
+                && effect.requestId() != emit.request().id()) {
+            addKeyedEffect(pairing, sink);
+        }
         if (emit != null) {
             boolean isLost = pairing.status() == EffectStatus.CANCELLED;
             sink.accept(new Mutation(createEmitKey(pairing.key(), emit), isLost ? null : value));
         }
         if (reconciliation != null) {
             sink.accept(new Mutation(Table.RECONCILIATION.createKey(reconciliation.requestId()), value));
+        }
+    }
+
+    /** The effect now belongs to the request of its emit, so a new run of that request must not repeat it. */
+    private static void addKeyedEffect(EffectPairing pairing, Consumer<Mutation> sink) {
+        EffectPairing.Emit emit = Objects.requireNonNull(pairing.emit());
+        if (emit.keyedRun() != null) {
+            var effect = new KeyedEffect(
+                    pairing.key(),
+                    pairing.type(),
+                    Rerun.PriorEffect.computeDigest(
+                            Objects.requireNonNull(pairing.effect()).payload()),
+                    pairing.createReleasedEmit().getDueMillis());
+            JournalLayout.addEffect(emit.keyedRun(), pairing.getEffectId(), effect, sink);
         }
     }
 

@@ -84,7 +84,8 @@ class EffectFindingsTest extends PairingFixture {
             repair(emitter.createRemoval());
         }
         FeedItem.CallEmits rerun = emitter.createRerun("a");
-        var restored = new FeedItem.CallEmits("k", rerun.request(), "", rerun.originals(), rerun.emits(), false, true);
+        var restored =
+                new FeedItem.CallEmits("k", rerun.request(), "", rerun.originals(), rerun.emits(), false, true, null);
         var planner = new PairingPlanner(store, service, new IrreversibleIndex(store, epoch + 1), _ -> false, 0);
 
         assertThat(planner.forecastKey("s", "k", List.of(restored)).lacksStatus())

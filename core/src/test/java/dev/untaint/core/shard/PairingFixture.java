@@ -50,11 +50,11 @@ abstract class PairingFixture extends ShardFixture {
                     .map(payload -> new FeedItem.CorrectedEmit(
                             first.type(), payload.getBytes(UTF_8), first.delayMillis(), step.timestamp(), new byte[0]))
                     .toList();
-            return new FeedItem.CallEmits(step.key(), step.request(), "", listEmits(), emits, false, false);
+            return new FeedItem.CallEmits(step.key(), step.request(), "", listEmits(), emits, false, false, null);
         }
 
         FeedItem.CallEmits createRemoval() {
-            return new FeedItem.CallEmits(step.key(), step.request(), "", listEmits(), List.of(), true, false);
+            return new FeedItem.CallEmits(step.key(), step.request(), "", listEmits(), List.of(), true, false, null);
         }
     }
 

@@ -261,7 +261,8 @@ final class CallRevisions {
                 originals,
                 emits,
                 isRequestRemoved,
-                data.wasRemoved);
+                data.wasRemoved,
+                data.origin.keyedRun());
     }
 
     /** No element is below -1. */

@@ -122,7 +122,8 @@ final class EmitPairing {
                         emit.payload(),
                         Timestamps.createFirst(timeMillis),
                         new byte[0],
-                        Ids.NONE),
+                        Ids.NONE,
+                        null),
                 equal ? EffectStatus.UNCHANGED : EffectStatus.CHANGED,
                 false,
                 reconciliation));
