@@ -131,6 +131,7 @@ declare namespace Api {
     target_repair_id?: string | null;
     pins?: string[];
     moved_requests?: number;
+    starts_at_retention?: boolean;
     findings?: Finding[];
     replay?: { rerun_requests: number; restored_requests: number; new_children: number } | null;
     max_tainted_requests?: number | null;

@@ -24,6 +24,12 @@ it("offers a plan without requests if the selection starts at the retention", as
   await tab.clickButton("Plan the repair");
 
   await tab.waitForMetric("Requests to undo", "0");
+  await tab.clickLink("Export that work");
+  const exportButton = tab.page
+    .getByRole("row", { name: /^Work of expired/ })
+    .getByRole("button", { name: "Export JSON" });
+  const { kind, decision } = JSON.parse(await tab.downloadFile(exportButton));
+  assert.deepEqual([kind, decision], ["effect", "stop"]);
   await tab.clickLink("Continue to apply");
   await tab.clickButton("Apply…");
   await tab.clickButton("Apply the repair");

@@ -31,6 +31,12 @@ const REPORTS = [
   { name: "violations", title: "Broken rules", content: "The keys that break a rule of their service." },
   { name: "exposed", title: "Exposed queries", content: "The queries that were served a corrupted value." },
   {
+    name: "expired-work",
+    title: "Work of expired requests",
+    content: "The pending children and effects of requests past the retention, and whether the repair stops each.",
+    needsRetention: true,
+  },
+  {
     name: "worklist",
     title: "Worklist",
     content: "The effects that need a person, with their sign-offs.",
@@ -73,7 +79,10 @@ export function renderExportTab({ repair, path, signal }) {
         ),
     },
   ];
-  const reports = REPORTS.filter((report) => repair.state === "done" || !report.needsDone);
+  const reports = REPORTS.filter(
+    ({ needsDone, needsRetention }) =>
+      (repair.state === "done" || !needsDone) && (repair.starts_at_retention || !needsRetention),
+  );
   return createCard(
     "Export",
     "Whole lists, as CSV or JSON Lines. Their exports are recorded in the audit log.",

@@ -130,6 +130,13 @@ export function createReportView({ signal, path, repair }, render) {
         createLink("Review the keys", `${path}/violations`),
       ),
     renderPinNotices(summary, path),
+    summary.repair.starts_at_retention &&
+      !summary.committed &&
+      createNotice(
+        "info",
+        "The repair can also stop pending children and effects of requests past the retention, which these counts omit. ",
+        createLink("Export that work", `${path}/export`),
+      ),
     renderGaps("The handlers and writes of some requests are missing", summary.requests),
     renderGaps(
       summary.committed ? "More rules may be broken" : "Some rules, effects and values are not evaluated",
