@@ -11,7 +11,6 @@ import dev.untaint.client.AdminClient;
 import dev.untaint.client.CallResponse;
 import dev.untaint.client.RepairRequest;
 import dev.untaint.client.Selector;
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.testkit.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -114,7 +113,6 @@ class SignOffTest {
     }
 
     @Test
-    @ExpectedFailure(message = "the exit status after a row has reopened")
     void reopenedEffectNeedsAnotherReviewAlthoughTheCountsAreEqual() throws Exception {
         try (TestCluster cluster = TestCluster.start(directory, createService())) {
             cluster.call("attacker", SET_RATE, "shop", 90L);

@@ -235,9 +235,10 @@ public final class RepairCommand {
         }
         JsonNode summary = admin.getWorklistSummary(status.getId());
         boolean complete = WorklistCommand.checkComplete(options, summary);
+        boolean mayHaveReopened = status.isReplay() && new ReopenedRows(options, admin).reportEarlierRepairs(status);
         long openCount = summary.path("open").asLong();
         if (openCount == 0) {
-            return complete ? ExitCode.OK : ConnectionOptions.EXIT_FOLLOW_UP;
+            return complete && !mayHaveReopened ? ExitCode.OK : ConnectionOptions.EXIT_FOLLOW_UP;
         }
         options.printNote("Effects that need follow-up: %,d. To list them: %s"
                 .formatted(openCount, options.formatCommand("repair worklist", status.getId())));
