@@ -61,6 +61,8 @@ public final class CallRegistry {
     private final Map<Long, StreamRecord.Step> lastRootSteps = new HashMap<>();
     private final List<ExecutedStep> durableSteps = new ArrayList<>();
     private final List<DurableRecord> unexplainedRecords = new ArrayList<>();
+    private final Map<CallId, Long> executionNumbers = new HashMap<>();
+    private long executionCount;
 
     byte[] encode(Program program, long register) {
         return encode(new Payload(internProgram(program), register, List.of()));
@@ -129,10 +131,20 @@ public final class CallRegistry {
         return payloads.get(ByteBuffer.wrap(handle).getInt());
     }
 
-    /** Returns the queue for the call's steps. A child request that is delivered again replaces its lost execution. */
-    Deque<ExecutedStep> startCall(Invocation invocation) {
+    long createExecutionNumber() {
+        return ++executionCount;
+    }
+
+    /**
+     * Returns the queue for the call's steps. A child request that is delivered again replaces its lost execution, even if
+     * that one's process still computes, and reaches its first op later.
+     */
+    Deque<ExecutedStep> startCall(Invocation invocation, long executionNumber) {
         Deque<ExecutedStep> steps = new ArrayDeque<>();
-        unrecordedSteps.put(new CallId(invocation.request().id(), invocation.callPath()), steps);
+        CallId id = new CallId(invocation.request().id(), invocation.callPath());
+        if (executionNumbers.merge(id, executionNumber, Math::max) == executionNumber) {
+            unrecordedSteps.put(id, steps);
+        }
         return steps;
     }
 

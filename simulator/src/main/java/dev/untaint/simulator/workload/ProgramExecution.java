@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class ProgramExecution extends ProgramInterpreter {
     private final SimulatedProcess process;
     private final CallId id;
+    private final long executionNumber;
     private final List<ExecutedStep> knownSteps;
     private final Iterator<ExecutedStep> durableSteps;
     private @Nullable Deque<ExecutedStep> ownSteps;
@@ -31,6 +32,7 @@ final class ProgramExecution extends ProgramInterpreter {
     ProgramExecution(CallRegistry registry, int version, SimulatedProcess process, Invocation invocation) {
         super(registry, version, invocation);
         this.process = process;
+        executionNumber = registry.createExecutionNumber();
         id = new CallId(invocation.request().id(), invocation.callPath());
         durableSteps = registry.listDurableSteps(invocation).iterator();
         knownSteps = new ArrayList<>(registry.listKnownSteps(invocation.input(), id, false));
@@ -125,7 +127,7 @@ final class ProgramExecution extends ProgramInterpreter {
             }
             knownSteps.add(currentStep);
             if (ownSteps == null) {
-                ownSteps = isAborted ? new ArrayDeque<>() : registry.startCall(invocation);
+                ownSteps = isAborted ? new ArrayDeque<>() : registry.startCall(invocation, executionNumber);
             }
             ownSteps.add(currentStep);
         }
