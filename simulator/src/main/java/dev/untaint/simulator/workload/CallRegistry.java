@@ -136,8 +136,8 @@ public final class CallRegistry {
     }
 
     /**
-     * Returns the queue for the call's steps. A child request that is delivered again replaces its lost execution, even if
-     * that one's process still computes, and reaches its first op later.
+     * Returns the queue for the call's steps. A child request that is delivered again replaces its lost execution, even
+     * if that one's process still computes, and reaches its first op later.
      */
     Deque<ExecutedStep> startCall(Invocation invocation, long executionNumber) {
         Deque<ExecutedStep> steps = new ArrayDeque<>();
