@@ -86,5 +86,9 @@ so the times say nothing about speed. "Leader" is `faults.kill_log_leader`, "coo
 | dd6088b1 | `ordinary`, B | leader, 0.3, 3 s | 333, 4 | 22 s | verified |
 | 398531b6 | `ordinary`, `seed=3 orders_per_second=40` | leader, coordinator, 0.3, 30 s | 14,662, 0 | 142 s | verified |
 | 2d5f3467 | `small`, `repair.mode=replay history.commands=12000 traffic.requests_per_second=100` | leader, 0.3, 3 s | 4,833, 2 | 37 s | verified |
+| 5b83a570 | `medium`, `repair.mode=replay history.generated=true history.commands=30000 history.concurrency=100 traffic.requests_per_second=60`, 5 s of warm-up and baseline, and shards with `-XX:TieredStopAtLevel=1` | | 6,704, 5 | 121 s | verified |
+| 33cdbb9c | `small`, a removal, `history.commands=12000 traffic.requests_per_second=100` | `faults.kill_hot_key_hosts` | 0, 4,888 | 6 s | verified |
+
+Not run, for lack of cores: `ordinary.yaml` at its 200 orders/s, and `medium.yaml` at its size.
 
 In the run of 398531b6, the status had 91 removed requests at the start of `staging`, and 60 at the end. So a plan's count of lost requests can be too high for a while. The cause was not examined.
