@@ -37,4 +37,3 @@ clearance counts as unfinished too.
    so that it folds only the fields of the unfinished commands.
 3. Open data of `4a12fc92` with a containment and unfinished commands in a test, and test `ResumableRequestReader` with expiry and several snapshot pages.
 4. `StepDetails.mayHaveOrphans` has no reader any more.
-5. The simulator's progress check and the ramps of `ThroughputControllerTest` are still looser than in `346f68fe`.

@@ -16,6 +16,7 @@ import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.shard.call.PendingReplies;
 import dev.untaint.core.step.Limits;
 import dev.untaint.core.step.StepResult;
+import dev.untaint.faults.ExpectedFailure;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,6 +60,17 @@ class IdempotencyKeyTest extends ShardFixture {
 
         assertThat(getBody(pay())).isEqualTo("paid");
         assertValue("k", 11);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the steps of both attempts")
+    void quotedKeyEqualsTheUnquotedOne() {
+        submit("k", "increment", "alice", NO_INPUT, "abc");
+        submit("k", "increment", "alice", NO_INPUT, "\"abc\"");
+
+        assertThat(getSteps().stream().map(step -> step.request().id()).distinct())
+                .as("the steps of both attempts")
+                .hasSize(1);
     }
 
     @Test
