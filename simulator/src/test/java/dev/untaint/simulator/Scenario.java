@@ -190,7 +190,7 @@ final class Scenario {
         return runRepair(kind, _ -> Selector.NONE, targetRepairId);
     }
 
-    private long runRepair(RepairKind kind, LongFunction<Selector> createSelector, long targetRepairId, Pin... pins) {
+    long runRepair(RepairKind kind, LongFunction<Selector> createSelector, long targetRepairId, Pin... pins) {
         runFor(10);
         DurableState state = getCluster().getDurableState();
         int epoch = state.getEpoch();
