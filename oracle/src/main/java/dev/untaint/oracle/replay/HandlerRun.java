@@ -34,7 +34,8 @@ final class HandlerRun implements AutoCloseable {
 
     /**
      * Runs the steps of {@code trace} on the fields before them, and returns whether the handler gives the same writes,
-     * calls, sends, emits and output, whatever else it reads, if the call has a record. That completes the targets and inputs
+     * calls, sends, emits and output, whatever else it reads, if the call has a record.
+     * That completes the targets and inputs
      * of callees without a record, and takes the timestamp from a step that has a record only by chance.
      */
     boolean reproduceSteps(CallTrace trace) {
