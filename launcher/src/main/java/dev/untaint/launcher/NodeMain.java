@@ -9,8 +9,10 @@ import dev.untaint.config.SpareNodeConfig;
 import dev.untaint.runtime.ShardServer;
 import dev.untaint.server.LogNode;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +20,8 @@ import org.slf4j.LoggerFactory;
 /** The entry point of a node's process. SIGTERM closes the node gracefully. */
 public final class NodeMain {
     private static final Logger LOG = LoggerFactory.getLogger(NodeMain.class);
+    private static final int ERROR_BUFFER_BYTES = 1 << 20;
+    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
 
     private NodeMain() {}
 
@@ -41,7 +45,11 @@ public final class NodeMain {
                 : ClusterFile.read(clusterFile);
         NodeConfig config = cluster.getNode(nodeName);
         AutoCloseable node = startNode(clusterFile, config, () -> Applications.load(cluster.application()));
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> closeNode(node), "shutdown"));
+        // Only now, so that a failed start has written its error before the JVM exits.
+        var errorStream = NonBlockingOutputStream.start(System.err, ERROR_BUFFER_BYTES);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(node, errorStream), "shutdown"));
+        System.setErr(new PrintStream(errorStream, true, System.err.charset()));
+        HostNameRefresher.start(clusterFile);
         // Only now, so that a second process for a running node, which fails to bind, leaves the file alone.
         NodeProcess.writePidFile(config, ProcessHandle.current().pid());
         LOG.info("Node {} started", nodeName);
@@ -54,6 +62,15 @@ public final class NodeMain {
             case LogNodeConfig _, SpareNodeConfig _ -> LogNode.start(clusterFile, node.name());
             case ServiceProcessConfig _ -> ShardServer.start(clusterFile, node.name(), application.get());
         };
+    }
+
+    private static void shutDown(AutoCloseable node, NonBlockingOutputStream errorStream) {
+        closeNode(node);
+        try {
+            var _ = errorStream.awaitDrained(DRAIN_TIMEOUT);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     static void closeNode(AutoCloseable node) {
