@@ -13,11 +13,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.core.cluster.LayoutChange;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.core.coordinator.Repair;
 import dev.untaint.core.message.CallMessage;
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.EffectBatch;
+import dev.untaint.core.repair.RepairKind;
 import dev.untaint.simulator.cluster.ShardNode;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.ClientRequest;
@@ -119,6 +121,37 @@ class DeferredEffectsTest {
         incidents.assertEffects(List.of("pay"), List.of());
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"NONE", "RESTART", "MOVE", "SPLIT"})
+    void repairCancelsAnEmitThatHasNoDecisionAndAResubmitStopsItsRequest(Event event) {
+        Program program = Program.createCommand(A, READ_FIRST, READ_SECOND, SLEEP, callKey(key, emitPayout("pay", 0)));
+        incidents.abortRun(program, FIRST);
+        Scenario.Hold answers = holdAnswersOfOtherShard();
+        incidents.completeRun(program);
+        runEvent(event);
+        scenario.waitUntilServing(key);
+
+        int repairId = incidents.runRepair(SECOND);
+        assertThat(listStatuses()).containsExactly(EffectStatus.CANCELLED);
+        assertResubmitStopsOneRequest(repairId);
+        answers.release();
+
+        incidents.assertEffects(List.of(), List.of());
+    }
+
+    @Test
+    void resubmitExecutesNoCancelledEmitThatMayRepeatAnAttemptedEffect() {
+        Program program = createChangedPayout();
+        incidents.abortRun(program, FIRST);
+        Scenario.Hold answers = holdAnswersOfOtherShard();
+        incidents.completeRun(program);
+
+        assertResubmitStopsOneRequest(incidents.runRepair(SECOND));
+        answers.release();
+
+        incidents.assertEffects(List.of("88"), List.of());
+    }
+
     @Test
     void shardThatWasDownDuringTheRepairCancelsItsEmit() {
         undoRequestWhileItsShardIsDown();
@@ -150,6 +183,12 @@ class DeferredEffectsTest {
 
         assertThat(listStatuses()).containsExactly(EffectStatus.IRREVERSIBLE, EffectStatus.CANCELLED);
         incidents.assertEffects(List.of("88"), List.of("80"));
+    }
+
+    private void assertResubmitStopsOneRequest(long repairId) {
+        scenario.runRepair(RepairKind.RESUBMIT, repairId);
+        Repair resubmit = scenario.getCluster().getDurableState().getRepairs().getLast();
+        assertThat(resubmit.findCommit().counts().replay().stoppedRequests()).isOne();
     }
 
     private Program createChangedPayout() {
