@@ -226,6 +226,32 @@ class ReplayValueCasesTest extends ReplayCaseTestBase {
         assertThat(listHeldPayloads(result)).containsExactly("instalment 80");
     }
 
+    /** The rerun of "keepMaximum" gets its value from that of "increment", so no fold has evaluated the operation. */
+    @Test
+    void originalWithAnUnevaluatedOperationDoesNotDisplaceItsRerun() {
+        define("forge", (step, _) -> {
+            setNumber(step, "x", 1);
+            return setNumber(step, "a", 4);
+        });
+        define("increment", (step, _) -> setNumber(step, "a", getNumber(step, "a") + 1));
+        define(
+                "keepMaximum",
+                (step, _) -> {
+                    step.apply("a", "max", new Value.Int(-2));
+                    emit(step, getNumber(step, "a"), 0);
+                    return SLEEP;
+                },
+                (step, _) -> setNumber(step, "sum", getNumber(step, "a") + getNumber(step, "x")));
+        run("k", "set", "a=33");
+        forge("k", "forge", "");
+        run("k", "increment", "");
+        run("k", "keepMaximum", "");
+
+        replay();
+
+        assertThat(findValue("k", "sum")).isEqualTo(34);
+    }
+
     private void creditAtForgedRate() {
         define("credit", (_, _) -> call("k", "get", "rate"), (step, _) -> {
             step.add("balance", getReply(step));

@@ -175,6 +175,8 @@ public final class Calls {
     private void evaluate(CallState call) {
         CallData data = scope.store.getData(call);
         evaluator.evaluate(data);
+        // The walks of its other executions may have raised these. Its last walk has checked each step that stays.
+        scope.fields.suspects.removeIf(suspect -> call.equals(suspect.owner()));
         scope.fields.workCount += 4;
         scope.store.onUse(data);
         if (data.settled != data.revisionOutdated) {

@@ -31,11 +31,23 @@ final class AccessResult {
     List<OperationCall> unevaluatedUpdates = List.of();
 
     private final FieldState field;
+    private final @Nullable Access rerunAccess;
     private int writeCount;
 
     /** {@code entry} is null if the field has the value {@code recorded} before the access. */
     AccessResult(FieldState field, Value recorded, @Nullable DirtyValue entry, @Nullable Access access) {
+        this(field, recorded, entry, access, null);
+    }
+
+    /** The operations of {@code rerunAccess} need no executor, since a handler has just evaluated them. */
+    AccessResult(
+            FieldState field,
+            Value recorded,
+            @Nullable DirtyValue entry,
+            @Nullable Access access,
+            @Nullable Access rerunAccess) {
         this.field = field;
+        this.rerunAccess = rerunAccess;
         value = entry == null ? recorded : entry.corrected();
         uncertain = entry != null && entry.uncertain();
         lostOperation = entry != null && entry.lostOperation();
@@ -83,7 +95,7 @@ final class AccessResult {
             field.countLegacyOperation();
         }
         OperationCall call = OperationCall.createRepetition(op);
-        Value after = field.getOperations().findResult(call, value);
+        Value after = findResult(call);
         String error = field.getOperations().findError(call, value);
         if (after != null) {
             value = after;
@@ -98,6 +110,17 @@ final class AccessResult {
         } else {
             throw field.getOperations().createRefusal(call, error);
         }
+    }
+
+    private @Nullable Value findResult(OperationCall call) {
+        for (int index = 0; rerunAccess != null && index < rerunAccess.getPartCount(); index++) {
+            if (rerunAccess.getPart(index) instanceof Access.Apply(Op.Apply op)
+                    && op.before().equals(value)
+                    && OperationCall.createRepetition(op).equals(call)) {
+                return op.after();
+            }
+        }
+        return field.getOperations().findResult(call, value);
     }
 
     private void repeatUpdates(Access.DerivedRead read, Value recorded) {

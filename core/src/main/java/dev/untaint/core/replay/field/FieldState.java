@@ -148,6 +148,8 @@ public final class FieldState extends FoldTask {
         scope.byteCount -= node.access == node.base ? 0 : FieldNode.countContentBytes(node.access);
         node.access = Objects.equals(access, node.base) ? node.base : access;
         scope.byteCount += node.access == node.base ? 0 : FieldNode.countContentBytes(access);
+        // The call has checked the new access, so a result for the previous one must not schedule it again.
+        node.undecided = false;
         changedNodeCount -= node.changesWrites ? 1 : 0;
         node.changesWrites = !pinned
                 && !OpComparison.areSameActions(Access.listWrites(node.base, name), Access.listWrites(access, name));
@@ -226,6 +228,18 @@ public final class FieldState extends FoldTask {
         FieldNode node = nodes.findFloor(site.order(), site.getSerial());
         return node != null && node.compareTo(site.order(), site.getSerial()) == 0
                 ? getRecordedBefore(node, null)
+                : null;
+    }
+
+    /** Returns the access that a rerun of this repair has placed at {@code site}, or null. */
+    @SuppressWarnings("ReferenceEquality")
+    @Nullable Access findRerunAccess(StepSite site) {
+        FieldNode node = nodes.findFloor(site.order(), site.getSerial());
+        return node != null
+                        && node.compareTo(site.order(), site.getSerial()) == 0
+                        && node.access != node.base
+                        && !Objects.equals(node.access, node.recorded)
+                ? node.access
                 : null;
     }
 

@@ -136,7 +136,7 @@ public final class KeyFields {
             }
             DirtyValue dirty = findDirtyValue(field, site);
             Value recordedValue = dirty == null ? getRecordedValue(field, site) : dirty.recorded();
-            if (seesDifference(field, access, recordedValue, dirty)) {
+            if (seesDifference(field, site, access, recordedValue, dirty)) {
                 return dirty == null
                         ? new FieldDifference(field, recordedValue, recordedValue, Ids.NONE)
                         : describe(field, dirty);
@@ -164,12 +164,17 @@ public final class KeyFields {
         return false;
     }
 
-    private boolean seesDifference(String field, Access access, Value recorded, @Nullable DirtyValue dirty) {
+    private boolean seesDifference(String field, StepSite site, Access access, Value recorded, @Nullable DirtyValue dirty) {
         // A plain read of an unchanged field needs no state for it.
         if (dirty == null && access instanceof Access.Get(Value result)) {
             return result != null && !result.equals(recorded);
         }
-        return new AccessResult(getField(field), recorded, dirty, access).differs;
+        FieldState state = getField(field);
+        AccessResult result = new AccessResult(state, recorded, dirty, access);
+        // An unchecked step would displace the rerun's at each evaluation, and never stay until an executor checks it.
+        return result.unevaluated
+                ? new AccessResult(state, recorded, dirty, access, state.findRerunAccess(site)).differs
+                : result.differs;
     }
 
     /** Returns whether an add is checked later, by a counter or by the fold that replaces it. */
