@@ -39,7 +39,7 @@ final class Partition {
     private static final int MESSAGE_BYTES = 1 << 10;
 
     final CallScope scope;
-    final RevisionQueue queue = new RevisionQueue();
+    final RevisionQueue queue;
     final Calls calls;
     final FieldRevisions fieldRevisions;
 
@@ -56,6 +56,7 @@ final class Partition {
     Partition(ReplayContext context, RequestTable requests, long maxExpandedBytes) {
         scope = new CallScope(context, requests, maxExpandedBytes);
         fields = scope.fields;
+        queue = new RevisionQueue(!context.job.setup().kind().hasTarget());
         calls = new Calls(scope, queue);
         fieldRevisions = new FieldRevisions(fields);
     }

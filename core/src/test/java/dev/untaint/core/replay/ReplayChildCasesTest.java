@@ -137,6 +137,22 @@ class ReplayChildCasesTest extends ReplayCaseTestBase {
     }
 
     @Test
+    void markingAnUnsentChildCountsItsPinnedWrite() {
+        repairs.pins.add(new Pin(SERVICE, "pinned"));
+        define("sendIfFlagged", (step, _) -> step.atLeast("flag", 1) ? send(step, "k", "set", "pinned=1", 0) : DONE);
+        forge("k", "set", "flag=1");
+        run("k", "sendIfFlagged", "");
+        long childId = finish(getPendingChild());
+        replay();
+
+        repairs.commit(
+                createRepair(RepairKind.REPLAY, 0, new Selector(null, 0, cluster.nowMillis, new long[] {childId}, null)));
+
+        assertThat(getLastRepair().getCounts().countFindings(Finding.Kind.MARKED_PINNED_WRITES))
+                .isOne();
+    }
+
+    @Test
     void revertHoldsADroppedChild() {
         sendChargeWithForgedDelay(1, 45);
         long pendingId = getPendingChild();

@@ -4,6 +4,7 @@ import dev.untaint.core.record.ByteSlice;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.repair.FeedItem;
 import dev.untaint.core.repair.Finding;
+import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.replay.job.EncodedRevision;
 import dev.untaint.core.replay.model.CallChanges;
 import dev.untaint.core.replay.model.CallRevision;
@@ -24,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The revisions of one partition that wait for their shards, and the counts of all. One thread uses it at a time. */
 public final class RevisionQueue {
@@ -66,7 +68,13 @@ public final class RevisionQueue {
     public long firstTimestamp = Long.MAX_VALUE;
 
     private final Map<Integer, ShardQueue> queuesByShard = new HashMap<>();
+    private final boolean marks;
     private long byteCount;
+
+    /** {@code marks} is false for a resubmit or a revert, which have no selector of their own. */
+    public RevisionQueue(boolean marks) {
+        this.marks = marks;
+    }
 
     public long getQueuedBytes() {
         return byteCount;
@@ -132,7 +140,7 @@ public final class RevisionQueue {
                         withdrawals));
     }
 
-    private static PublishedRevision summarize(CallData data, CallRevision revision, long hash) {
+    private PublishedRevision summarize(CallData data, CallRevision revision, long hash) {
         CallChanges changes = revision.changes();
         FeedItem.CallEmits emits = changes.emits();
         long[] deliveryIds = new long[changes.deliveries().size()];
@@ -154,10 +162,16 @@ public final class RevisionQueue {
                 emits == null
                         ? 0
                         : Math.max(emits.originals().size(), emits.emits().size()),
-                Removal.MARKED.equals(changes.removal()) ? changes.pinnedWriteCount() : 0,
+                isMarked(changes.removal()) ? changes.pinnedWriteCount() : 0,
                 changes.newChild() != null,
                 changes.newChild() != null && changes.newChild().added(),
                 listFindings(data, changes));
+    }
+
+    /** A marked child that an earlier replay has left unsent is a retained member. */
+    private boolean isMarked(@Nullable Removal removal) {
+        return removal != null
+                && (removal.cause() == MemberBatch.MARKED || (marks && removal.cause() == MemberBatch.RETAINED));
     }
 
     private static List<Finding> listFindings(CallData data, CallChanges changes) {

@@ -190,7 +190,9 @@ public final class HonestScan {
                             ? log.read(offset)
                             : null;
             if (record != null && record.decode() instanceof StreamRecord.Step step) {
-                boolean marked = members.getCause(members.indexOf(step.request().id())) == MemberBatch.MARKED;
+                long cause = members.getCause(members.indexOf(step.request().id()));
+                boolean marked = cause == MemberBatch.MARKED
+                        || (cause == MemberBatch.RETAINED && scan.closure().selector().matches(step.request()));
                 step.ops().stream()
                         .filter(isPinned)
                         .map(Op.Write.class::cast)
