@@ -116,7 +116,7 @@ final class RevisionCursor {
                 RevisionLog.visitKey(
                         reader, topology, List.of(closure), shard.service(), delivery.key(), endOffset, record -> {
                             if (record instanceof StreamRecord.SendAdded added) {
-                                deliveredIds.add(added.getSentId());
+                                deliveredIds.add(added.getHeldId());
                             }
                         });
                 deliveryKeys.add(delivery.key());

@@ -328,7 +328,7 @@ final class StreamSession {
         for (Closure closure : closures.reversed()) {
             long cause = closure.findCause(item.request().id());
             // A repair that was computed before a child's release knows only its id in the corrected history.
-            cause = cause == Closure.NO_CAUSE ? closure.findCause(item.request().getSentId()) : cause;
+            cause = cause == Closure.NO_CAUSE ? closure.findCause(item.request().getHeldId()) : cause;
             if (cause != Closure.NO_CAUSE || closure.selector().matches(item.request())) {
                 return cause != MemberBatch.RESTORED;
             }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param epoch the repair that holds it
  * @param key the key of the step that sends it
  * @param send has the child's id in the corrected history
+ * @param sentId what {@code send} has returned to the handler
  * @param keyedRun that of the sender
  */
 @Evolvable
@@ -19,6 +20,7 @@ public record HeldChild(
         String key,
         RequestInfo sender,
         Op.Send send,
+        long sentId,
         long dueMillis,
         @Nullable KeyedRun keyedRun) {
     public static final Codec<HeldChild> CODEC = Codecs.get(HeldChild.class);
@@ -37,7 +39,7 @@ public record HeldChild(
                         sender.parentId(),
                         sender.principal(),
                         sender.traceId(),
-                        Rerun.createRedelivery(epoch, getId(), newId)),
+                        Rerun.createRedelivery(epoch, sentId, getId(), newId)),
                 new Op.Send(
                         newId,
                         send.service(),

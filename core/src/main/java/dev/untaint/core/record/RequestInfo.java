@@ -39,6 +39,11 @@ public record RequestInfo(
 
     /** Returns the id that handlers see. For a child request, that is what {@code send} has returned. */
     public long getSentId() {
+        return rerun != null && rerun.isRedelivery() ? rerun.firstOriginalId() : id;
+    }
+
+    /** Returns the id under which a repair has held this request, or {@link #id} if it is not a released child. */
+    public long getHeldId() {
         return rerun != null && rerun.isRedelivery() ? rerun.originalId() : id;
     }
 

@@ -58,11 +58,14 @@ public record Rerun(
         @Since(6) int pairedSiteCount,
         @Since(7) List<OrderedRead> orderedReads,
         @Since(7) long firstOriginalId) {
-    /** Creates the value for a released child request, whose sender knows it as {@code sentId}. It replaces nothing. */
-    public static Rerun createRedelivery(int epoch, long sentId, long requestId) {
+    /**
+     * Creates the value for a child request that was held as {@code heldId}, and is released as {@code requestId}. Its
+     * sender knows it as {@code sentId}, which differs from {@code heldId} after an earlier release. It replaces nothing.
+     */
+    public static Rerun createRedelivery(int epoch, long sentId, long heldId, long requestId) {
         return new Rerun(
-                epoch, sentId, requestId, 0, List.of(), List.of(), requestId, List.of(), List.of(), List.of(), 0,
-                List.of(), List.of(), List.of(), false, 0, 0, List.of(), 0, List.of(), Ids.NONE);
+                epoch, heldId, requestId, 0, List.of(), List.of(), requestId, List.of(), List.of(), List.of(), 0,
+                List.of(), List.of(), List.of(), false, 0, 0, List.of(), 0, List.of(), sentId);
     }
 
     /** Returns whether this is a result of {@link #createRedelivery}. No resubmitted request is its own sender. */

@@ -326,9 +326,9 @@ public sealed interface StreamRecord {
             RequestInfo sender,
             Op.Send send,
             @Nullable KeyedRun keyedRun) implements ReplayRecord {
-        /** Returns the id that the sender has got from its {@code send}. */
-        public long getSentId() {
-            return sender.createChild(send.childId()).getSentId();
+        /** Returns the id under which the child was held. */
+        public long getHeldId() {
+            return sender.createChild(send.childId()).getHeldId();
         }
     }
 

@@ -6,7 +6,6 @@ import dev.untaint.core.codec.Tag;
 import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.HeldChild;
-import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.JsonMarker;
 import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.Op;
@@ -186,12 +185,11 @@ public sealed interface FeedItem {
     sealed interface DeliveryChange extends FeedItem {}
 
     /**
-     * A child request that the corrected history sends, and that is held. It replaces an item with its {@link
-     * #getItemId}.
+     * A child request that the corrected history sends, and that is held. It replaces an item with the same child id.
      *
      * @param key the key whose revision has the delivery
-     * @param sender the request whose revision has the delivery: the child's sender, or the aborted child itself
-     * @param send has the child's id in the corrected history.
+     * @param send has the child's id in the corrected history
+     * @param sentId what {@code send} has returned to the handler
      * @param keyedRun that of the sender
      */
     @Tag(4)
@@ -199,31 +197,16 @@ public sealed interface FeedItem {
             String key,
             RequestInfo sender,
             Op.Send send,
+            long sentId,
             long dueMillis,
             @Nullable KeyedRun keyedRun) implements DeliveryChange {
-        /**
-         * Returns the child's id, negated for a self-delivery. The engine withdraws a self-delivery once it finds the
-         * sender, and that withdrawal may follow the sender's delivery in the same feed.
-         */
-        public long getItemId() {
-            return isSelfDelivery() ? -send.childId() : send.childId();
-        }
-
-        private boolean isSelfDelivery() {
-            return sender.getSentId() == send.childId();
-        }
-
         public HeldChild createHeldChild(int epoch) {
-            var request = new RequestInfo(
-                    isSelfDelivery() ? sender.parentId() : sender.id(),
-                    isSelfDelivery() ? Ids.NONE : sender.parentId(),
-                    sender.principal(),
-                    sender.traceId());
-            return new HeldChild(epoch, key, request, send, dueMillis, keyedRun);
+            var request = new RequestInfo(sender.id(), sender.parentId(), sender.principal(), sender.traceId());
+            return new HeldChild(epoch, key, request, send, sentId, dueMillis, keyedRun);
         }
     }
 
-    /** Withdraws the earlier {@link Delivery} whose {@link Delivery#getItemId} is {@code childId}. */
+    /** Withdraws the earlier {@link Delivery} of {@code childId}. */
     @Tag(5)
     record DeliveryWithdrawal(long childId) implements DeliveryChange {}
 }

@@ -192,7 +192,7 @@ final class RequestLoader {
         markRelease(context.newChildren.addRelease(added), broadcast);
         if (key != null) {
             key.addRelease(added);
-            broadcast.accept(new EngineMessage.LoadSender(added.getSentId()));
+            broadcast.accept(new EngineMessage.LoadSender(added.getHeldId()));
         }
     }
 

@@ -71,7 +71,7 @@ public final class StoreLayout {
             case StreamRecord.SendHeld(HeldChild child) ->
                 sink.accept(new Mutation(Table.HELD_CHILD.createKey(child.getId()), HeldChild.CODEC.encode(child)));
             case StreamRecord.SendAdded added -> {
-                sink.accept(createDeletion(Table.HELD_CHILD, added.getSentId()));
+                sink.accept(createDeletion(Table.HELD_CHILD, added.getHeldId()));
                 sink.accept(new Mutation(
                         Table.SEND.createKey(added.send().childId()),
                         StoredSend.CODEC.encode(StoredSend.create(added))));

@@ -145,8 +145,8 @@ class ReplayChildCasesTest extends ReplayCaseTestBase {
         long childId = finish(getPendingChild());
         replay();
 
-        repairs.commit(
-                createRepair(RepairKind.REPLAY, 0, new Selector(null, 0, cluster.nowMillis, new long[] {childId}, null)));
+        repairs.commit(createRepair(
+                RepairKind.REPLAY, 0, new Selector(null, 0, cluster.nowMillis, new long[] {childId}, null)));
 
         assertThat(getLastRepair().getCounts().countFindings(Finding.Kind.MARKED_PINNED_WRITES))
                 .isOne();

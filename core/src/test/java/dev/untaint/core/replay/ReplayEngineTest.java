@@ -207,6 +207,33 @@ class ReplayEngineTest extends ReplayEngineTestBase {
 
     @Test
     void replaysReleasedChildThatStartsDuringTheNextRepair() {
+        sendChildWithRate();
+        replay();
+        TestRepair revert = createRepair(cluster, RepairKind.REVERT);
+        revert.runRound(cluster.getKnownOrder());
+        cluster.releaseChild(cluster.heldChildren.keySet().iterator().next());
+        cluster.runSteps(1);
+        assertEquals(new Value.Int(80), getValue("balance"));
+        revert.commit();
+
+        assertEquals(new Value.Int(99), getValue("balance"));
+        assertEquals(getValue("childId"), getValue("sentId"));
+    }
+
+    @Test
+    void childThatIsReleasedTwiceSeesTheIdThatSendReturned() {
+        sendChildWithRate();
+        replay();
+        cluster.releaseChild(cluster.heldChildren.keySet().iterator().next());
+        createRepair(cluster, RepairKind.REVERT).commit();
+        cluster.releaseChild(cluster.heldChildren.keySet().iterator().next());
+        cluster.runSteps(1);
+
+        assertEquals(new Value.Int(99), getValue("balance"));
+        assertEquals(getValue("childId"), getValue("sentId"));
+    }
+
+    private void sendChildWithRate() {
         cluster.code.handlers.put("child", invocation -> step -> {
             step.put("sentId", new Value.Int(invocation.request().getSentId()));
             step.put("balance", new Value.Int(invocation.input()[0]));
@@ -219,16 +246,6 @@ class ReplayEngineTest extends ReplayEngineTestBase {
             return DONE;
         });
         run("ada", "pay");
-        replay();
-        TestRepair revert = createRepair(cluster, RepairKind.REVERT);
-        revert.runRound(cluster.getKnownOrder());
-        cluster.releaseChild(cluster.heldChildren.keySet().iterator().next());
-        cluster.runSteps(1);
-        assertEquals(new Value.Int(80), getValue("balance"));
-        revert.commit();
-
-        assertEquals(new Value.Int(99), getValue("balance"));
-        assertEquals(getValue("childId"), getValue("sentId"));
     }
 
     @Test

@@ -68,7 +68,7 @@ final class HandlerContext implements CommandContext {
 
     @Override
     public String requestId() {
-        return Ids.formatRequestId(getInvocation().request().id());
+        return Ids.formatRequestId(getInvocation().request().getSentId());
     }
 
     @Override

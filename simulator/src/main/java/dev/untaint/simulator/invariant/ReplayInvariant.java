@@ -140,15 +140,15 @@ final class ReplayInvariant implements Invariant {
                 case StreamRecord.EntriesDeleted deleted
                 when epoch <= expected.epoch() -> deleted.keys().forEach(key -> held.remove(ByteBuffer.wrap(key)));
                 case StreamRecord.SendAdded added
-                when epoch < expected.epoch() -> held.remove(createHeldKey(added.getSentId()));
+                when epoch < expected.epoch() -> held.remove(createHeldKey(added.getHeldId()));
                 case StreamRecord.SendAdded added
                 when epoch == expected.epoch() && added.epoch() == epoch ->
                     held.put(
-                            createHeldKey(added.getSentId()),
+                            createHeldKey(added.getHeldId()),
                             describeChild(
                                     "held",
                                     added.sender().createChild(added.send().childId()),
-                                    added.getSentId(),
+                                    added.getHeldId(),
                                     added.send()));
                 default -> {}
             }

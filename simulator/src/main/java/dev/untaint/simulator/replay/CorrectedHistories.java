@@ -95,7 +95,7 @@ public final class CorrectedHistories {
                 .filter(SentChild::isReleased)
                 .forEach(child -> oracle.releaseChild(
                         child.epoch(),
-                        child.request().getSentId(),
+                        child.request().getHeldId(),
                         child.request().id()));
         LongSet removedIds = new LongOpenHashSet();
         for (Closure closure : state.getClosures(0)) {

@@ -101,7 +101,7 @@ final class CallEvaluator {
 
     /** A request stays removed if another repair's selector matches it, or if it has not run to its end. */
     private void checkRestored(CallData data) {
-        if (data.wasRemoved && data.isSelectedBy(context::isRetained)) {
+        if (data.wasRemoved && data.isRetained(context)) {
             scope.outbox.add(new EngineMessage.Join(data.call.requestId, new Removal(MemberBatch.RETAINED, null, 0)));
         } else if (data.wasRemoved && data.call.path.isEmpty() && !data.original.hasEnded()) {
             scope.outbox.add(new EngineMessage.Join(

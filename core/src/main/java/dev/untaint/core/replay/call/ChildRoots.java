@@ -100,7 +100,7 @@ final class ChildRoots {
 
     /** Only the binding of its sender shows that an operator has not released a held child. */
     private void markHeldChild(CallData data) {
-        if (data.wasHeld() && data.isSelectedBy(scope.context.job.trace()::marks)) {
+        if (data.wasHeld() && data.isMarked(scope.context)) {
             scope.outbox.add(new EngineMessage.Join(data.call.requestId, Removal.MARKED));
         }
     }

@@ -121,8 +121,7 @@ final class Children {
         boolean wasAborted = scope.context.earlier.findCause(data.call.requestId) == MemberBatch.ABORTED;
         ChildBinding before = wasAborted && data.revision != null ? data.revision.binding() : null;
         ChildBinding sent = findAbortedSend(data);
-        boolean isMarked =
-                data.isSelectedBy(scope.context.job.trace()::marks) || data.isSelectedBy(scope.context::isRetained);
+        boolean isMarked = data.isMarked(scope.context) || data.isRetained(scope.context);
         return bindChild(
                 data,
                 link,
@@ -182,7 +181,7 @@ final class Children {
         RequestInfo sender = getSender(data, link);
         Rerun release = requestId == link.childId()
                 ? null
-                : Rerun.createRedelivery(scope.context.job.trace().epoch(), link.childId(), requestId);
+                : Rerun.createRedelivery(scope.context.job.trace().epoch(), link.childId(), link.childId(), requestId);
         scope.outbox.add(new EngineMessage.BindChild(
                 new CallAddress(link.service(), link.key(), requestId, ""),
                 new CallOrigin(
@@ -226,6 +225,7 @@ final class Children {
                     getSender(data, link),
                     new Op.Send(
                             link.requestId(), link.service(), link.key(), link.handler(), binding.input(), delayMillis),
+                    link.childId(),
                     dueMillis,
                     isReplacement ? null : data.origin.keyedRun()));
         }

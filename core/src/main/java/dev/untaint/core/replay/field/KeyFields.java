@@ -164,7 +164,8 @@ public final class KeyFields {
         return false;
     }
 
-    private boolean seesDifference(String field, StepSite site, Access access, Value recorded, @Nullable DirtyValue dirty) {
+    private boolean seesDifference(
+            String field, StepSite site, Access access, Value recorded, @Nullable DirtyValue dirty) {
         // A plain read of an unchanged field needs no state for it.
         if (dirty == null && access instanceof Access.Get(Value result)) {
             return result != null && !result.equals(recorded);

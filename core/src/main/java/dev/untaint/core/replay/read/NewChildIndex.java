@@ -121,7 +121,7 @@ public final class NewChildIndex {
 
     /** Returns the request as which the child is released. */
     public RequestInfo addRelease(StreamRecord.SendAdded added) {
-        heldIds.put(added.send().childId(), added.getSentId());
+        heldIds.put(added.send().childId(), added.getHeldId());
         return added.sender().createChild(added.send().childId());
     }
 

@@ -6,7 +6,9 @@ import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.history.History;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.Match;
 import dev.untaint.core.repair.Pin;
+import dev.untaint.core.repair.RequestOrigin;
 import dev.untaint.core.repair.Selector;
 import dev.untaint.core.replay.job.ReplayJob;
 import dev.untaint.core.trace.collection.PageAllocator;
@@ -79,6 +81,11 @@ public final class ReplayContext {
             }
         }
         return false;
+    }
+
+    /** Like {@link #isRetained(RequestInfo)}, for a child request whose sender may be past the retention. */
+    public boolean isRetained(RequestOrigin origin) {
+        return standingSelectors.stream().anyMatch(selector -> selector.matches(origin) == Match.YES);
     }
 
     public long getAllocatedBytes() {

@@ -4,6 +4,8 @@ import dev.untaint.core.codec.Codec;
 import dev.untaint.core.codec.Codecs;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.repair.Match;
+import dev.untaint.core.repair.RequestOrigin;
 import dev.untaint.core.replay.field.KeyFields;
 import dev.untaint.core.replay.field.PlacedStep;
 import dev.untaint.core.replay.field.StepSite;
@@ -19,6 +21,7 @@ import dev.untaint.core.replay.model.OriginalOutline;
 import dev.untaint.core.replay.model.OutgoingCall;
 import dev.untaint.core.replay.model.StepOrder;
 import dev.untaint.core.replay.read.LoadedRecord;
+import dev.untaint.core.replay.read.ReplayContext;
 import dev.untaint.core.replay.task.ItemResult;
 import dev.untaint.core.replay.task.TaskItem;
 import dev.untaint.core.step.CallTarget;
@@ -157,10 +160,29 @@ public final class CallData {
         return child != null && child.held();
     }
 
+    /** Returns whether the selector of this repair matches the request. */
+    public boolean isMarked(ReplayContext context) {
+        RequestOrigin child = findChildOrigin();
+        return isSelectedBy(context.job.trace()::marks)
+                || (child != null && context.job.trace().selector().matches(child) == Match.YES);
+    }
+
+    /** Returns whether the selector of another repair keeps the request removed. */
+    public boolean isRetained(ReplayContext context) {
+        RequestOrigin child = findChildOrigin();
+        return isSelectedBy(context::isRetained) || (child != null && context.isRetained(child));
+    }
+
+    /** Returns null unless this is the root of a child request that has the record of its first step. */
+    private @Nullable RequestOrigin findChildOrigin() {
+        LoadedRecord first = isChildRoot() ? original.findRecord(0) : null;
+        return first == null ? null : RequestOrigin.ofFirstStep(first.service, first.getStep());
+    }
+
     /**
      * Returns whether {@code selector} matches the request, by its id or by the time of its send before this repair.
      */
-    public boolean isSelectedBy(Predicate<RequestInfo> selector) {
+    private boolean isSelectedBy(Predicate<RequestInfo> selector) {
         ChildBinding base = revision == null || !call.path.isEmpty() ? null : revision.binding();
         return selector.test(origin.request()) || (base != null && selector.test(base.toSelectable(origin.request())));
     }

@@ -27,7 +27,7 @@ public final class KeyState {
 
     public void addRelease(StreamRecord.SendAdded added) {
         releasedIds = releasedIds.isEmpty() ? new HashMap<>() : releasedIds;
-        releasedIds.put(added.getSentId(), added.send().childId());
+        releasedIds.put(added.getHeldId(), added.send().childId());
     }
 
     /** Returns the request id of the child that {@code send} knows as {@code childId}, after all of its releases. */

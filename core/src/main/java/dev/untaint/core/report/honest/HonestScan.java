@@ -192,7 +192,8 @@ public final class HonestScan {
             if (record != null && record.decode() instanceof StreamRecord.Step step) {
                 long cause = members.getCause(members.indexOf(step.request().id()));
                 boolean marked = cause == MemberBatch.MARKED
-                        || (cause == MemberBatch.RETAINED && scan.closure().selector().matches(step.request()));
+                        || (cause == MemberBatch.RETAINED
+                                && scan.closure().selector().matches(step.request()));
                 step.ops().stream()
                         .filter(isPinned)
                         .map(Op.Write.class::cast)
