@@ -60,7 +60,7 @@ public record Rerun(
         @Since(7) long firstOriginalId) {
     /**
      * Creates the value for a child request that was held as {@code heldId}, and is released as {@code requestId}. Its
-     * sender knows it as {@code sentId}, which differs from {@code heldId} after an earlier release. It replaces nothing.
+     * sender knows it as {@code sentId}, which differs from {@code heldId} after an earlier release.
      */
     public static Rerun createRedelivery(int epoch, long sentId, long heldId, long requestId) {
         return new Rerun(

@@ -18,6 +18,7 @@ import dev.untaint.api.Service;
 import dev.untaint.api.ValueType;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.step.CallOutput;
@@ -122,6 +123,19 @@ class ServiceHostTest {
                         Outcome.INVALID_REQUEST, "invalid JSON input: the member 'cents' is missing"));
         assertThat(getOutput(runStep(host.createExecution(child), false))).isEqualTo("{\"cents\":0}");
         assertThat(getOutput(runStep(host.createExecution(callee), false))).isEqualTo("{\"cents\":0}");
+    }
+
+    @Test
+    void releasedChildSeesTheIdThatSendReturned() {
+        var identify = CommandRef.of("shop", "identify", Void.class, String.class);
+        ServiceHost host = createHost(Service.named("shop")
+                .command(identify, (context, _) -> context.requestId())
+                .build());
+        var child = new RequestInfo(4, 1, "", TraceId.NONE, Rerun.createRedelivery(1, 2, 3, 4));
+
+        var execution = host.createExecution(new Invocation(child, "", "key", "identify", new byte[0], 1));
+
+        assertThat(getOutput(runStep(execution, false))).isEqualTo("\"r0000000000000002\"");
     }
 
     @Test
