@@ -12,6 +12,8 @@ import dev.untaint.core.replay.model.Removal;
 import dev.untaint.core.replay.model.StepOrder;
 import dev.untaint.core.replay.model.StopReason;
 import dev.untaint.oracle.replay.RepairResult;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -188,6 +190,63 @@ class ReplayChildCasesTest extends ReplayCaseTestBase {
         assertThat(revert(1).newChildren()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"1", "12", "1121"})
+    void jobsOfOneRequestKeepTheirProgramOrder(String periods) {
+        defineTiedJobs(periods);
+        define("start", (step, _) -> {
+            for (int job = 1; job <= 3 && !step.atLeast("flag", 1); job++) {
+                send(step, "k", "job", job + ",0", 1);
+            }
+            return DONE;
+        });
+        forge("k", "set", "flag=1");
+        run("k", "start", "");
+        advanceClock(80);
+
+        assertThat(replay().newChildren()).hasSizeGreaterThan(150);
+        assertThat(findValue("k", "misordered")).isNull();
+    }
+
+    /** Job 1 reaches the common period last, so at each tie its ancestors' sends are the earlier ones. */
+    @Test
+    void jobsOfDifferentAgesRunInTheOrderOfTheirSends() {
+        defineTiedJobs("1");
+        define("start", (step, _) -> {
+            for (int job = 3; job >= 1 && !step.atLeast("flag", 1); job--) {
+                send(step, "k", "job", job + ",0", 30 - 10 * job + 1);
+            }
+            return DONE;
+        });
+        forge("k", "set", "flag=1");
+        run("k", "start", "");
+        advanceClock(60);
+
+        assertThat(replay().newChildren()).hasSize(150);
+        assertThat(findValue("k", "last")).isEqualTo(3);
+    }
+
+    @Test
+    void tieThatOnlyOmittedAncestorsDecideFailsTheRepair() {
+        defineTiedJobs("1");
+        define("fork", (step, locals) -> {
+            long count = Long.parseLong(locals.input);
+            if (count > 0) {
+                return step.atLeast("flag", 1) ? DONE : send(step, "k", "fork", count - 1, 1);
+            }
+            send(step, "k", "job", "1,0", 1);
+            return send(step, "k", "job", "2,0", 1);
+        });
+        forge("k", "set", "flag=1");
+        run("k", "fork", "20");
+        advanceClock(60);
+
+        TestRepair repair = createReplay();
+        repair.runRound(StepOrder.MAX);
+
+        assertThat(repair.refusal).contains("key k of service s0", "their order is unknown");
+    }
+
     @Test
     void passWithTooManyNewChildrenFailsTheRepair() {
         startJobWithForgedPeriod(1, 1_000);
@@ -248,6 +307,26 @@ class ReplayChildCasesTest extends ReplayCaseTestBase {
         forgeField("delay", honestUnits, forgedUnits);
         run("k", "order", "");
         advanceClock(10);
+    }
+
+    /** The input is the job's number and its generation. Each digit of {@code periods} is one period, in a cycle. */
+    private void defineTiedJobs(String periods) {
+        define("job", (step, locals) -> {
+            List<Integer> parts =
+                    Stream.of(locals.input.split(",", 2)).map(Integer::valueOf).toList();
+            int job = parts.getFirst();
+            int generation = parts.getLast();
+            if (getNumber(step, "last") % 3 != job - 1) {
+                step.add("misordered", 1);
+            }
+            setNumber(step, "last", job);
+            return send(
+                    step,
+                    "k",
+                    "job",
+                    job + "," + (generation + 1),
+                    periods.charAt(generation % periods.length()) - '0');
+        });
     }
 
     private void startJobWithForgedPeriod(long honestUnits, long forgedUnits) {

@@ -3,6 +3,7 @@ package dev.untaint.core.replay.call;
 import dev.untaint.core.record.Timestamps;
 import dev.untaint.core.replay.model.StepOrder;
 import dev.untaint.core.replay.read.ReplayContext;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /** Computes the orders that child requests inherit from their sends. All elements of a tie path fit in an int. */
@@ -16,11 +17,16 @@ final class ChildOrders {
     /** In a tie path, this and the index of the send end the position of a child request. */
     private static final long SEND = -1;
 
-    /** Each period of a recurring job extends its tie path. Beyond this length, its sender's id breaks the ties. */
-    private static final int MAX_DELAYED_PATH_LENGTH = 96;
+    /** A run of equal delays has {@link #DELAYED}, the digits of the delay, and a count. */
+    private static final int RUN_LENGTH = 5;
+
+    private static final int MAX_RUN_COUNT = 8;
+
+    /** A position keeps at least this many elements at each end, and loses this many at a time. */
+    private static final int KEPT_LENGTH = StepOrder.MIN_OMISSION_INDEX;
 
     private static final int DIGIT_BITS = 21;
-    private static final int DIGIT_COUNT = 3;
+    private static final int DIGIT_COUNT = StepOrder.OMISSION_LENGTH - 1;
 
     private ChildOrders() {}
 
@@ -32,18 +38,60 @@ final class ChildOrders {
         return StepWalk.inherit(order, path.toLongArray(), stepIndex, SEND, opIndex);
     }
 
-    /** Returns when a child with a delay is due. Those with one due timestamp run in the order of their sends. */
-    static StepOrder computeDue(ReplayContext context, long senderId, StepOrder start, long delayMillis) {
-        LongArrayList sendPath = new LongArrayList(start.tiePath());
-        LongArrayList path = LongArrayList.of(DELAYED);
-        addDigits(path, Long.MAX_VALUE - delayMillis);
-        if (sendPath.size() > MAX_DELAYED_PATH_LENGTH) {
-            sendPath.removeElements(0, sendPath.lastIndexOf(AFTER_REQUEST));
-            addDigits(path, senderId);
+    /**
+     * Returns when a child with a delay is due. Those with one due timestamp run in the order of their sends. So the
+     * tie path has the delays of its ancestors, the latest first, and then its position in program order.
+     */
+    static StepOrder computeDue(ReplayContext context, StepOrder start, long delayMillis) {
+        LongArrayList path = new LongArrayList(start.tiePath());
+        prependDelay(path, delayMillis);
+
+        int index = 0;
+        while (path.getLong(index) == DELAYED) {
+            index += RUN_LENGTH;
         }
-        path.addAll(sendPath);
+        if (index > MAX_RUN_COUNT * RUN_LENGTH) {
+            index -= RUN_LENGTH;
+            omitElements(path, index, index + RUN_LENGTH, RUN_LENGTH);
+        }
+        index += getOmissionLength(path, index) + KEPT_LENGTH;
+        while (path.size() > index + StepOrder.OMISSION_LENGTH + 2 * KEPT_LENGTH) {
+            omitElements(path, index, index, KEPT_LENGTH);
+        }
+
         long timestamp = Timestamps.addMillis(start.timestamp(), delayMillis);
         return new StepOrder(context.earlier.findEpochAt(timestamp, start.epoch()), timestamp, path.toLongArray());
+    }
+
+    /** A run's count rises with its length if a lesser element follows the run, and falls otherwise. */
+    private static void prependDelay(LongArrayList path, long delayMillis) {
+        LongArrayList run = LongArrayList.of(DELAYED);
+        addDigits(run, Long.MAX_VALUE - delayMillis);
+        int comparison = path.subList(0, Math.min(path.size(), run.size())).compareTo(run);
+        if (comparison == 0) {
+            long count = path.getLong(run.size());
+            path.set(run.size(), count < AFTER_REQUEST / 2 ? count + 1 : count - 1);
+        } else {
+            run.add(comparison < 0 ? 1 : AFTER_REQUEST - 1);
+            path.addAll(0, run);
+        }
+    }
+
+    /** Replaces {@code count} elements from {@code index}, and the omission at {@code omissionIndex}, with a digest. */
+    private static void omitElements(LongArrayList path, int index, int omissionIndex, int count) {
+        int endIndex = index + count + getOmissionLength(path, omissionIndex);
+        long digest = 0;
+        for (long element : path.subList(index, endIndex)) {
+            digest = HashCommon.murmurHash3(digest + element + 2);
+        }
+        LongArrayList omission = LongArrayList.of(StepOrder.OMISSION);
+        addDigits(omission, digest);
+        path.removeElements(index, endIndex);
+        path.addAll(index, omission);
+    }
+
+    private static int getOmissionLength(LongArrayList path, int index) {
+        return path.getLong(index) == StepOrder.OMISSION ? StepOrder.OMISSION_LENGTH : 0;
     }
 
     private static void addDigits(LongArrayList path, long number) {

@@ -112,9 +112,7 @@ final class Children {
                 data.call.getAddress(),
                 placed.send.input(),
                 start,
-                delayMillis == 0
-                        ? null
-                        : ChildOrders.computeDue(scope.context, data.call.requestId, start, delayMillis));
+                delayMillis == 0 ? null : ChildOrders.computeDue(scope.context, start, delayMillis));
     }
 
     private CallLinks.Child bindReplacement(CallData data, CallLinks.Child link) {

@@ -39,6 +39,7 @@ public final class KeyFields {
     private Map<RevisedField, StepOrder> revisedOrders = Map.of();
     private @Nullable KeyScans scans;
     private @Nullable KeyVersions versions;
+    private @Nullable TiedSteps tiedSteps;
     private boolean searchedForScans;
 
     public KeyFields(FieldScope scope, KeyName name) {
@@ -63,6 +64,11 @@ public final class KeyFields {
      * @param isBase an earlier repair has made the change
      */
     public void replaceStep(@Nullable PlacedStep before, @Nullable PlacedStep after, boolean isBase) {
+        if (scope.context.replays && (TiedSteps.needsCheck(before) || TiedSteps.needsCheck(after))) {
+            tiedSteps = tiedSteps == null ? new TiedSteps(scope, name) : tiedSteps;
+            tiedSteps.replaceStep(before, after);
+        }
+
         boolean isInPlace = before != null
                 && after != null
                 && before.site().order().equals(after.site().order());

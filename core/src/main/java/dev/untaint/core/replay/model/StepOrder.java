@@ -12,6 +12,15 @@ import java.util.Arrays;
  *     this is its position in depth-first program order, with children last.
  */
 public record StepOrder(int epoch, long timestamp, long[] tiePath) implements Comparable<StepOrder> {
+    /** Starts a digest that replaces elements of a long tie path. It is greater than any other element. */
+    public static final long OMISSION = (1 << 30) + 2;
+
+    /** Includes {@link #OMISSION} itself. */
+    public static final int OMISSION_LENGTH = 4;
+
+    /** No omission has a lower index. */
+    public static final int MIN_OMISSION_INDEX = 32;
+
     private static final long[] NO_TIE = new long[0];
 
     public static final StepOrder MIN = create(0, 0);
@@ -33,6 +42,19 @@ public record StepOrder(int epoch, long timestamp, long[] tiePath) implements Co
     /** Returns the size of the tie path, which grows along a chain of new children. */
     public long getTieBytes() {
         return (long) Long.BYTES * tiePath.length;
+    }
+
+    /** Returns whether omitted elements would decide between the orders, so that their comparison is arbitrary. */
+    public boolean isAmbiguousWith(StepOrder other) {
+        int mismatch =
+                epoch == other.epoch && timestamp == other.timestamp ? Arrays.mismatch(tiePath, other.tiePath) : -1;
+        return mismatch >= 0 && (isInOmission(mismatch) || other.isInOmission(mismatch));
+    }
+
+    private boolean isInOmission(int index) {
+        return index < tiePath.length
+                && Arrays.stream(tiePath, Math.max(0, index + 1 - OMISSION_LENGTH), index + 1)
+                        .anyMatch(element -> element == OMISSION);
     }
 
     public boolean isBefore(StepOrder other) {
