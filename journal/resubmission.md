@@ -1,5 +1,7 @@
 # Resubmission
 
+A replay has replaced this mechanism. [The last section](#conversion-of-the-tests) says what became of its tests.
+
 ## Problem
 
 Run undone requests again without making a value wrong or losing a request silently. A request is not a transaction, so whatever stops one
@@ -88,3 +90,46 @@ One run each, on a 32-core machine that other work kept busy. Larger closures ha
 | `untaint demo` | 1,118 | 3.17 |
 | `untaint demo` beside eight other clusters, load average 36; 30.6 s in all | 1,113 | 4.87 |
 | Requests that all read one key through a command handler, at that load; with the repair and the command's start | 400 | 18.8 |
+
+## Conversion of the tests
+
+The counts are of deleted test methods. Scenarios that differ in one instruction became rows of one table. Each asserts the values of the corrected
+history, or a stop or a refusal. The old faults of the scheduler, such as a delayed answer about a key's writes, have no counterpart.
+
+| deleted from | converted | not converted | now in |
+|---|---|---|---|
+| `ResubmissionOrderTest` | 32 | 0 | `ResubmitOrderTest`, `ResubmitSequenceTest`, `ResubmitFaultTest` |
+| `RecurringJobResubmissionTest` | 31 | 0 | `ResubmitTimerTest`, `ResubmitSequenceTest` |
+| `ResubmissionTest` | 25 | 0 | `ResubmitRaceTest`, `ResubmitFaultTest` and others; the rate limit is gone |
+| `ResubmissionCasesTest` | 21 | 0 | `ResubmitSequenceTest`, `ResubmitTimerTest`, `ResubmitFaultTest` |
+| `RacingAccessResubmissionTest` | 13 | 0 | `ResubmitRaceTest` |
+| `RestoredTimerOrderTest` | 8 | 0 | `ResubmitTimerTest` |
+| `LostResubmissionTest` | 6 | 0 | `ResubmitFaultTest` |
+| `MarkedChildResubmissionTest` | 5 | 0 | `ResubmitRetentionTest`, `ResubmitSequenceTest` |
+| `LateRestoredChildTest` | 4 | 0 | `ResubmitRetentionTest`, `ResubmitTimerTest` |
+| `UnfinishedChildResubmissionTest` | 4 | 0 | `ResubmitFaultTest`, `ResubmitSequenceTest` |
+| `UpgradedNewRunResubmissionTest` | 4 | 0 | `ResubmitNewRunTest`, without the records of schema version 4 |
+| `RandomResubmissionTest` | 2 | 0 | `ResubmitFaultTest`, with 10 runs instead of 150 |
+| `ResubmissionAfterMoveTest`, `RetryPendingTest`, `StaleWorklistTest` | 3 | 0 | `ResubmitFaultTest`, `ResubmitTimerTest`; the worklist's cache is gone |
+| `DelayedChildTest` | 2 | 0 | `ResubmitRetentionTest` |
+| `DeferredEffectsTest` | 2 | 0 | the same class; the request is now stopped |
+| `ContainedHistoryTest` | 2 | 0 | the same class, as replays |
+| `AcceptLossTest` | 1 | 2 | the same class; the two others read the deleted status endpoint |
+| `LargeResubmissionTest`, `OverflowedPlanTest` | 0 | 2 | the plan is gone; `ReplayCostTest` checks a replay's memory budget |
+| `KeyWritesTest`, `RestoredDueTimeTest`, `TreeEffectsTest`, `MetadataStateTest`, `SettlementCheckTest` | 0 | 15 | their data structures are gone |
+| `LateWithheldEffectTest` | 0 | 1 | a restored request withholds no effect after its repair |
+| `UndoneWithheldEffectTest` | 0 | 10 | likewise; `HeldWorklistTest`, `WorklistViewTest` and `SignOffInvariantTest` check reopened rows |
+
+`ContainAndResubmitTest` had 12 methods and has 9, `SignOffTest` 4 and 3, `RepeatedEffectsTest` 22 and 19, and `EffectRuleTest` 12 and 3.
+
+Some converted scenarios have another result than their old tests expected:
+
+- A dropped timer that is not yet due is held, so its test releases it.
+- A payout that precedes its credit's corrected due time fails its balance check.
+- A failed child runs again and fails again, so its earlier steps are back.
+- A containment keeps no request removed.
+- If a log group loses a finished resubmit, its keys lack the restored writes, and the repair's status warns. Repeating the resubmit changes
+  nothing. Removing the request by its id and reverting that removal restores them once.
+
+The conversion found one bug: a resubmit did not treat the child of an expired sender as marked. The oracle does not model that rule, so those
+cases check only their values.

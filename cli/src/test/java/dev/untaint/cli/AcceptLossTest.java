@@ -146,6 +146,9 @@ class AcceptLossTest {
             assertThat(result.exitStatus()).as("%s", result).isEqualTo(3);
             assertThat(result.err()).contains("is incomplete", "log group 0 may have lost records");
         }
+        CommandResult resubmit = runCommand("repair", "resubmit", "--dir", directory, "--allow-history-gaps", repairId);
+        assertThat(resubmit.exitStatus()).as("%s", resubmit).isEqualTo(3);
+        assertThat(resubmit.err()).contains("untaint repair worklist");
     }
 
     private void assertIncompleteExport(LogNodeConfig node, String path) throws IOException, InterruptedException {

@@ -283,6 +283,35 @@ class ResubmitFaultTest extends ResubmitTestBase {
         assertValue(callee, 10);
     }
 
+    /** The callee is down from before the resubmit until after the acceptance, and only an unrelated write is lost. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void finishesAResubmitThatWaitsForACalleeDuringALoss(boolean isContained) {
+        checksPromises = false; // The invariants allow no loss.
+        runTainted(B, add(-10), sleepFor(500), callKey(A, add(10)));
+        long repairId = removeRequests(FORGER);
+        scenario.getShard(A).getProcess().crash();
+        startResubmit(repairId);
+        scenario.runFor(2_000);
+        GroupBackup backup = GroupBackup.create(scenario.getCluster(), 1);
+        scenario.runCommand(OPERATOR, createKey("other"), add(1));
+        if (isContained) {
+            scenario.getSimulation().getResponder().containPrincipal(USER, () -> {});
+        }
+
+        backup.restore();
+        scenario.runFor(20_000);
+        backup.acceptLoss();
+        scenario.getShard(A).restart(SimulatedStore.Recovery.INTACT);
+        waitForLastRepair();
+
+        if (isContained) {
+            liftContainment(USER);
+        }
+        assertValue(B, -10);
+        assertValue(A, 10);
+    }
+
     @Test
     void restoresHundredsOfRequests() {
         List<ServiceKey> keys = IntStream.range(0, 600)
