@@ -52,6 +52,7 @@ final class GroupLeader {
     /** The shards whose home process has reported a receipt that the log contains, while the guard awaits receipts. */
     private final Set<Integer> reportedShardIds = new HashSet<>();
 
+    private final Set<Integer> initialShardIds;
     private final List<Consumer<Boolean>> barriers = new ArrayList<>();
     private @Nullable History sessionsHistory;
     private long proposedLayoutSequence;
@@ -71,6 +72,7 @@ final class GroupLeader {
         policy = new PolicyParticipant(term, sessions.values(), participant.getRuns());
         state.getStreams().forEach(stream -> initialStreams.put(stream.shardId(), stream));
         addSessions();
+        initialShardIds = Set.copyOf(sessions.keySet());
     }
 
     /** The owned history is replaced whenever the set of streams changes. */
@@ -196,11 +198,16 @@ final class GroupLeader {
                 && !(term.state.getStream(shardId).writerEpoch() > 0 && hasChangedInTerm(shardId));
     }
 
-    /** A log that has never opened a stream is new if no home process remembers an earlier one. */
+    /**
+     * A log that has never opened a stream is new if no home process remembers an earlier one. A stream that has moved
+     * here in this term says nothing about that.
+     */
     private void detectFirstStart() {
         if (guard.isAwaitingReceipts()
-                && reportedShardIds.containsAll(sessions.keySet())
-                && term.state.getStreams().stream().allMatch(stream -> stream.writerEpoch() == 0)) {
+                && initialShardIds.stream()
+                        .filter(sessions::containsKey)
+                        .allMatch(shardId -> reportedShardIds.contains(shardId)
+                                && term.state.getStream(shardId).writerEpoch() == 0)) {
             guard.stopAwaitingReceipts();
         }
     }
