@@ -46,6 +46,10 @@ final class FakeGroup {
     /** Appends wait in {@link #stalledAppends}. */
     boolean stalled;
 
+    /** That of the next commits. */
+    long cutoverTimestamp;
+
+
     boolean answersLookups = true;
     /** Records up to here are only available as a base state. */
     int basePosition;
@@ -176,7 +180,7 @@ final class FakeGroup {
     }
 
     void commit(boolean releasesHeld) {
-        commits.add(new Commit(commits.size() + 1, 7, process.getWallMillis(), releasesHeld, 0));
+        commits.add(new Commit(commits.size() + 1, 7, process.getWallMillis(), releasesHeld, cutoverTimestamp));
         fence = null;
         completeFeed();
     }

@@ -33,6 +33,19 @@ class ReplayCutoverTest extends ShardFixture {
     }
 
     @Test
+    void nextOwnerContinuesAfterTheCutoverTimestamp() {
+        group.cutoverTimestamp = Timestamps.createFirst(process.getWallMillis() + 60_000);
+        group.commit();
+        settle();
+        assertThat(group.getRecords(StreamRecord.Activation.class)).hasSize(1);
+        crashAndRestart();
+
+        submit("k", "increment");
+
+        assertThat(getSteps().getLast().timestamp()).isGreaterThan(group.cutoverTimestamp);
+    }
+
+    @Test
     void drainHoldsOnlyNewRequestsAndIsReportedWhenTheRunningOnesHaveEnded() {
         service.define("slow", createAdd(1, new StepResult.Sleep(30)), createAdd(10, DONE));
         PendingResponse running = submit("k", "slow");

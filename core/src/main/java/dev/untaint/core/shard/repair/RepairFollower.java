@@ -331,7 +331,7 @@ public final class RepairFollower {
                 .findFirst()
                 .orElseThrow(() -> new IllegalStateException("the directive lacks the commit of epoch " + next));
         context.ids.skipPast(commit.selectorEndMillis());
-        session.clock.observeTimestamp(commit.cutoverTimestamp());
+        session.clock.observeDurably(commit.cutoverTimestamp());
         if (next > epoch) {
             epoch = next;
             changedFields = 0;

@@ -67,6 +67,13 @@ public final class HybridClock {
         return true;
     }
 
+    /** Like {@link #observeTimestamp}, also for every later owner that has the next record. May append a record. */
+    public void observeDurably(long timestamp) {
+        if (observeTimestamp(timestamp) && timestamp >= Timestamps.createFirst(limitMillis)) {
+            reserveUntil(Timestamps.getTimeMillis(timestamp) + 1);
+        }
+    }
+
     /**
      * Returns the unused part of the reservation, before the stream is released. Otherwise the next owner would be
      * ahead of all other shards, and a replay would order its requests' new calls after later requests.
