@@ -15,7 +15,6 @@ import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Inclusion;
 import dev.untaint.core.repair.Selector;
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.ServiceKey;
 import java.util.List;
@@ -34,7 +33,6 @@ class ResubmitRetentionTest extends ResubmitTestBase {
     }
 
     @Test
-    @ExpectedFailure(message = "the value of s1/b")
     void laterRepairMarksTheRemovedChildOfAnExpiredSender() {
         resubmitChildAfterRemovalOf(SENDER);
 
@@ -49,7 +47,6 @@ class ResubmitRetentionTest extends ResubmitTestBase {
     }
 
     @Test
-    @ExpectedFailure(message = "the repair is done")
     void resubmitDoesNotRestoreTheMarkedChildOfAnExpiredSender() {
         assertMarkedChildStaysRemoved(B, A);
     }

@@ -1,5 +1,6 @@
 package dev.untaint.core.repair;
 
+import dev.untaint.core.record.Ids;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.List;
@@ -37,7 +38,7 @@ public final class RestoredRequests {
         for (int index = 0; index < batch.size(); index++) {
             long cause = batch.getCause(index);
             boolean isCandidate = closure.epoch() == setup.targetEpoch()
-                    ? reverts || cause != MemberBatch.MARKED
+                    ? reverts || cause != MemberBatch.MARKED || precedesDefaultStart(closure, batch.getId(index))
                     : (replays && cause == MemberBatch.STOPPED) || (reverts && cause == MemberBatch.RETAINED);
             if (cause == MemberBatch.ABORTED || MemberBatch.isKept(cause)) {
                 ids.remove(batch.getId(index));
@@ -45,5 +46,13 @@ public final class RestoredRequests {
                 ids.add(batch.getId(index));
             }
         }
+    }
+
+    /**
+     * Only one log group can tell that the selector marks such a child, and the others may have it as tainted. All must
+     * have the same candidates, so it is one in each, and the selector retains it.
+     */
+    private static boolean precedesDefaultStart(Closure closure, long requestId) {
+        return Ids.getTimeMillis(requestId) < closure.selector().defaultFromMillis();
     }
 }

@@ -49,7 +49,6 @@ final class FakeGroup {
     /** That of the next commits. */
     long cutoverTimestamp;
 
-
     boolean answersLookups = true;
     /** Records up to here are only available as a base state. */
     int basePosition;
