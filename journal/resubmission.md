@@ -118,9 +118,9 @@ history, or a stop or a refusal. The old faults of the scheduler, such as a dela
 | `LargeResubmissionTest`, `OverflowedPlanTest` | 0 | 2 | the plan is gone; `ReplayCostTest` checks a replay's memory budget |
 | `KeyWritesTest`, `RestoredDueTimeTest`, `TreeEffectsTest`, `MetadataStateTest`, `SettlementCheckTest` | 0 | 15 | their data structures are gone |
 | `LateWithheldEffectTest` | 0 | 1 | a restored request withholds no effect after its repair |
-| `UndoneWithheldEffectTest` | 0 | 10 | likewise; `HeldWorklistTest`, `WorklistViewTest` and `SignOffInvariantTest` check reopened rows |
 
 `ContainAndResubmitTest` had 12 methods and has 9, `SignOffTest` 4 and 3, `RepeatedEffectsTest` 22 and 19, and `EffectRuleTest` 12 and 3.
+`UndoneWithheldEffectTest` had 10, and is now `RestoredEffectsTest`, with 5.
 
 Some converted scenarios have another result than their old tests expected:
 
@@ -131,5 +131,5 @@ Some converted scenarios have another result than their old tests expected:
 - If a log group loses a finished resubmit, its keys lack the restored writes, and the repair's status warns. Repeating the resubmit changes
   nothing. Removing the request by its id and reverting that removal restores them once.
 
-The conversion found one bug: a resubmit did not treat the child of an expired sender as marked. The oracle does not model that rule, so those
+The conversion found one bug, which is fixed: a resubmit did not treat the child of an expired sender as marked. The oracle does not model that rule, so those
 cases check only their values.
