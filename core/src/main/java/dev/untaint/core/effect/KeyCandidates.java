@@ -10,11 +10,15 @@ import dev.untaint.core.store.Store;
 import dev.untaint.core.store.StoredEffect;
 import dev.untaint.core.store.Table;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -26,6 +30,12 @@ import org.jspecify.annotations.Nullable;
  * What the repair has recorded before a crash is left out.
  */
 final class KeyCandidates {
+    private record EmitContent(long requestId, String callId, EffectPairing.Kind kind, ByteBuffer payload) {
+        static EmitContent create(EffectPairing.Kind kind, EffectPairing.Emit emit) {
+            return new EmitContent(emit.request().id(), emit.callId(), kind, ByteBuffer.wrap(emit.payload()));
+        }
+    }
+
 
     final List<EffectCandidate> effects = new ArrayList<>();
     final List<EmitCandidate> emits = new ArrayList<>();
@@ -81,6 +91,38 @@ final class KeyCandidates {
         if (addIrreversibleEffects()) {
             EffectMatcher.matchAll(effects, emits);
         }
+        keepHeldEmits();
+    }
+
+    /** A held emit that its call repeats keeps its entry, and so its id and the sign-offs of its worklist row. */
+    private void keepHeldEmits() {
+        Map<EmitContent, ArrayDeque<EffectPairing>> heldByContent = new HashMap<>();
+        for (EffectPairing lost : lostEmits) {
+            if (lost.status() == EffectStatus.HELD) {
+                heldByContent
+                        .computeIfAbsent(
+                                EmitContent.create(lost.kind(), Objects.requireNonNull(lost.emit())),
+                                _ -> new ArrayDeque<>(1))
+                        .add(lost);
+            }
+        }
+        if (heldByContent.isEmpty()) {
+            return;
+        }
+
+        LongOpenHashSet keptIds = new LongOpenHashSet();
+        emits.replaceAll(candidate -> {
+            ArrayDeque<EffectPairing> held = candidate.isPaired || candidate.isStored
+                    ? null
+                    : heldByContent.get(EmitContent.create(candidate.kind, candidate.emit));
+            if (held == null || held.isEmpty()) {
+                return candidate;
+            }
+            EffectPairing kept = held.removeFirst();
+            keptIds.add(kept.getEffectId());
+            return new EmitCandidate(kept.kind(), Objects.requireNonNull(kept.emit()), true);
+        });
+        lostEmits.removeIf(lost -> keptIds.contains(lost.getEffectId()));
     }
 
     private void addStoredEffect(EffectPairing stored) {
@@ -156,7 +198,7 @@ final class KeyCandidates {
                 var emit = new EffectPairing.Emit(
                         call.request(),
                         call.callId(),
-                        index,
+                        ((long) epoch << Integer.SIZE) + index, // No kept emit of an earlier epoch has it.
                         corrected.payload(),
                         corrected.timestamp(),
                         corrected.tieOrder(),

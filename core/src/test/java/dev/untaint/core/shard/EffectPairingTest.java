@@ -164,6 +164,21 @@ class EffectPairingTest extends PairingFixture {
     }
 
     @Test
+    void heldEmitThatItsCallRepeatsKeepsItsId() {
+        Emitter emitter = execute("k", "email", "a");
+        repair(emitter.createRerun("a", "discarded"));
+        long heldId = getHeldId();
+        stageAndFence(emitter.createRerun("a", "new", "discarded"));
+
+        group.commit(true);
+        settle();
+
+        assertThat(finishRepair()).containsExactly("UNCHANGED a -", "HELD - new");
+        assertThat(listExecutedPayloads()).containsExactly("a", "new");
+        assertThat(release(heldId)).containsExactly(heldId);
+    }
+
+    @Test
     void removalPairsAHeldEmitWithAMembersEffect() {
         repair(execute("k", "email", "a").createRerun("a", "b"));
         long heldId = getHeldId();
