@@ -36,7 +36,6 @@ final class KeyCandidates {
         }
     }
 
-
     final List<EffectCandidate> effects = new ArrayList<>();
     final List<EmitCandidate> emits = new ArrayList<>();
 

@@ -11,6 +11,7 @@ import dev.untaint.core.history.MemoryHistory;
 import dev.untaint.core.record.CallId;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.Closure;
+import dev.untaint.core.repair.ContainmentScope;
 import dev.untaint.core.repair.EngineRun;
 import dev.untaint.core.repair.EngineSetup;
 import dev.untaint.core.repair.FeedItem;
@@ -107,6 +108,18 @@ final class TestRepair {
             List<Pin> pins,
             EngineLimits limits,
             MemoryBudget budget) {
+        this(cluster, random, setup, selector, null, pins, limits, budget);
+    }
+
+    TestRepair(
+            LiveCluster cluster,
+            SplittableRandom random,
+            EngineSetup setup,
+            Selector selector,
+            @Nullable ContainmentScope scope,
+            List<Pin> pins,
+            EngineLimits limits,
+            MemoryBudget budget) {
         this.cluster = cluster;
         this.random = random;
         this.setup = setup;
@@ -116,7 +129,7 @@ final class TestRepair {
         for (MemoryHistory history : cluster.histories) {
             List<Closure> closures = List.copyOf(cluster.closures[groups.size()]);
             var job = new ReplayJob(
-                    new TraceJob(selector, cluster.epoch + 1, closures, 0, Long.MAX_VALUE, false),
+                    new TraceJob(selector, cluster.epoch + 1, closures, 0, 0, Long.MAX_VALUE, false, scope, false),
                     setup,
                     groups.size(),
                     RestoredRequests.listCandidates(closures, setup),
@@ -243,6 +256,10 @@ final class TestRepair {
         return groups.stream()
                 .mapToLong(group -> group.engine.getExecutionCount())
                 .sum();
+    }
+
+    boolean isMember(long requestId) {
+        return listCauses(groups.getFirst().members).containsKey(requestId);
     }
 
     /** Returns null unless the repair removes the request. */

@@ -4,6 +4,7 @@ import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Value;
 import dev.untaint.core.repair.FeedItem.OperationCall;
 import dev.untaint.core.replay.access.Access;
+import dev.untaint.core.trace.fold.SubsetRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,9 @@ final class AccessResult {
     Value value;
     boolean uncertain;
     boolean lostOperation;
+
+    /** See {@link DirtyValue#subsetRange}. */
+    @Nullable SubsetRange subsetRange;
 
     /** The step would see something else than it has. */
     boolean differs;
@@ -51,10 +55,11 @@ final class AccessResult {
         value = entry == null ? recorded : entry.corrected();
         uncertain = entry != null && entry.uncertain();
         lostOperation = entry != null && entry.lostOperation();
+        subsetRange = entry == null ? null : entry.subsetRange();
         for (int index = 0; access != null && index < access.getPartCount(); index++) {
             switch (access.getPart(index)) {
                 case Access.Get(Value result) -> get(result == null ? recorded : result, access);
-                case Access.AtLeast(long threshold, boolean result) -> observe(value.isAtLeast(threshold) == result);
+                case Access.AtLeast(long threshold, boolean result) -> checkAtLeast(threshold, result);
                 case Access.Add(long delta) -> add(delta);
                 case Access.Put(Value after) -> put(after);
                 case Access.Apply(Op.Apply op) -> apply(op);
@@ -68,13 +73,20 @@ final class AccessResult {
     private void get(Value expected, Access access) {
         boolean isSame = value.equals(expected);
         observe(isSame);
+        differs |= subsetRange != null;
         if (!isSame && !uncertain && field.scope.context.replays && Access.hasWrite(access)) {
             // Until the step has run again, its old result is a better guess than its old writes on another value.
             value = expected;
         }
     }
 
+    private void checkAtLeast(long threshold, boolean result) {
+        observe(value.isAtLeast(threshold) == result);
+        differs |= subsetRange != null && subsetRange.changesAtLeast(value, threshold);
+    }
+
     private void add(long delta) {
+        differs |= subsetRange != null && subsetRange.changesAdd(value, delta);
         Value sum = value.add(delta);
         observe(sum != null);
         value = sum == null ? value : sum;
@@ -84,9 +96,25 @@ final class AccessResult {
         value = after;
         uncertain = false;
         lostOperation = false;
+        subsetRange = null;
+    }
+
+    /** Extends {@link #subsetRange} by the writes of a member, which the repair may keep. */
+    void includeMemberWrites(List<Op> writes) {
+        for (Op write : writes) {
+            SubsetRange range = subsetRange == null ? SubsetRange.EMPTY : subsetRange;
+            subsetRange = switch (write) {
+                case Op.Put put when subsetRange == null && put.after().equals(value) -> null;
+                case Op.Put put -> range.includePut(value, put.after());
+                case Op.Add add when add.delta() == 0 && value instanceof Value.Int -> subsetRange;
+                case Op.Add add -> range.includeAdd(add.delta());
+                default -> SubsetRange.UNBOUNDED;
+            };
+        }
     }
 
     private void apply(Op.Apply op) {
+        subsetRange = subsetRange == null ? null : SubsetRange.UNBOUNDED;
         if (uncertain || value.equals(op.before())) {
             value = op.after();
             return;
@@ -128,6 +156,7 @@ final class AccessResult {
             return;
         }
         observe(true);
+        differs |= subsetRange != null;
         if (uncertain || differs || value.equals(read.before() == null ? recorded : read.before())) {
             return;
         }

@@ -1,6 +1,8 @@
 package dev.untaint.core.replay.field;
 
 import dev.untaint.core.record.Value;
+import dev.untaint.core.trace.fold.SubsetRange;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A field at a point where the corrected history may differ from the recorded one.
@@ -9,6 +11,13 @@ import dev.untaint.core.record.Value;
  * @param uncertain {@code corrected} is a guess, until an executor has evaluated an operation
  * @param lostOperation a removal has taken an operation away, so every observation counts as different
  * @param inChain the source has read the field, and then replaced it
+ * @param subsetRange present in a containment, if removing only some members may give another value
  */
 record DirtyValue(
-        Value recorded, Value corrected, long sourceId, boolean uncertain, boolean lostOperation, boolean inChain) {}
+        Value recorded,
+        Value corrected,
+        long sourceId,
+        boolean uncertain,
+        boolean lostOperation,
+        boolean inChain,
+        @Nullable SubsetRange subsetRange) {}

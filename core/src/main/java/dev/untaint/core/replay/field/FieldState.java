@@ -385,7 +385,7 @@ public final class FieldState extends FoldTask {
         }
         return startValue == null
                 ? null
-                : new DirtyValue(getRecordedBefore(node, null), startValue, Ids.NONE, false, false, false);
+                : new DirtyValue(getRecordedBefore(node, null), startValue, Ids.NONE, false, false, false, null);
     }
 
     private Value getRecordedBefore(FieldNode node, @Nullable DirtyValue entry) {
@@ -437,7 +437,14 @@ public final class FieldState extends FoldTask {
         Value recorded = node.recordedAfter == null ? recordedBefore : node.recordedAfter;
         boolean lostOperation = result.lostOperation
                 || (!scope.context.replays && node.access == null && Access.hasPart(node.base, Access.Apply.class));
-        if (pinned || (!result.uncertain && !lostOperation && result.value.equals(recorded))) {
+        if (node.changesWrites && scope.context.job.trace().scope() != null) {
+            result.includeMemberWrites(Access.listWrites(node.base, name));
+        }
+        if (pinned
+                || (!result.uncertain
+                        && !lostOperation
+                        && result.subsetRange == null
+                        && result.value.equals(recorded))) {
             return null;
         } else if (entry != null
                 && node.recordedAfter == null
@@ -448,7 +455,8 @@ public final class FieldState extends FoldTask {
         boolean inChain =
                 node.changesWrites ? isLink(node.recorded) || isLink(node.access) : entry != null && entry.inChain();
         long sourceId = node.changesWrites ? node.requestId : entry == null ? Ids.NONE : entry.sourceId();
-        return new DirtyValue(recorded, result.value, sourceId, result.uncertain, lostOperation, inChain);
+        return new DirtyValue(
+                recorded, result.value, sourceId, result.uncertain, lostOperation, inChain, result.subsetRange);
     }
 
     private static boolean isLink(@Nullable Access access) {

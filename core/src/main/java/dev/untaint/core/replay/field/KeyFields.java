@@ -269,7 +269,7 @@ public final class KeyFields {
             DirtyValue dirty = entry.getValue();
             if (excluded.contains(entry.getKey())) {
                 continue;
-            } else if (dirty.lostOperation()) {
+            } else if (dirty.lostOperation() || dirty.subsetRange() != null) {
                 return describe(entry.getKey(), dirty);
             }
             isUncertain |= dirty.uncertain();

@@ -162,7 +162,7 @@ public final class CallData {
 
     /** Returns whether the selector of this repair matches the request. */
     public boolean isMarked(ReplayContext context) {
-        RequestOrigin child = findChildOrigin();
+        RequestOrigin child = context.job.trace().scope() == null ? findChildOrigin() : null;
         return isSelectedBy(context.job.trace()::marks)
                 || (child != null && context.job.trace().selector().matches(child) == Match.YES);
     }

@@ -3,13 +3,13 @@ package dev.untaint.core.trace.fold;
 import dev.untaint.core.record.Value;
 
 /** Bounds how far a field can be from its clean value if only some of the members' writes are left out. */
-record SubsetRange(long minDelta, long maxDelta) {
-    static final SubsetRange EMPTY = new SubsetRange(0, 0);
+public record SubsetRange(long minDelta, long maxDelta) {
+    public static final SubsetRange EMPTY = new SubsetRange(0, 0);
 
     /** The field can have any value. */
-    static final SubsetRange UNBOUNDED = new SubsetRange(Long.MIN_VALUE, Long.MAX_VALUE);
+    public static final SubsetRange UNBOUNDED = new SubsetRange(Long.MIN_VALUE, Long.MAX_VALUE);
 
-    SubsetRange includeAdd(long delta) {
+    public SubsetRange includeAdd(long delta) {
         return includeAdds(new SubsetRange(Math.min(0, delta), Math.max(0, delta)));
     }
 
@@ -21,7 +21,7 @@ record SubsetRange(long minDelta, long maxDelta) {
         }
     }
 
-    SubsetRange includePut(Value clean, Value after) {
+    public SubsetRange includePut(Value clean, Value after) {
         if (!(clean.add(0) instanceof Value.Int(long base)) || !(after.add(0) instanceof Value.Int(long value))) {
             return UNBOUNDED;
         }
@@ -43,11 +43,11 @@ record SubsetRange(long minDelta, long maxDelta) {
     }
 
     /** Returns whether the add may not apply. */
-    boolean changesAdd(Value clean, long delta) {
+    public boolean changesAdd(Value clean, long delta) {
         return !isWithin(clean, Long.MIN_VALUE - Math.min(0, delta), Long.MAX_VALUE - Math.max(0, delta));
     }
 
-    boolean changesAtLeast(Value clean, long threshold) {
+    public boolean changesAtLeast(Value clean, long threshold) {
         return clean.isAtLeast(threshold)
                 ? !isWithin(clean, threshold, Long.MAX_VALUE)
                 : !isWithin(clean, Long.MIN_VALUE, threshold - 1);
