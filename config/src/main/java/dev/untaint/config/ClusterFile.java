@@ -2,8 +2,10 @@ package dev.untaint.config;
 
 import static dev.untaint.config.InvalidConfigException.require;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.Topology;
+import dev.untaint.core.placement.Member;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -28,6 +30,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param applicationSettings passed to the application without interpretation
  * @param addedNodes the names of the nodes that are not part of the initial layout. The replicated logs decide whether
  *     and how they are used.
+ * @param hostZones the zone of each host; empty in a cluster without zones
  */
 public record ClusterFile(
         String clusterId,
@@ -36,19 +39,44 @@ public record ClusterFile(
         Settings settings,
         Path adminTokenFile,
         List<NodeConfig> nodes,
-        List<String> addedNodes) {
+        List<String> addedNodes,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> hostZones) {
     public static final String FILE_NAME = "cluster.json";
     public static final int FORMAT_VERSION = 1;
+
+    private static final String HOST_ZONES = "host_zones";
 
     public ClusterFile {
         applicationSettings = Collections.unmodifiableMap(new TreeMap<>(applicationSettings));
         nodes = List.copyOf(nodes);
         require(!clusterId.isBlank(), "cluster_id must not be blank");
         addedNodes = List.copyOf(addedNodes);
+        hostZones = Collections.unmodifiableMap(new TreeMap<>(hostZones));
+        hostZones.forEach(NodeValidator::validateZoneName);
         NodeValidator.validate(nodes, settings);
         if (!addedNodes.isEmpty()) {
             NodeValidator.validateAddedNodes(nodes, addedNodes, settings);
         }
+    }
+
+    /** Creates a file without zones. */
+    public ClusterFile(
+            String clusterId,
+            String application,
+            Map<String, String> applicationSettings,
+            Settings settings,
+            Path adminTokenFile,
+            List<NodeConfig> nodes,
+            List<String> addedNodes) {
+        this(clusterId, application, applicationSettings, settings, adminTokenFile, nodes, addedNodes, Map.of());
+    }
+
+    /** Returns this file with {@code zones} for the hosts that have none. */
+    public ClusterFile withDefaultZones(Map<String, String> zones) {
+        Map<String, String> merged = new TreeMap<>(zones);
+        merged.putAll(hostZones);
+        return new ClusterFile(
+                clusterId, application, applicationSettings, settings, adminTokenFile, nodes, addedNodes, merged);
     }
 
     /** Returns this file with further nodes, which are listed as added. */
@@ -63,12 +91,19 @@ public record ClusterFile(
     public ClusterFile withApplicationSettings(Map<String, String> overrides) {
         Map<String, String> merged = new TreeMap<>(applicationSettings);
         merged.putAll(overrides);
-        return new ClusterFile(clusterId, application, merged, settings, adminTokenFile, nodes, addedNodes);
+        return new ClusterFile(clusterId, application, merged, settings, adminTokenFile, nodes, addedNodes, hostZones);
     }
 
     ClusterFile withNodes(List<NodeConfig> newNodes, List<String> newAddedNodes) {
         return new ClusterFile(
-                clusterId, application, applicationSettings, settings, adminTokenFile, newNodes, newAddedNodes);
+                clusterId,
+                application,
+                applicationSettings,
+                settings,
+                adminTokenFile,
+                newNodes,
+                newAddedNodes,
+                hostZones);
     }
 
     /** Reads and validates {@code file}, or throws {@link InvalidConfigException}. */
@@ -85,7 +120,10 @@ public record ClusterFile(
                     object.putIfAbsent("incarnation", root.stringNode(""));
                 }
             }
-            return ConfigJson.convert(Settings.addDefaults(root), ClusterFile.class);
+            root.putIfAbsent(HOST_ZONES, root.objectNode());
+            ClusterFile cluster = ConfigJson.convert(Settings.addDefaults(root), ClusterFile.class);
+            cluster.validateZones();
+            return cluster;
         } catch (InvalidConfigException e) {
             throw new InvalidConfigException(file + ": " + e.getMessage(), e);
         }
@@ -107,7 +145,38 @@ public record ClusterFile(
     public static ClusterFile fromJson(String json, Map<String, String> settingOverrides) {
         ObjectNode root = Settings.addDefaults(ConfigJson.MAPPER.readValue(json, ObjectNode.class));
         settingOverrides.forEach(root.withObjectProperty("settings")::put);
+        root.putIfAbsent(HOST_ZONES, root.objectNode());
         return ConfigJson.convert(root, ClusterFile.class);
+    }
+
+    /**
+     * Throws {@link InvalidConfigException} if the loss of one zone would stop a log group or a service. The constructor
+     * does not, since a replacement that precedes {@code host_zones} must still apply.
+     */
+    public void validateZones() {
+        ZoneValidator.validate(this);
+    }
+
+    /** Returns the zone of the host of {@code node}, or an empty string. */
+    public String getZone(NodeConfig node) {
+        return hostZones.getOrDefault(node.host(), "");
+    }
+
+    /** The member's failure domain is its zone, or else its host. */
+    public Member createMember(ServiceProcessConfig node) {
+        return node.toMember(hostZones.getOrDefault(node.host(), node.host()));
+    }
+
+    /**
+     * Returns the replica that leads {@code group} when all are healthy. Consecutive groups take turns among the zones
+     * of their replicas. Replicas agree on it only in the file without replacements.
+     */
+    public int getPreferredLeader(int group) {
+        return getLogNodes(group).stream()
+                .sorted(Comparator.comparing(this::getZone))
+                .toList()
+                .get(NodeIds.getPreferredLeader(group))
+                .replica();
     }
 
     /** Returns what two nodes must have in common to talk to each other. */

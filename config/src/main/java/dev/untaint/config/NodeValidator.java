@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Checks that a list of nodes forms a cluster: complete groups and services, and no resource used twice. */
 final class NodeValidator {
@@ -83,6 +84,16 @@ final class NodeValidator {
         } catch (InvalidConfigException e) {
             throw new InvalidConfigException("without added_nodes, " + e.getMessage(), e);
         }
+    }
+
+    /** JSON can give a null {@code zone}. */
+    static void validateZoneName(String host, @Nullable String zone) {
+        require(
+                zone != null && NAME.matcher(zone).matches(),
+                "the zone '%s' of host %s must match %s",
+                String.valueOf(zone),
+                host,
+                NAME);
     }
 
     private void validateResources(NodeConfig node) {

@@ -21,8 +21,12 @@ public sealed interface ServiceProcessConfig extends NodeConfig permits ServiceN
         return List.of(port(), httpUrl().getPort());
     }
 
-    /** The failure domain is the host. */
+    /** The failure domain is the host. See {@link ClusterFile#createMember} for zones. */
     default Member toMember() {
+        return toMember(host());
+    }
+
+    default Member toMember(String failureDomain) {
         return new Member(
                 getNodeId(),
                 name(),
@@ -30,7 +34,7 @@ public sealed interface ServiceProcessConfig extends NodeConfig permits ServiceN
                 host(),
                 port(),
                 httpUrl().toString(),
-                host(),
+                failureDomain,
                 ProtocolVersions.SUPPORTED.max(),
                 Member.State.ACTIVE);
     }

@@ -262,6 +262,7 @@ public final class ClusterGrowth implements AutoCloseable {
 
     private List<NodeConfig> writeNodes(ClusterFile file, List<NodeConfig> nodes) {
         ClusterFile extended = file.withAddedNodes(nodes);
+        extended.validateZones();
         if (isLocal(extended)) {
             nodes.forEach(ClusterGrowth::requireNoData);
             nodes.forEach(Ports::requireFree);

@@ -63,7 +63,8 @@ record Relocation(Path origin, Path directory) {
                 file.settings(),
                 relocatePath(file.adminTokenFile()),
                 nodes,
-                file.addedNodes());
+                file.addedNodes(),
+                file.hostZones());
     }
 
     private Path relocatePath(Path path) {

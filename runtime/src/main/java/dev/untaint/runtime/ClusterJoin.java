@@ -91,7 +91,8 @@ public final class ClusterJoin {
                 node.port(),
                 node.httpUrl().getPort(),
                 node.dataDirectory(),
-                ClusterTls.find(cluster.get()).map(ClusterTls::getDirectory).orElse(null)));
+                ClusterTls.find(cluster.get()).map(ClusterTls::getDirectory).orElse(null),
+                cluster.get().hostZones().get(node.host())));
         int fetchedVersion = 0;
         for (long pollCount = 1; ; pollCount++) {
             try {
@@ -120,12 +121,25 @@ public final class ClusterJoin {
         if (cluster == null) {
             return false;
         }
+        String zone = cluster.hostZones().get(options.host());
+        require(
+                zone != null || cluster.hostZones().isEmpty(),
+                "%s cannot join: host_zones has no zone for host %s; pass --zone",
+                options.name(),
+                options.host());
+        require(
+                options.zone() == null || options.zone().equals(zone),
+                "%s cannot join: host_zones has host %s in zone %s, not %s",
+                options.name(),
+                options.host(),
+                String.valueOf(zone),
+                String.valueOf(options.zone()));
         // Invalid options must fail before the process is a member.
         JoinedNodeConfig draft = createNode(NodeIds.FIRST_JOINED_NODE);
         var _ = cluster.withAddedNodes(List.of(draft));
         draft.createDataDirectory();
         for (InetSocketAddress address : listAddresses(cluster)) {
-            JoinExchange.Response response = sendRequest(address, true);
+            JoinExchange.Response response = sendRequest(address, zone == null ? options.host() : zone, true);
             if (response != null && response.nodeId() != Member.NONE) {
                 writeFile(cluster, response.nodeId());
                 return true;
@@ -136,17 +150,19 @@ public final class ClusterJoin {
 
     private @Nullable ClusterFile fetchFile(List<InetSocketAddress> addresses) {
         Path tlsDirectory = options.tlsDirectory();
+        String zone = options.zone();
         for (int count = 0; count < addresses.size(); count++, addressIndex++) {
             JoinExchange.Response response =
-                    sendRequest(addresses.get(Math.floorMod(addressIndex, addresses.size())), false);
+                    sendRequest(addresses.get(Math.floorMod(addressIndex, addresses.size())), options.host(), false);
             if (response != null) {
                 return ClusterFile.fromJson(
-                        response.clusterFile(),
-                        tlsDirectory == null
-                                ? Map.of()
-                                : Map.of(
-                                        "tls_directory",
-                                        tlsDirectory.toAbsolutePath().toString()));
+                                response.clusterFile(),
+                                tlsDirectory == null
+                                        ? Map.of()
+                                        : Map.of(
+                                                "tls_directory",
+                                                tlsDirectory.toAbsolutePath().toString()))
+                        .withDefaultZones(zone == null ? Map.of() : Map.of(options.host(), zone));
             }
         }
         return null;
@@ -157,12 +173,13 @@ public final class ClusterJoin {
     }
 
     /** Returns null if there is no response from a log node. */
-    private JoinExchange.@Nullable Response sendRequest(InetSocketAddress address, boolean register) {
+    private JoinExchange.@Nullable Response sendRequest(
+            InetSocketAddress address, String failureDomain, boolean register) {
         try {
             JoinExchange.Response response = JoinExchange.sendRequest(
                     address,
                     tls,
-                    new JoinExchange.Request(createNode(Member.NONE).toMember(), register, false));
+                    new JoinExchange.Request(createNode(Member.NONE).toMember(failureDomain), register, false));
             require(response.refusal().isEmpty(), "%s cannot join: %s", options.name(), response.refusal());
             if (response.clusterFile().isEmpty()) {
                 throw new IOException("it is not a log node");

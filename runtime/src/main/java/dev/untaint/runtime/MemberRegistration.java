@@ -61,7 +61,7 @@ final class MemberRegistration {
     private void sendRequest(InetSocketAddress address, @Nullable SSLContext tls) {
         try {
             String refusal = JoinExchange.sendRequest(
-                            address, tls, new JoinExchange.Request(node.toMember(), true, wasMember))
+                            address, tls, new JoinExchange.Request(cluster.get().createMember(node), true, wasMember))
                     .refusal();
             if (!refusal.isEmpty() && !refusal.equals(loggedRefusal)) {
                 loggedRefusal = refusal;

@@ -195,7 +195,7 @@ public final class ShardServer implements AutoCloseable {
 
         loop.run(() -> {
             var shards = new ShardHost(
-                    node.toMember(),
+                    cluster.createMember(node),
                     cluster.toTopology(),
                     createOptions(settings),
                     host.getEnvironment(),

@@ -156,7 +156,8 @@ public final class LogNode implements AutoCloseable {
         NodeHost host = new NodeHost(clusterFile, replica, getTracerThreadCount());
         closeActions.push(host::close);
         host.applyReplacements(table);
-        NodeReplicas started = new NodeReplicas(host, replica);
+        NodeReplicas started = new NodeReplicas(
+                host, replica, monitor.getClusterFile(ReplacementTable.EMPTY).getPreferredLeader(replica.group()));
         closeActions.push(started::close);
         started.start();
         AdminServer admin = new AdminServer(started, host::getClusterFile, () -> createReport(started));

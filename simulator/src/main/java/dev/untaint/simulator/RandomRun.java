@@ -58,6 +58,8 @@ public final class RandomRun {
         GROWING,
         /** As {@link #GROWING}. Also, processes join, and a service is retired and reinstated. */
         MEMBERSHIP,
+        /** 1 to 3 log groups and 2 services of 6 shards, in 3 zones that crash or are cut off as a whole. */
+        ZONES,
         /** 30 log groups and 1,800 shards, of which some are always slow or down until the faults are healed. */
         LARGE
     }
@@ -119,6 +121,10 @@ public final class RandomRun {
         double drift = events.drawBoolean(0.5) ? MAX_CLOCK_DRIFT : 0;
         if (scale == Scale.LARGE) {
             return new ClusterOptions(30, 72, 25, ClusterOptions.LONG_RETENTION_MILLIS, drift, shardOptions);
+        }
+        if (scale == Scale.ZONES) {
+            return new ClusterOptions(
+                    random.nextInt(1, 4), 2, 6, ClusterOptions.LONG_RETENTION_MILLIS, drift, shardOptions, true);
         }
         long retentionMillis =
                 events.drawBoolean(0.25) ? random.nextLong(1_000, 5_000) : ClusterOptions.LONG_RETENTION_MILLIS;

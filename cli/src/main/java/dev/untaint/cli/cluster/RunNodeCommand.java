@@ -66,6 +66,9 @@ public final class RunNodeCommand implements Callable<Integer> {
         @Option(names = "--tls-dir", paramLabel = "DIR", description = "The certificates, for a cluster with TLS.")
         @Nullable Path tlsDirectory;
 
+        @Option(names = "--zone", paramLabel = "ZONE", description = "For a host that host_zones does not list.")
+        @Nullable String zone;
+
         JoinOptions toOptions(String name) {
             return new JoinOptions(
                     seeds.stream().map(Join::parseSeed).toList(),
@@ -75,7 +78,8 @@ public final class RunNodeCommand implements Callable<Integer> {
                     port,
                     port + 1,
                     dataDirectory,
-                    tlsDirectory);
+                    tlsDirectory,
+                    zone);
         }
 
         private static InetSocketAddress parseSeed(String seed) {

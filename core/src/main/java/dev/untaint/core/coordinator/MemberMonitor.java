@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,9 @@ final class MemberMonitor {
      * Replaces both timeouts while many members are unresponsive, as in a large partition or at the cluster's start.
      */
     private static final long MASS_FAILURE_TIMEOUT_MILLIS = 60_000;
+
+    /** While most members respond, even a mass failure delays a shard without any copy only for this long. */
+    private static final long MINORITY_FAILURE_TIMEOUT_MILLIS = 8_000;
 
     private static final int MIN_MASS_FAILURE_COUNT = 4;
     private static final int MIN_MASS_FAILURE_PERCENT = 10;
@@ -42,6 +46,7 @@ final class MemberMonitor {
     private final Map<Integer, Entry> entries = new HashMap<>();
     private final long startMillis;
     private long massFailureUntilMillis = Long.MIN_VALUE;
+    private boolean isMajorityResponsive;
 
     MemberMonitor(LongSupplier monotonicMillis) {
         this.monotonicMillis = monotonicMillis;
@@ -68,6 +73,10 @@ final class MemberMonitor {
     }
 
     void detectMassFailure(List<Member> members) {
+        long responsiveCount = members.stream()
+                .filter(member -> findReport(member.nodeId()) != null)
+                .count();
+        isMajorityResponsive = 2 * responsiveCount > members.size();
         long unresponsiveCount = members.stream()
                 .mapToLong(member -> getUnresponsiveMillis(member.nodeId()))
                 .filter(millis -> millis >= SUSPECT_MILLIS && millis < MASS_FAILURE_TIMEOUT_MILLIS)
@@ -76,6 +85,13 @@ final class MemberMonitor {
                 && 100 * unresponsiveCount > (long) MIN_MASS_FAILURE_PERCENT * members.size()) {
             massFailureUntilMillis = monotonicMillis.getAsLong() + LOST_MILLIS;
         }
+    }
+
+    /** Returns whether the members of {@code assignment} have all failed in a minority, as in the loss of a zone. */
+    boolean hasLostAllCopies(Assignment assignment) {
+        return isMajorityResponsive
+                && IntStream.of(assignment.ownerId(), assignment.standbyId(), assignment.targetId())
+                        .allMatch(nodeId -> getUnresponsiveMillis(nodeId) >= MINORITY_FAILURE_TIMEOUT_MILLIS);
     }
 
     /** Returns whether this term is so young that a live member may not have reported yet. */

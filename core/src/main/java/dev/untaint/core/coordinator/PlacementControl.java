@@ -195,7 +195,7 @@ final class PlacementControl {
         Map<String, List<ShardInfo>> shardsByService =
                 topology.getShards().stream().collect(groupingBy(ShardInfo::service));
         int[] copyCounts = new int[topology.getGroupCount()];
-        Map<String, Long> callsByDomain = new HashMap<>();
+        Map<String, Long> callsByHost = new HashMap<>();
         for (ShardInfo shard : topology.getShards()) {
             Assignment assignment = table.getAssignment(shard.id());
             copyCounts[shard.group()] +=
@@ -204,7 +204,7 @@ final class PlacementControl {
                             : 0;
             Member target = table.findMember(assignment.targetId());
             if (target != null) {
-                callsByDomain.merge(target.failureDomain(), monitor.getCallsPerSecond(assignment), Long::sum);
+                callsByHost.merge(target.host(), monitor.getCallsPerSecond(assignment), Long::sum);
             }
         }
         boolean mayBalance = term.state.findCurrent() == null
@@ -224,7 +224,7 @@ final class PlacementControl {
                     if (moves.size() > moveCount
                             || (mayBalance
                                     && nowMillis >= nextBalanceMillisByService.getOrDefault(service, Long.MIN_VALUE)
-                                    && planner.startBalancingMove(this::isStable, callsByDomain))) {
+                                    && planner.startBalancingMove(this::isStable, callsByHost))) {
                         nextBalanceMillisByService.put(service, nowMillis + BALANCE_PAUSE_MILLIS);
                     }
                     planner.getAssignments().stream()

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 final class PlacementPlanner {
     /** Below this mean rate of calls per shard, all shards weigh the same. */
     private static final double MIN_CALLS_PER_SECOND = 50;
-    /** A move must bring the load of the busier of two members or failure domains below this fraction. */
+    /** A move must bring the load of the busier of two members or hosts below this fraction. */
     private static final double REQUIRED_LOAD_RATIO = 0.8;
 
     private static final long START_TIMEOUT_MILLIS = 30_000;
@@ -52,7 +52,9 @@ final class PlacementPlanner {
     private Assignment selectTarget(Assignment assignment) {
         int targetId = assignment.targetId();
         if (!members.containsKey(targetId)
-                || (isUsable(targetId) && monitor.getHealth(targetId).compareTo(MemberMonitor.Health.DOWN) < 0)) {
+                || (isUsable(targetId)
+                        && monitor.getHealth(targetId).compareTo(MemberMonitor.Health.DOWN) < 0
+                        && !monitor.hasLostAllCopies(assignment))) {
             return assignment;
         }
         for (int nodeId : new int[] {assignment.ownerId(), assignment.standbyId()}) {
@@ -71,13 +73,14 @@ final class PlacementPlanner {
         int ownerId = assignment.ownerId();
         int standbyId = assignment.standbyId();
         boolean usable = isUsable(standbyId) && monitor.getHealth(standbyId) != MemberMonitor.Health.LOST;
-        if ((usable && !sharesDomain(ownerId, standbyId)) || assignment.isMoving() || !isEligible(ownerId)) {
+        if ((usable && countSharedDomains(ownerId, standbyId) == 0) || assignment.isMoving() || !isEligible(ownerId)) {
             return assignment;
         }
         return streamEligibleIds()
-                .filter(nodeId -> nodeId != ownerId && !(usable && sharesDomain(ownerId, nodeId)))
+                .filter(nodeId -> nodeId != ownerId
+                        && (!usable || countSharedDomains(ownerId, nodeId) < countSharedDomains(ownerId, standbyId)))
                 .filter(nodeId -> hasCopy(nodeId, assignment) || !isAwaitingMembers(ownerId))
-                .min(Comparator.<Integer, Boolean>comparing(nodeId -> sharesDomain(ownerId, nodeId))
+                .min(Comparator.<Integer>comparingInt(nodeId -> countSharedDomains(ownerId, nodeId))
                         .thenComparing(nodeId -> !hasCopy(nodeId, assignment))
                         .thenComparingLong(this::countCopies)
                         .thenComparing(nodeId -> nodeId < ownerId))
@@ -90,9 +93,9 @@ final class PlacementPlanner {
      * Starts the one move that evens out the load best, unless one is in progress. Returns whether it has started one.
      *
      * @param isStable whether a node id has run for long enough to get a shard
-     * @param callsByDomain the calls per second of all services in each failure domain; a move updates it
+     * @param callsByHost the calls per second of all services on each host; a move updates it
      */
-    boolean startBalancingMove(IntPredicate isStable, Map<String, Long> callsByDomain) {
+    boolean startBalancingMove(IntPredicate isStable, Map<String, Long> callsByHost) {
         if (assignments.stream().anyMatch(assignment -> assignment.isMoving() && isEligible(assignment.ownerId()))) {
             return false;
         }
@@ -119,7 +122,7 @@ final class PlacementPlanner {
                 double maxWeight = Math.max(sourceWeight - weight, targetWeight + weight);
                 if (maxWeight < REQUIRED_LOAD_RATIO * sourceWeight
                         || (targetWeight == 0
-                                && (sourceWeight > weight || relievesDomain(assignment, targetId, callsByDomain)))) {
+                                && (sourceWeight > weight || relievesHost(assignment, targetId, callsByHost)))) {
                     candidates.add(new Candidate(
                             assignment.withTarget(targetId),
                             targetId == assignment.shardId(),
@@ -137,16 +140,16 @@ final class PlacementPlanner {
             return false;
         }
         assignments.replaceAll(assignment -> assignment.shardId() == next.shardId() ? next : assignment);
-        callsByDomain.merge(getDomain(next.ownerId()), -monitor.getCallsPerSecond(next), Long::sum);
-        callsByDomain.merge(getDomain(next.targetId()), monitor.getCallsPerSecond(next), Long::sum);
+        callsByHost.merge(getHost(next.ownerId()), -monitor.getCallsPerSecond(next), Long::sum);
+        callsByHost.merge(getHost(next.targetId()), monitor.getCallsPerSecond(next), Long::sum);
         return true;
     }
 
-    private boolean relievesDomain(Assignment assignment, int targetId, Map<String, Long> callsByDomain) {
+    private boolean relievesHost(Assignment assignment, int targetId, Map<String, Long> callsByHost) {
         long calls = monitor.getCallsPerSecond(assignment);
         return calls >= MIN_CALLS_PER_SECOND
-                && callsByDomain.getOrDefault(getDomain(targetId), 0L) + calls
-                        < REQUIRED_LOAD_RATIO * callsByDomain.getOrDefault(getDomain(assignment.ownerId()), 0L);
+                && callsByHost.getOrDefault(getHost(targetId), 0L) + calls
+                        < REQUIRED_LOAD_RATIO * callsByHost.getOrDefault(getHost(assignment.ownerId()), 0L);
     }
 
     private Stream<Integer> streamEligibleIds() {
@@ -167,13 +170,21 @@ final class PlacementPlanner {
         return member != null && member.state() == Member.State.ACTIVE;
     }
 
-    private boolean sharesDomain(int nodeId, int otherNodeId) {
-        return getDomain(nodeId).equals(getDomain(otherNodeId));
+    /** Returns 2 for members on one host, 1 for others in one zone, and else 0. */
+    private int countSharedDomains(int nodeId, int otherNodeId) {
+        Member member = members.get(nodeId);
+        Member other = members.get(otherNodeId);
+        if (member == null || other == null) {
+            return 0;
+        } else if (member.host().equals(other.host())) {
+            return 2;
+        }
+        return member.failureDomain().equals(other.failureDomain()) ? 1 : 0;
     }
 
-    private String getDomain(int nodeId) {
+    private String getHost(int nodeId) {
         Member member = members.get(nodeId);
-        return member == null ? "" : member.failureDomain();
+        return member == null ? "" : member.host();
     }
 
     private long countCopies(int nodeId) {

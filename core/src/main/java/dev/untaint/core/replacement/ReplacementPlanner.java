@@ -25,8 +25,16 @@ public final class ReplacementPlanner {
     private final Map<String, Long> downtimeMillisByName = new HashMap<>();
     private long lastRoundMillis;
 
-    /** A log node, or a spare, whose {@code nodeId} has no meaning. */
-    public record Node(String name, String host, int nodeId) {}
+    /** A log node, or a spare, whose {@code nodeId} has no meaning. Without zones, {@code zone} is empty. */
+    public record Node(String name, String host, String zone, int nodeId) {
+        public Node(String name, String host, int nodeId) {
+            this(name, host, "", nodeId);
+        }
+
+        private boolean sharesZone(Node other) {
+            return !zone.isEmpty() && zone.equals(other.zone);
+        }
+    }
 
     /**
      * One round of probes.
@@ -83,11 +91,13 @@ public final class ReplacementPlanner {
         return due;
     }
 
-    /** In a cluster on one host, each node counts as a machine. */
+    /** In a cluster on one host, each node counts as a machine. The loss of one zone is no partition. */
     private static boolean isPartition(List<Node> logNodes, List<Node> unreachable) {
         Function<Node, String> machine = countDistinct(logNodes, Node::host) > 1 ? Node::host : Node::name;
         long unreachableCount = countDistinct(unreachable, machine);
-        return unreachableCount > 1 && 100 * unreachableCount >= PARTITION_PERCENT * countDistinct(logNodes, machine);
+        return unreachableCount > 1
+                && !unreachable.stream().allMatch(unreachable.getFirst()::sharesZone)
+                && 100 * unreachableCount >= PARTITION_PERCENT * countDistinct(logNodes, machine);
     }
 
     private static boolean isReachedByPeer(Round round, Node node) {
@@ -96,11 +106,14 @@ public final class ReplacementPlanner {
                         peer, report -> !report.unreachableNames().contains(node.name)));
     }
 
-    /** A spare never shares its host with a peer, unless the peers share one already. */
+    /** A spare never shares its zone with a peer. Nor does it share its host, unless the peers share one already. */
     private static @Nullable Node selectSpare(Round round, Node node) {
         List<String> peerHosts =
                 round.listPeers(node).stream().map(Node::host).distinct().toList();
-        List<Node> ready = round.spares.stream().filter(round::isReady).toList();
+        List<Node> ready = round.spares.stream()
+                .filter(spare ->
+                        round.isReady(spare) && round.listPeers(node).stream().noneMatch(spare::sharesZone))
+                .toList();
         return ready.stream()
                 .filter(spare -> !peerHosts.contains(spare.host))
                 .findFirst()

@@ -32,6 +32,25 @@ class PlacementPlannerTest {
     }
 
     @Test
+    void putsEachStandbyInAnotherZone() {
+        List.of("a1", "a2", "b1", "b2").forEach(host -> addMemberInZone(host, host.substring(0, 1), 0));
+        PlacementPlanner planner = createPlanner();
+        planner.replaceUnusableMembers();
+
+        assertThat(planner.getAssignments()).extracting(Assignment::standbyId).containsExactly(2, 3, 0, 1);
+    }
+
+    @Test
+    void movesAStandbyToAnotherHostOfTheOnlyZone() {
+        List.of("a1", "a1", "a2").forEach(host -> addMemberInZone(host, "a", 0));
+        assignments.set(0, assignments.getFirst().withStandby(1));
+        PlacementPlanner planner = createPlanner();
+        planner.replaceUnusableMembers();
+
+        assertThat(planner.getAssignments()).extracting(Assignment::standbyId).startsWith(2, 2);
+    }
+
+    @Test
     void movesABusyShardToTheProcessWithLessLoad() {
         addMember("a", 1_000, 1_000);
         addMember("b", 10, 10);
@@ -54,8 +73,12 @@ class PlacementPlannerTest {
 
     /** Adds a member that serves one new shard for each rate. */
     private void addMember(String host, long... callsPerSecond) {
+        addMemberInZone(host, host, callsPerSecond);
+    }
+
+    private void addMemberInZone(String host, String zone, long... callsPerSecond) {
         int nodeId = members.size();
-        members.add(new Member(nodeId, "node-" + nodeId, "service", host, 1, "", host, 1, Member.State.ACTIVE));
+        members.add(new Member(nodeId, "node-" + nodeId, "service", host, 1, "", zone, 1, Member.State.ACTIVE));
         List<ShardReport> shards = new ArrayList<>();
         for (long rate : callsPerSecond) {
             shards.add(new ShardReport(assignments.size(), ShardReport.Role.SERVING, 1, false, rate, false, false));

@@ -105,6 +105,19 @@ class ReplacementPlannerTest {
     }
 
     @Test
+    void lostZoneIsReplacedOnlyOutsideTheZonesOfThePeers() {
+        nodes.replaceAll(node -> new Node(node.name(), node.host(), "z" + nodes.indexOf(node) % 3, node.nodeId()));
+        downNames.addAll(List.of("n1", "n7"));
+        spares.set(0, new Node("beside-a-peer", "h9", "z0", 0));
+        assertThat(runRounds(100)).isNull();
+        spares.add(new Node("spare", "h10", "z3", 0));
+        assertThat(runRounds(1)).isEqualTo(new Replacement(NodeIds.ofLogNode(2, 1), 1, "spare"));
+
+        downNames.add("n0");
+        assertThat(runRounds(100)).as("a partition across zones").isNull();
+    }
+
+    @Test
     void tableTakesEachGenerationAndEachSpareOnce() {
         ReplacementTable table = ReplacementTable.EMPTY.withReplacement(EXPECTED);
         Replacement next = new Replacement(EXPECTED.nodeId(), 2, "other");

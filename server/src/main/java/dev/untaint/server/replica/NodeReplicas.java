@@ -67,6 +67,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
 
     private final NodeHost host;
     private final LogNodeConfig config;
+    private final int preferredGroupLeader;
     private final LogNodeContext context;
     private final PlacementFollower placement;
     private final ShardAddresses.Receiver dispatcher = this::dispatchMessage;
@@ -81,7 +82,8 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
     private volatile @Nullable MetadataMachine metadata;
     private @Nullable Future<?> periodicCheck;
 
-    public NodeReplicas(NodeHost host, LogNodeConfig config) {
+    public NodeReplicas(NodeHost host, LogNodeConfig config, int preferredGroupLeader) {
+        this.preferredGroupLeader = preferredGroupLeader;
         this.host = host;
         this.config = config;
         clusterFile = host.getClusterFile();
@@ -139,7 +141,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
         startReplica(
                 getGroupName(config.group()),
                 LogNodeConfig::replicationPort,
-                NodeIds.getPreferredLeader(config.group()),
+                preferredGroupLeader,
                 ReplicaOptions.DEFAULT_CHECKPOINT_THRESHOLD_BYTES,
                 (log, workingDirectory, checkpointDirectory) -> {
                     GroupMachine machine =
@@ -154,7 +156,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
             startReplica(
                     METADATA_NAME,
                     LogNodeConfig::metadataPort,
-                    1,
+                    (preferredGroupLeader + 1) % NodeIds.REPLICA_COUNT,
                     METADATA_CHECKPOINT_BYTES,
                     (log, _, checkpointDirectory) -> {
                         MetadataMachine machine = MetadataMachine.open(

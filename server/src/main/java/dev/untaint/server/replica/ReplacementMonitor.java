@@ -117,7 +117,10 @@ public final class ReplacementMonitor implements AutoCloseable {
                     .filter(node -> node.group() < groupCount)
                     .toList();
             var round = new ReplacementPlanner.Round(
-                    probedTable, toPlannerNodes(logNodes), toPlannerNodes(cluster.getSpareNodes()), reports);
+                    probedTable,
+                    toPlannerNodes(cluster, logNodes),
+                    toPlannerNodes(cluster, cluster.getSpareNodes()),
+                    reports);
             proposeReplacement(replicas, cluster, round);
         } else {
             planner = new ReplacementPlanner();
@@ -228,9 +231,10 @@ public final class ReplacementMonitor implements AutoCloseable {
         });
     }
 
-    private static List<ReplacementPlanner.Node> toPlannerNodes(List<? extends NodeConfig> nodes) {
+    private static List<ReplacementPlanner.Node> toPlannerNodes(ClusterFile cluster, List<? extends NodeConfig> nodes) {
         return nodes.stream()
-                .map(node -> new ReplacementPlanner.Node(node.name(), node.host(), node.getNodeId()))
+                .map(node ->
+                        new ReplacementPlanner.Node(node.name(), node.host(), cluster.getZone(node), node.getNodeId()))
                 .toList();
     }
 

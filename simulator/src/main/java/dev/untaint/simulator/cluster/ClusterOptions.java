@@ -1,5 +1,6 @@
 package dev.untaint.simulator.cluster;
 
+import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.shard.stream.ShardOptions;
@@ -11,6 +12,7 @@ import java.util.stream.IntStream;
  * The shape of a simulated cluster. Services are named {@code s0}, {@code s1} and so on.
  *
  * @param maxClockDrift each machine's monotonic clock is fast or slow by up to this fraction
+ * @param hasZones whether the machines are spread over {@link #ZONE_COUNT} zones
  */
 public record ClusterOptions(
         int groupCount,
@@ -18,8 +20,26 @@ public record ClusterOptions(
         int shardsPerService,
         long retentionMillis,
         double maxClockDrift,
-        ShardOptions shardOptions) {
+        ShardOptions shardOptions,
+        boolean hasZones) {
+    public static final int ZONE_COUNT = NodeIds.REPLICA_COUNT;
     public static final long LONG_RETENTION_MILLIS = Duration.ofDays(30).toMillis();
+
+    /** Creates options without zones. */
+    public ClusterOptions(
+            int groupCount,
+            int serviceCount,
+            int shardsPerService,
+            long retentionMillis,
+            double maxClockDrift,
+            ShardOptions shardOptions) {
+        this(groupCount, serviceCount, shardsPerService, retentionMillis, maxClockDrift, shardOptions, false);
+    }
+
+    /** Each log group has one replica in each zone. Two consecutive processes of services share a zone. */
+    public static int getZone(int nodeId) {
+        return (NodeIds.isLogNode(nodeId) ? nodeId : nodeId / 2) % ZONE_COUNT;
+    }
 
     public static String getServiceName(int service) {
         return "s" + service;

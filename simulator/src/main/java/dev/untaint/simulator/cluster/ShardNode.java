@@ -73,7 +73,8 @@ public final class ShardNode implements Node {
 
     public Member createMember() {
         String name = info.getName();
-        return new Member(info.id(), name, info.service(), name, 1, "", name, 1, Member.State.ACTIVE);
+        String failureDomain = cluster.getOptions().hasZones() ? "zone-" + ClusterOptions.getZone(info.id()) : name;
+        return new Member(info.id(), name, info.service(), name, 1, "", failureDomain, 1, Member.State.ACTIVE);
     }
 
     /** That of a joined process has its node id, and is of no shard. */

@@ -4,6 +4,7 @@ import dev.untaint.core.cluster.NodeIds;
 import dev.untaint.core.group.StreamState;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.simulator.cluster.Cluster;
+import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.cluster.LogNode;
 import dev.untaint.simulator.cluster.Node;
 import dev.untaint.simulator.cluster.ShardNode;
@@ -53,10 +54,13 @@ public final class FaultInjector {
         SHARD_OUTDATED_CODE,
         SHARD_REPLACEMENT,
         SHARD_DISK_FULL,
-        SHARD_DISK_CORRUPT
+        SHARD_DISK_CORRUPT,
+        ZONE_CRASH,
+        ZONE_PARTITION
     }
 
     private static final Set<Kind> SHARD_KINDS = EnumSet.range(Kind.SHARD_ISOLATION, Kind.SHARD_DISK_CORRUPT);
+    private static final Set<Kind> ZONE_KINDS = EnumSet.range(Kind.ZONE_CRASH, Kind.ZONE_PARTITION);
 
     private final Cluster cluster;
     private final EventQueue events;
@@ -79,7 +83,9 @@ public final class FaultInjector {
         this.sink = sink;
         remainingCount = maxFaultCount;
         skewedMetadataNode = events.drawElement(cluster.getMetadataNodes());
-        Stream.of(Kind.values()).filter(_ -> events.drawBoolean(0.5)).forEach(kinds::add);
+        Stream.of(Kind.values())
+                .filter(kind -> ZONE_KINDS.contains(kind) ? cluster.getOptions().hasZones() : events.drawBoolean(0.5))
+                .forEach(kinds::add);
     }
 
     /** Schedules a fault on a random node; a log node that is drawn is usually a leader. */
@@ -212,7 +218,23 @@ public final class FaultInjector {
                 ((ShardNode) node).getNewestInstance().disk().drawStore().corrupt();
                 yield () -> {};
             }
+            case ZONE_CRASH -> crashZone(ClusterOptions.getZone(node.getNodeId()));
+            case ZONE_PARTITION -> isolateZone(ClusterOptions.getZone(node.getNodeId()));
         };
+    }
+
+    /** Crashes every node in {@code zone}, and returns the action that restarts them. */
+    public Runnable crashZone(int zone) {
+        return crashNodes(Stream.<Node>concat(cluster.getLogNodes().stream(), cluster.getShardNodes().stream())
+                .filter(node -> ClusterOptions.getZone(node.getNodeId()) == zone)
+                .toList());
+    }
+
+    /** Drops all messages between {@code zone} and the others, and returns the action that ends that. */
+    public Runnable isolateZone(int zone) {
+        return cluster.getNetwork()
+                .addPartition((sender, receiver) ->
+                        (ClusterOptions.getZone(sender) == zone) != (ClusterOptions.getZone(receiver) == zone));
     }
 
     private ShardNode selectShard(Node node) {
