@@ -150,8 +150,8 @@ public record ClusterFile(
     }
 
     /**
-     * Throws {@link InvalidConfigException} if the loss of one zone would stop a log group or a service. The constructor
-     * does not, since a replacement that precedes {@code host_zones} must still apply.
+     * Throws {@link InvalidConfigException} if the loss of one zone would stop a log group or a service. The
+     * constructor does not, since a replacement that precedes {@code host_zones} must still apply.
      */
     public void validateZones() {
         ZoneValidator.validate(this);
