@@ -45,7 +45,7 @@ class StaleAddressTest {
             for (String hosts : new String[] {"127.0.0.2 node.test\n", "", "127.0.0.3 node.test\n"}) {
                 Files.writeString(Path.of(System.getProperty(HOSTS_PROPERTY)), hosts);
                 Thread.sleep(1_100);
-                System.out.println(InetAddress.getByName("node.test"));
+                System.out.println(InetAddress.getAllByName("node.test")[0]);
             }
         }
     }
