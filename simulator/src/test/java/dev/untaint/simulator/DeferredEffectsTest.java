@@ -20,6 +20,8 @@ import dev.untaint.core.record.Op;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.EffectBatch;
 import dev.untaint.core.repair.RepairKind;
+import dev.untaint.core.repair.TraceCounts;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.simulator.cluster.ShardNode;
 import dev.untaint.simulator.environment.SimulatedStore;
 import dev.untaint.simulator.workload.ClientRequest;
@@ -140,6 +142,36 @@ class DeferredEffectsTest {
     }
 
     @Test
+    @ExpectedFailure(message = "the stopped requests")
+    void replayRerunsANewRunWithADeferredEmit() {
+        Program program = Program.createCommand(A, READ_FIRST, READ_SECOND, SLEEP, callKey(key, emitPayout("pay", 0)));
+        incidents.abortRun(program, FIRST);
+        incidents.completeRun(program);
+        scenario.runFor(10_000);
+
+        scenario.runRepair(RepairKind.REPLAY, SECOND);
+
+        incidents.assertEffects(List.of("pay"), List.of());
+        assertThat(getLastCounts().replay().stoppedRequests())
+                .as("the stopped requests")
+                .isZero();
+    }
+
+    @Test
+    @ExpectedFailure(message = "the count of effects")
+    void countOfARepairIncludesTheDeferredEmitThatItCancels() {
+        Program program = Program.createCommand(A, READ_FIRST, READ_SECOND, SLEEP, callKey(key, emitPayout("pay", 0)));
+        incidents.abortRun(program, FIRST);
+        holdAnswersOfOtherShard();
+        incidents.completeRun(program);
+
+        incidents.runRepair(SECOND);
+
+        assertThat(listStatuses()).containsExactly(EffectStatus.CANCELLED);
+        assertThat(getLastCounts().effects()).as("the count of effects").isOne();
+    }
+
+    @Test
     void resubmitExecutesNoCancelledEmitThatMayRepeatAnAttemptedEffect() {
         Program program = createChangedPayout();
         incidents.abortRun(program, FIRST);
@@ -187,8 +219,12 @@ class DeferredEffectsTest {
 
     private void assertResubmitStopsOneRequest(long repairId) {
         scenario.runRepair(RepairKind.RESUBMIT, repairId);
-        Repair resubmit = scenario.getCluster().getDurableState().getRepairs().getLast();
-        assertThat(resubmit.findCommit().counts().replay().stoppedRequests()).isOne();
+        assertThat(getLastCounts().replay().stoppedRequests()).isOne();
+    }
+
+    private TraceCounts getLastCounts() {
+        Repair repair = scenario.getCluster().getDurableState().getRepairs().getLast();
+        return repair.findCommit().counts();
     }
 
     private Program createChangedPayout() {

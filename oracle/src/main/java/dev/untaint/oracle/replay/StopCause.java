@@ -25,7 +25,7 @@ public enum StopCause {
             case "not_resubmittable" -> Set.of(NOT_REPLAYABLE);
             case "request_failed" -> Set.of(FAILED);
             case "call_interrupted" -> Set.of(INTERRUPTED);
-            case "not_reproducible", "record_incomplete", "seed_missing" -> Set.of(NOT_REPRODUCIBLE);
+            case "not_reproducible", "record_incomplete", "seed_missing", "withheld_emit" -> Set.of(NOT_REPRODUCIBLE);
             case "pinned_field" -> Set.of(PINNED_WRITE);
             case "still_running" -> Set.of(UNFINISHED);
             default -> Set.of();

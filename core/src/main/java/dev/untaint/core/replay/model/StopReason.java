@@ -24,7 +24,9 @@ public enum StopReason {
     /** A record of one of its calls is lost, has expired, or lacks the replies. */
     RECORD_INCOMPLETE,
     /** One of its calls uses {@code random()}, and the release that ran it has not recorded the seed. */
-    SEED_MISSING;
+    SEED_MISSING,
+    /** One of its steps has a deferred or listed emit, which its ops lack, so that a rerun could not pair it. */
+    WITHHELD_EMIT;
 
     /** Returns whether the reason names a {@link HandlerVersion}. */
     public boolean concernsCode() {

@@ -169,7 +169,7 @@ public final class Original {
                 && last.request().parentId() == Ids.NONE) {
             return StopReason.REQUEST_FAILED;
         } else if (records.stream().anyMatch(LoadedRecord::hasWithheldEmit)) {
-            return StopReason.NOT_REPRODUCIBLE;
+            return StopReason.WITHHELD_EMIT;
         } else if (interrupted) {
             return StopReason.CALL_INTERRUPTED;
         }
