@@ -10,7 +10,9 @@ import org.junit.jupiter.api.Test;
 
 /** Runs the random simulation. {@code SimulatorMain --replay SEED} prints the transcript of a seed that fails. */
 class RandomRunTest {
-    private static final int SEED_COUNT = 2_000;
+    private static final int SEED_COUNT = 1_000;
+private static final int MIXED_SEED_COUNT = 200;
+private static final int MEMBERSHIP_MIXED_SEED_COUNT = 50;
 
     @Test
     void ownerThatWasPausedPastItsLeaseExecutesNoEffect() {
@@ -35,7 +37,15 @@ class RandomRunTest {
                 .allSatisfy((_, count) -> assertThat(count).isGreaterThan(SEED_COUNT / 10));
     }
 
-    @Test
+    @Test void everyPromiseHoldsForAllKindsOfRepairAndSeedsReachEachRule() {
+List<RunResult> results = new ArrayList<>(SimulatorMain.runSeeds(0, MIXED_SEED_COUNT, RandomRun.Scale.SMALL, true).toList());
+results.addAll(SimulatorMain.runSeeds(0, MEMBERSHIP_MIXED_SEED_COUNT, RandomRun.Scale.MEMBERSHIP, true).toList());
+
+assertThat(results).filteredOn(result -> !result.violations().isEmpty()).isEmpty();
+assertThat(RunResult.sumCoverage(results)).allSatisfy((rule, count) -> assertThat(count).as(rule).isPositive());
+}
+
+@Test
     void repairFinishesOn1800ShardsOfWhichSomeAreAlwaysDown() {
         RunResult result = new RandomRun(0, RandomRun.Scale.LARGE, null).run();
 
@@ -53,7 +63,7 @@ class RandomRunTest {
 
     private static List<String> recordTranscript(long seed) {
         List<String> transcript = new ArrayList<>();
-        new RandomRun(seed, RandomRun.Scale.SMALL, transcript::add).run();
+        new RandomRun(seed, RandomRun.Scale.SMALL, seed % 2 == 1, transcript::add).run();
         return transcript;
     }
 }

@@ -49,8 +49,10 @@ final class SurvivingEmitInvariant implements Invariant {
                     StepDetails.PairedEmit.Pairing pairing = Objects.requireNonNull(paired.pairing());
                     var content =
                             new Content(durable.shard().service(), step.key(), pairing.type(), pairing.payloadDigest());
-                    boolean isReconciled = paired.isRepetition() && !paired.samePayload();
-                    if (!(isReconciled || content.equals(contentsById.get(paired.effectId())))
+                    Content partner = contentsById.get(paired.effectId());
+boolean isReconciled = paired.isRepetition() && partner != null && EffectType.valueOf(partner.type) == EffectType.TRANSFER
+&& content.equals(new Content(partner.service, partner.key, partner.type, content.payloadDigest));
+                    if (!(isReconciled || content.equals(partner))
                             || !usedIds.add(paired.effectId())) {
                         report.accept(paired + " is neither executed nor on a worklist: " + durable);
                     }
