@@ -1,4 +1,5 @@
 package dev.untaint.simulator.invariant;
+import dev.untaint.simulator.workload.EffectType;
 
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Rerun;

@@ -240,7 +240,7 @@ public final class Administrator {
             events.schedule(RETRY_MICROS, this);
             List<LogNode> leaders = cluster.getMetadataNodes().stream()
                     .filter(node ->
-                            isLeading(node) && node.findAgreedTimeMillis().isPresent())
+                            isLeading(node) && node.findAgreedTimeMillis().isPresent() && node.acceptsCommands())
                     .toList();
             if (!leaders.isEmpty()) {
                 LogNode leader = events.drawElement(leaders);
