@@ -64,40 +64,65 @@ Of the first 300 seeds 48 failed once the simulator itself was right, and 2 of 6
 ## The second definition
 
 The sections above describe commit 507e7431. Its rules allowed a double charge, so the oracle was changed to the new definition, from that text and without reading the new engine.
-`ReplayCasesTest` and `ChildAndEffectCasesTest` have its 20 cases. They test the oracle on scripted handlers. **It has not yet checked a replay of the product.**
+`ReplayCasesTest` and `ChildAndEffectCasesTest` have its 20 cases. They test the oracle on scripted handlers, and the simulator's `ReplayCaseTest` runs them on the product.
 
 Where the definition leaves room, the oracle decides as follows. A disagreement with the engine on these needs a decision, and is no bug by itself.
 
 | subject | decision |
 |---|---|
 | Reproduction | Per call. It compares writes, calls, sends, emits and the output, on all fields that the key had. Only a call with a difference needs a version, the first of `Application.listVersions` that reproduces it. A callee without a record that no version reproduces stops the whole request, as an incomplete record. |
-| A new read in a step that had no record | It does not reproduce: that step has no timestamp, so the fields that it would have seen are undefined. |
+| A new read in a step that had no record | It reproduces if the call has any record. A call without one that now has an operation may have lost its record, so it stops the request. |
 | Due time | The send's timestamp plus the delay, in the bits of the milliseconds. At a tie, originals run first, and new children in the order of their sends. |
 | A waiting child that is sent with another input | It is dropped, and a new child with the same id runs or is held. `Outbox` has that state. |
 | Ids | `releaseChild` may give a released child another id. `Application.deriveReplacementId` names the new child of an aborted one. |
 | Moved requests | They are compared with the previous corrected history, so an unrelated later repair needs no confirmation, and a revert needs one. |
 | Failed steps | `FailedStep` turns discarded updates and their reads into `Action.DerivedRead`. Treating each as a `get`, as before, would demand stops that the tracer rightly omits. |
 
-Gaps: `ScopedReplayOracle` throws if a child is aborted and its sender is outside the scope, has no releases or pins, and keeps only the fields that an original read, so it cannot span a deployment.
-`EffectLedger` still models the earlier takeover of effects by the new run of an aborted command (`groupsWithLatePairs`, `EffectFacts`), which must follow the new pairing.
+| Emits of a keyed command's new run | A repetition takes over the earlier effect. A deferred emit counts as one of its step once it has entered the outbox. A request with a withheld emit is not reproducible. |
+| Selectors and new children | A derived id has no time, so a selector marks a new child by the time of its send (`Request.timeMillis`). |
+| Compensations | Only an effect that loses its emit in this repair needs the confirmation. One that an earlier repair left `unknown` does not. |
 
-### Next steps
-
-1. Simulator: apply `git diff 346f68fe 507e7431 -- simulator/src/main | git apply -3`, as far as the next section has not. `CorrectedHistories`, `ReportedRevisions`, `SentChild`, `Coverage`, `ReplayInvariant` and
-   `ReplayWorkload` need the engine's revisions and the records of held children. `PairingInvariant`, `EffectRow`, `EffectInvariant` and `ReconcilerExecution` need the new pairing records. Leave out `CHARGE` and results of effects.
-   Compare `heldChildren`, `newChildren`, `movedIds` and `listRisks` with the reports and confirmations. Give shards secret seeds, and pass them on as `RecordedStep.randomSeed`.
-2. Port `ReplayCaseTest`, `ReplayScheduleTest`, `ReplaySeedTest`, `ReplayReportsTest` and the two planted bugs. Then run 20,000 seeds with all kinds of repair. None has run yet.
-3. `HistoryPageWriter` lacks format 2. `DetailedPageParser`, which has no test, expects that of 507e7431 with two changes: op 9 is a derived read and op 10 an emit, and the input is followed by the byte 0, or by 1 and the signed seed.
-4. Merge the benchmarks, the examples, the profiles and `cli/benchmark`. `RepairClaim` needs the cutover's timestamp from the API. `ordinary.yaml` and the demo with a replay have not run.
+`ScopedReplayOracle` throws if a child is aborted and its sender is outside the scope, has no releases or pins, and keeps only the fields that an original read, so it cannot span a deployment.
 
 ## In the simulator
 
-Ported: `ProgramInterpreter` with its register, inputs and outputs as pure values (`CallRegistry`), `RecordConverter` and `ExecutionHandler`. Payloads stay strings, to which the register is appended.
-`SerialHistoryInvariant` runs the oracle on the removals of every run, and seeds 0 to 1,999 passed at the first attempt. It leaves out aborted steps and those without a handler run, and checks no effects.
+This part is model-written. `CorrectedHistories` runs the oracle through all repairs of a run. `ReplayInvariant` and `PairingInvariant` compare its results with the durable records,
+in runs with only removals too. They replace `SerialHistoryInvariant`.
 
-Not exercised yet: the instructions that use the register, and `RemovalApplication` with `ExecutionHandler`, since a removal runs no handler. `SimulatedApplication` and `ReplayInvariant` must replace
-`RemovalApplication` and `SerialHistoryInvariant` before a run has a replay or a pin: the latter, like `ExactnessInvariant`, takes every repair for a removal without pins.
+The simulated operator gives a confirmation only after the repair has stopped for it, and the check demands exactly the oracle's set at the commit. The one allowance is a needless
+`allow_compensations` while a shard is offline. An operator that confirmed everything in advance would have hidden the missing confirmation below.
 
-Not ported: `Deployment`, the instructions `Choose`, `Return` and `Diverge`, the generator's new programs, the kinds of repair in `Administrator`, `Scenario.runRepair`, and corrected epochs in `ReferenceModel`.
-A trial merge of the workload and most invariants conflicted in 12 files. Keep main's `getCreatedSelector` in `CancellationCheck`, and its exemption for retired services in `ResumptionInvariant`, which needs
-`ReplayOracle.isComplete` once programs branch. `Diverge` only added a read, which no longer stops a request, so it must change a result.
+The test of 507e7431 that added a read after an upgrade no longer stops a request. `IfUpgraded` adds a read or a write instead, and half of the runs register the earlier version.
+
+### Errors in the product that seeds and schedules found
+
+| error | frequency |
+|---|---|
+| A released child with several steps was stopped as a resubmission of an earlier release. | 6% of the seeds |
+| A reconciler in a retired service was refused for ever, so the repair never finished. | 7% of those with a retirement |
+| A rerun's call to a service that is retired now failed in the past. | about 10% of those |
+| A chain that grew faster than it replayed was throttled too late, and never drained. | one schedule |
+| The two records of an aborted and resumed step refused the whole repair. | 1 in 500 |
+| A call that no version reproduces stopped its request, although only another call had to run again. | 1 in 400 |
+| A pending child was provisionally replaced, and then started live. The stops that the replacement had caused remained. | 1 in 500 |
+| A removal's cutover had no common timestamp, so a new child of a later replay ran after later steps. | 1 in 500 |
+| A failed shard was ahead of the cutover's timestamp, and a new owner was behind it. | 1 in 750, and one seed |
+| No confirmation was required if the compensation and the held emit were both on offline shards. | 1 in 500 |
+| A call with an operation and a later `get_all` rescheduled itself for ever. | 1 in 2,000 |
+| A marked child that an earlier replay had left unsent kept a pinned write without a confirmation. | one seed |
+| A stream that moved into a new cluster's group delayed the group's first grant by 5 s. | one seed |
+| The first report of a commit by each group postponed `blocked`. | one schedule |
+
+### Errors in the checks, and wrong guesses
+
+- A callee whose caller's record lacks the replies was attached to the caller's last step, so it ran too late.
+- A dropped released child is held again under its released id. The guess that it returns to its sent id was wrong.
+- A process that had lost its lease finished a long computation, and took over the call's queue of steps from its successor.
+- The exclusions of a repair did not extend to new children in `ContainmentInvariant`.
+- The simulated operator lacked the admin API's wait for the shards' receipts, so a coordinator on old disks answered it.
+- A removal that follows a tracer's removal, in a run with a replay or a pin, is checked only for being closed: the serial oracle cannot justify a member that an unevaluated operation has added.
+
+### Not covered
+
+`callOverHttp`, JSON values, small limits on fields and records, processes with different handlers during a replay, spilling, and an accepted loss in a random run with replays.
+With a short retention, a replay that names no request may be refused whenever any step has expired.

@@ -11,8 +11,8 @@ import org.junit.jupiter.api.Test;
 /** Runs the random simulation. {@code SimulatorMain --replay SEED} prints the transcript of a seed that fails. */
 class RandomRunTest {
     private static final int SEED_COUNT = 1_000;
-private static final int MIXED_SEED_COUNT = 200;
-private static final int MEMBERSHIP_MIXED_SEED_COUNT = 50;
+    private static final int MIXED_SEED_COUNT = 200;
+    private static final int MEMBERSHIP_MIXED_SEED_COUNT = 50;
 
     @Test
     void ownerThatWasPausedPastItsLeaseExecutesNoEffect() {
@@ -37,15 +37,20 @@ private static final int MEMBERSHIP_MIXED_SEED_COUNT = 50;
                 .allSatisfy((_, count) -> assertThat(count).isGreaterThan(SEED_COUNT / 10));
     }
 
-    @Test void everyPromiseHoldsForAllKindsOfRepairAndSeedsReachEachRule() {
-List<RunResult> results = new ArrayList<>(SimulatorMain.runSeeds(0, MIXED_SEED_COUNT, RandomRun.Scale.SMALL, true).toList());
-results.addAll(SimulatorMain.runSeeds(0, MEMBERSHIP_MIXED_SEED_COUNT, RandomRun.Scale.MEMBERSHIP, true).toList());
+    @Test
+    void everyPromiseHoldsForAllKindsOfRepairAndSeedsReachEachRule() {
+        List<RunResult> results =
+                new ArrayList<>(SimulatorMain.runSeeds(0, MIXED_SEED_COUNT, RandomRun.Scale.SMALL, true)
+                        .toList());
+        results.addAll(SimulatorMain.runSeeds(0, MEMBERSHIP_MIXED_SEED_COUNT, RandomRun.Scale.MEMBERSHIP, true)
+                .toList());
 
-assertThat(results).filteredOn(result -> !result.violations().isEmpty()).isEmpty();
-assertThat(RunResult.sumCoverage(results)).allSatisfy((rule, count) -> assertThat(count).as(rule).isPositive());
-}
+        assertThat(results).filteredOn(result -> !result.violations().isEmpty()).isEmpty();
+        assertThat(RunResult.sumCoverage(results))
+                .allSatisfy((rule, count) -> assertThat(count).as(rule).isPositive());
+    }
 
-@Test
+    @Test
     void repairFinishesOn1800ShardsOfWhichSomeAreAlwaysDown() {
         RunResult result = new RandomRun(0, RandomRun.Scale.LARGE, null).run();
 

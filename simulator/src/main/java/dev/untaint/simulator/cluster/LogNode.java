@@ -1,5 +1,6 @@
 package dev.untaint.simulator.cluster;
 
+import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.cluster.MemoryBudget;
 import dev.untaint.core.cluster.NodeIds;
@@ -22,15 +23,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A log node: a replica of its log group and, in group 0, of the metadata group. */
 public final class LogNode implements Node {
-private static final long RECEIPT_TIMEOUT_MILLIS = 3_000;
+    private static final long RECEIPT_TIMEOUT_MILLIS = 3_000;
 
     private final Cluster cluster;
     private final int nodeId;
     private final MachineClock clock;
     private final List<Shortage> shortages = new ArrayList<>();
     private Instance instance;
-private long leaderlessMillis;
-private boolean isCheckedByShards;
+    private long leaderlessMillis;
+    private boolean isCheckedByShards;
 
     private record Shortage(long fromMillis, long toMillis) {}
 
@@ -64,8 +65,8 @@ private boolean isCheckedByShards;
 
     private Instance startInstance(boolean isWiped) {
         isCheckedByShards = false;
-leaderlessMillis = cluster.getEvents().getMillis();
-SimulatedProcess process = new SimulatedProcess(cluster.getEvents(), clock);
+        leaderlessMillis = cluster.getEvents().getMillis();
+        SimulatedProcess process = new SimulatedProcess(cluster.getEvents(), clock);
         LogNodeContext context = cluster.createContext(nodeId, process);
         int group = NodeIds.getGroup(nodeId);
         Instance started = new Instance(
@@ -85,22 +86,23 @@ SimulatedProcess process = new SimulatedProcess(cluster.getEvents(), clock);
     }
 
     /**
- * Returns whether the admin API of this metadata node would take a command. After a start, it waits until a
+     * Returns whether the admin API of this metadata node would take a command. After a start, it waits until a
      * shard has appended to log group 0, or has had time to stop it: both logs have the same disks.
- */
-public boolean acceptsCommands() {
-Replica<LogGroup> leader = cluster.getGroupLog(NodeIds.METADATA_GROUP).findLeader();
-long nowMillis = cluster.getEvents().getMillis();
-if (leader == null) {
-leaderlessMillis = nowMillis;
-return isCheckedByShards;
-}
-isCheckedByShards |= nowMillis - leaderlessMillis > RECEIPT_TIMEOUT_MILLIS
-|| instance.group().getStateMachine().getLastAppendMillis() > findAgreedTimeMillis().orElse(Long.MAX_VALUE) - Leases.DURATION_MILLIS;
-return isCheckedByShards && !leader.getStateMachine().getLineage().isStopped();
-}
+     */
+    public boolean acceptsCommands() {
+        Replica<LogGroup> leader = cluster.getGroupLog(NodeIds.METADATA_GROUP).findLeader();
+        long nowMillis = cluster.getEvents().getMillis();
+        if (leader == null) {
+            leaderlessMillis = nowMillis;
+            return isCheckedByShards;
+        }
+        isCheckedByShards |= nowMillis - leaderlessMillis > RECEIPT_TIMEOUT_MILLIS
+                || instance.group().getStateMachine().getLastAppendMillis()
+                        > findAgreedTimeMillis().orElse(Long.MAX_VALUE) - Leases.DURATION_MILLIS;
+        return isCheckedByShards && !leader.getStateMachine().getLineage().isStopped();
+    }
 
-/** Reserves the tracers' memory budget except for {@code freeBytes}, as a large report does. */
+    /** Reserves the tracers' memory budget except for {@code freeBytes}, as a large report does. */
     public MemoryBudget.Reservation reserveTracerMemory(long freeBytes) {
         MemoryBudget.Reservation reservation = instance.context().tracerBudget().createReservation();
         reservation.resize(reservation.getMaxBytes() - freeBytes);

@@ -182,11 +182,17 @@ final class ContainmentInvariant implements Invariant {
                 }
             }
             // Only a corrected history has the new children.
-for (List<DurableRecord> records : List.of(run.getDurableState().getRecords(), run.model().listSteps(run.getDurableState().getRecords(), epoch))) {
-for (DurableRecord durable : records) {
-if (durable.record() instanceof StreamRecord.Step step && ids.contains(step.request().parentId())) { ids.add(step.request().id()); }
-}}
-return ids;
+            for (List<DurableRecord> records : List.of(
+                    run.getDurableState().getRecords(),
+                    run.model().listSteps(run.getDurableState().getRecords(), epoch))) {
+                for (DurableRecord durable : records) {
+                    if (durable.record() instanceof StreamRecord.Step step
+                            && ids.contains(step.request().parentId())) {
+                        ids.add(step.request().id());
+                    }
+                }
+            }
+            return ids;
         }
 
         private boolean isInRange(ContainedPeriod period, RequestInfo request) {

@@ -1,5 +1,4 @@
 package dev.untaint.simulator.invariant;
-import dev.untaint.simulator.workload.EffectType;
 
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Rerun;
@@ -7,6 +6,7 @@ import dev.untaint.core.record.StepDetails;
 import dev.untaint.core.record.StreamRecord;
 import dev.untaint.core.repair.EffectBatch;
 import dev.untaint.simulator.cluster.DurableRecord;
+import dev.untaint.simulator.workload.EffectType;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -51,10 +51,12 @@ final class SurvivingEmitInvariant implements Invariant {
                     var content =
                             new Content(durable.shard().service(), step.key(), pairing.type(), pairing.payloadDigest());
                     Content partner = contentsById.get(paired.effectId());
-boolean isReconciled = paired.isRepetition() && partner != null && EffectType.valueOf(partner.type) == EffectType.TRANSFER
-&& content.equals(new Content(partner.service, partner.key, partner.type, content.payloadDigest));
-                    if (!(isReconciled || content.equals(partner))
-                            || !usedIds.add(paired.effectId())) {
+                    boolean isReconciled = paired.isRepetition()
+                            && partner != null
+                            && EffectType.valueOf(partner.type) == EffectType.TRANSFER
+                            && content.equals(
+                                    new Content(partner.service, partner.key, partner.type, content.payloadDigest));
+                    if (!(isReconciled || content.equals(partner)) || !usedIds.add(paired.effectId())) {
                         report.accept(paired + " is neither executed nor on a worklist: " + durable);
                     }
                 }
