@@ -12,7 +12,7 @@ and later repairs must find it, although no step record names it. [The manual](.
 | a pending child with another input | The new child keeps the id, and the closure has it as `DROPPED`. | As `UNSENT`, later repairs would ignore its steps. As `RESTORED`, a delivery in transit would run. |
 | an aborted child | Its own root binds the replacement. | If the sender did, an expired sender would need a second mechanism, as it had before. |
 | later repairs | One index term for the roots' revisions and the releases. | Reading all revisions of all earlier replays, at each plan and clearance. |
-| ties of delayed children | The tie path of the send, cut off at 96 elements. | The whole path, whose total size is quadratic in a job's periods. |
+| ties of delayed children | The tie path of the send, [abbreviated](replay-engine-defects.md#ties-of-long-chains). | The whole path, whose total size is quadratic in a job's periods. |
 | the cutover's timestamp | The fenced round raises its cut once, after all engines are idle. That adds a round trip to the fence. | The last staging round's cut would hold children that are due before the commit. |
 | moved requests | Each report sums up the targets of its subtree. | Comparing each call by itself counts a key as lost that another call of the request keeps. |
 
@@ -31,5 +31,4 @@ The oracle cannot evaluate a time range for a derived id, so it is told which of
 
 ## Left
 
-- A released child that a repair drops and holds again has its first release's id as the one that its handler sees, and not the one that `send` returned.
 - A chain of new children takes one task per link: 20,000 periods took 9 s in one process.
