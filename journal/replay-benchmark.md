@@ -1,7 +1,7 @@
 # Replays in the benchmark
 
 **Problem.** A replay's figures count only if it is verified, and `distributed.yaml` has 104 million steps. And Tamberlo is modelled as the docs advise, so it
-says nothing about the applications that need a replay most. [Performance](../docs/performance.md#replay-under-load) has the figures.
+says nothing about the applications that need a replay most. [The last section](#on-an-idle-machine) has the latest figures.
 
 ## Verifying 100 million steps
 
@@ -89,6 +89,67 @@ so the times say nothing about speed. "Leader" is `faults.kill_log_leader`, "coo
 | 5b83a570 | `medium`, `repair.mode=replay history.generated=true history.commands=30000 history.concurrency=100 traffic.requests_per_second=60`, 5 s of warm-up and baseline, and shards with `-XX:TieredStopAtLevel=1` | | 6,704, 5 | 121 s | verified |
 | 33cdbb9c | `small`, a removal, `history.commands=12000 traffic.requests_per_second=100` | `faults.kill_hot_key_hosts` | 0, 4,888 | 6 s | verified |
 
-Not run, for lack of cores: `ordinary.yaml` at its 200 orders/s, and `medium.yaml` at its size.
+Not run: a replay of `medium.yaml` at its size.
 
 In the run of 398531b6, the status had 91 removed requests at the start of `staging`, and 60 at the end. So a plan's count of lost requests can be too high for a while. The cause was not examined.
+
+## On an idle machine
+
+This section is model-written. Each comparison ran on an idle 32-core machine, a virtual AMD EPYC on a shared host. Its two sides alternated, three times each,
+with a new cluster for each run and no warm-up run. The tables have every run.
+
+### A removal, against 4a12fc92
+
+```sh
+UNTAINT_JAVA_OPTIONS=-Xmx8g bin/untaint bench --profile profiles/medium.yaml --output result.json --set history.commands=500000
+```
+
+The history is **half** of the profile's. So that both commits run the same workload, cfa756ff was built without `RESUBMITTABLE` in Tamberlo's `Gateway.java`
+and `Notification.java`, and ran with `--set repair.reconcile_payouts=false`. All six runs were verified. During the first run of 4a12fc92 the cores waited
+1,109 s in total for the host, and during each other run less than 8 s.
+
+| figure: runs 1, 2, 3 | 4a12fc92 | cfa756ff | ratio of the medians |
+|---|---|---|---|
+| `tainted_requests` | 139,433, 139,072, 139,073 | 139,681, 139,341, 138,641 | 1.00 |
+| `repair_seconds` | 3.04, 2.75, 2.81 | 3.20, 2.89, 3.13 | **1.11** |
+| `plan_seconds` | 1.68, 1.38, 1.44 | 1.60, 1.36, 1.51 | 1.05 |
+| their difference | 1.35, 1.37, 1.37 | 1.61, 1.53, 1.62 | **1.17** |
+| `longest_hold_millis` | 73, 43, 45 | 95, 52, 108 | **2.1** |
+| `untainted_throughput_ratio`, `worst_window_ratio` | all 1.000 | all 1.000 | |
+| query p99 during the repair, ms | 99, 188, 150 | 151, 152, 135 | 1.01 |
+| command p99 during the repair, ms | 399, 576, 535 | 660, 523, 573 | 1.07 |
+| `achieved_rate` | 10,057, 10,058, 10,058 | 10,058, 10,057, 10,057 | 1.00 |
+| `cpu_micros_per_call` | 119.8, 111.9, 113.2 | 111.3, 116.6, 115.7 | 1.02 |
+| of that, in the shards | 87.6, 82.6, 82.7 | 82.9, 86.7, 85.4 | 1.03 |
+| in the log nodes | 32.2, 29.3, 30.5 | 28.4, 29.9, 30.3 | 0.98 |
+| `log_bytes_per_call` | 37.1, 38.5, 38.6 | 38.3, 39.6, 37.7 | 0.99 |
+| `query_p50_millis` | 7.9, 7.1, 7.4 | 6.8, 8.1, 7.7 | 1.04 |
+| `query_p99_millis` | 22.7, 20.0, 21.2 | 20.1, 22.0, 21.8 | 1.03 |
+| `command_p50_millis` | 31.7, 28.6, 29.9 | 28.2, 31.9, 30.7 | 1.03 |
+| `command_p99_millis` | 58.4, 55.0, 55.9 | 57.0, 60.6, 58.7 | **1.05** |
+| responses with 429 before the repair, of about 351,700 | 245, 307, 264 | 327, 572, 336 | **1.27** |
+| `history_load_seconds` | 112, 60, 66 | 68, 63, 63 | 0.96 |
+
+A bold ratio means that the median of cfa756ff is above the range of 4a12fc92. A user request has 9.98 calls on both sides.
+
+- **The removal is slower**, in each of the three pairs. The plan takes about as long, and the part after it 0.25 s longer. The longest hold is longer in each pair too,
+  and stays below the target of 250 ms. The runs were not profiled, so the cause is unknown, and so is whether the difference grows with the closure.
+- The medians of CPU, history bytes and three of the four latencies before the repair are within the range of 4a12fc92. That of the command p99 is 0.3 ms above it.
+  Three runs cannot exclude a cost of a few percent, and the disturbed first run widens most of those ranges.
+
+### A replay of the ordinary marketplace
+
+`bin/untaint bench --profile profiles/ordinary.yaml --output result.json` ran at commit cfa756ff, at the profile's 200 orders/s. The faults are
+`--set faults.kill_log_leader=true --set faults.kill_shard_share=0.3`. They kill a log leader and three service processes 1 s into the repair, while it is `tracing`.
+Those served again 6 to 7 s later.
+
+| faults | run | `repair_seconds` | reruns | `longest_hold_millis` | orders | of those, during the repair | lost orders | removed honest requests | result |
+|---|---|---|---|---|---|---|---|---|---|
+| no | 1 | 11.9 | 12,607 | 412 | 18,692 | 2,360 | 0 | 0 | verified |
+| no | 2 | 9.9 | 12,308 | 394 | 18,306 | 1,969 | 0 | 0 | verified |
+| no | 3 | 8.5 | 12,095 | 313 | 18,033 | 1,692 | 0 | 0 | verified |
+| yes | 1 | 13.5 | 12,947 | 360 | 19,051 | 2,701 | 0 | 0 | verified |
+| yes | 2 | 13.2 | 12,879 | 420 | 18,987 | 2,612 | 0 | 0 | verified |
+| yes | 3 | 12.0 | 12,707 | 336 | 18,743 | 2,396 | 0 | 0 | verified |
+
+No check had an error. Every longest hold is above the 250 ms that is the target of a removal.
