@@ -1,4 +1,4 @@
-# The demo: small.yaml with a replay, a shorter history and less traffic, so that it ends within 90 s on 2 cores.
+# The demo: small.yaml with a replay, a shorter history and less traffic.
 seed: 1
 cluster:
   services: 12
