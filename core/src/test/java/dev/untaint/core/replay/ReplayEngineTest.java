@@ -283,7 +283,7 @@ class ReplayEngineTest extends ReplayEngineTestBase {
         TestRepair revert = createRepair(cluster, RepairKind.REVERT);
         revert.commit();
 
-        assertStopped(StopReason.NOT_REPRODUCIBLE, id, repair);
+        assertStopped(StopReason.WITHHELD_EMIT, id, repair);
         assertEquals(repair.emits.keySet(), revert.emits.keySet());
         assertEquals(
                 List.of(0),
