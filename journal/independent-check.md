@@ -6,6 +6,7 @@ regressions, both now fixed. The goal of 80% goodput under overload is still mis
 A [third check](#results-after-the-field-cache-and-the-parallel-reports), on one machine, covers the commits up to `c4def09`.
 A [fourth check](#the-check-of-the-seven-rules) covers the commits from `bc612d4` to `f271f3a`. **It found seven violations**, all now confirmed fixed.
 A [fifth](#the-check-of-failover-and-resumption) covers failover, resumption and spares. **It found four more**, of which three have fixes. Its last commit is `f8de89b9`.
+A [sixth](#the-check-of-replay) covers replay, up to `9af0cf38`. **It found one more**, now confirmed fixed.
 
 ## What is promised, and how it was checked
 
@@ -366,3 +367,42 @@ From `ff3051a` to `d7520304`, each changed test is as strict as before, except t
 | `ReportGapsTest` | Prevents a failover. | Justified, since it needs a shard that is down. |
 | `WaitingChildrenTest` | A silent callee may get each call once, instead of none. | Follows the removal of the links. |
 | `ClusterFileTest`, `StepFormatTest`, `CallsTest` | Accept an added service, other bytes of an unreleased format, and one more record. | Follow the features. |
+
+## The check of replay
+
+Made by a model that had written none of the code, on one busy machine, with real processes and public interfaces only. **It found one violation**, now confirmed fixed.
+
+Ten clients send random scripts with calls, children, emits, sleeps and idempotency keys to 4 shards in 2 log groups, through 7 to 11 repairs: replays, removals, resubmits and reverts, with a pin,
+and in most runs a containment. A fault kills or pauses a shard, a log leader or the coordinator, or wipes a disk. One is aimed at a polled state of each repair, so it can land a phase later.
+`script` has no data flow, so the `flow` runs use a variant whose reads reach writes, inputs, keys and payloads, with a reconciler.
+A serial model, which shares no code with the oracle, computes each epoch's corrected history from `/v1/history`. It takes the stopped and the tainted requests from the reports, and checks them.
+
+| promise | compared with the model |
+|---|---|
+| Durable, exact | Each acknowledged response, live step and listed change, and the final fields |
+| No mix | Each response and unflagged query fits its epoch. A request after `done` has the new one. |
+| Stops, removals and pins | No kept request that cannot rerun sees a difference, or adds a pinned write. Each stop's reason is true. Each tainted request has read a member's write. |
+| Report | Changed outputs, moved requests, new children, lost and new emits |
+| Effects and children | Each runs at most once, and never when cancelled or before its release. Executed and reconciled amounts add up to the corrected one. |
+| Confirmations | The client sends only those that the product asks for. Each that the model needs was asked for. |
+| Idempotency keys | A repetition runs no step, and gets the corrected output, or 409 only while it is removed. |
+| Containment | The principal is refused, and no emit that depends on its flag is executed. |
+
+| commit | run | requests | repairs | faults | result |
+|---|---|---|---|---|---|
+| `e0aa2c51` | 6 with `script`, 1 `flow` | 40,556 | 59 | 58 | Pass |
+| `ce45660c` | 1 with `script`, with old disks and a kill of all nodes. 3 `flow`, one with concurrent repairs. | 26,331 | 35 | 55 | Pass |
+| `ce45660c` | `flow` with 60 clients | 73,991 | 3 | | No verdict, see below |
+| `91e6d0ed` | 1 `flow` | 7,714 | 7 | 11 | Pass |
+| `9af0cf38` | 1 with `script`, 1 `flow` | 21,153 | 16 | 24 | Pass |
+| `e0aa2c51` | The checker of removals, without and with faults | 60,622 | | 28 | Pass |
+| `9af0cf38` | The same | 64,051 | | 28 | Pass |
+
+Fixed scenarios pass on `ce45660c`, without faults: a containment holds released effects and children that only the corrected history taints, an aborted command with a key runs once, also after a revert,
+a second selector keeps a request removed, and a repaired field cannot be pinned. Nine violations were planted in one record, and the verifier found each.
+
+- **Finding.** A held emit was signed off, and a later replay reran its request. The emit was then held under a new id, and `--release-held` executed it. It happened in 2 of 2 runs, and not without the rerun. `91e6d0ed` passes both.
+- **Open.** With 60 clients on shared cores, a revert was still `tracing` after 240 s and 12,036 reruns. A plan throttles nothing, so live traffic may have outrun it. This was not repeated, and the record's verification did not finish in time.
+- **The model's mistakes**, each corrected after a false alarm: a call without operations may have no record. A step without operations has no timestamp for the order, although the export shows one.
+  A removal starts no replacement for an aborted child. A replacement's children are new too. The model compares no inputs for stops, so it found no difference for two `still_running` children.
+- **Not checked:** partitions, power loss, growth, retention, deployments, handlers without `RESUBMITTABLE`, `now()`, `random()`, service-defined operations, throughput, and equal payloads of different requests.
