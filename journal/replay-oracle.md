@@ -122,6 +122,10 @@ The test of 507e7431 that added a read after an upgrade no longer stops a reques
 - The simulated operator lacked the admin API's wait for the shards' receipts, so a coordinator on old disks answered it.
 - A removal that follows a tracer's removal, in a run with a replay or a pin, is checked only for being closed: the serial oracle cannot justify a member that an unevaluated operation has added.
 
+### Result
+
+Of 23,000 new seeds, [10 still fail](bugs/replay-seed-failures.md).
+
 ### Not covered
 
 `callOverHttp`, JSON values, small limits on fields and records, processes with different handlers during a replay, spilling, and an accepted loss in a random run with replays.
