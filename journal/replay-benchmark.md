@@ -153,3 +153,17 @@ Those served again 6 to 7 s later.
 | yes | 3 | 12.0 | 12,707 | 336 | 18,743 | 2,396 | 0 | 0 | verified |
 
 No check had an error. Every longest hold is above the 250 ms that is the target of a removal.
+
+The same kills came later, near the cutover, with `--set faults.delay_millis`. The state is the one that polling saw at the kill. All six runs were verified, with no
+lost order and no removed honest request. This host was busier: the last column is the total time that the cores waited for it, which was at most 15 s in the table above.
+
+| `faults.delay_millis` | run | state at the kill | `repair_seconds` | reruns | `longest_hold_millis` | orders | of those, during the repair | wait, s |
+|---|---|---|---|---|---|---|---|---|
+| 7,500 | 1 | `tracing` | 23.1 | 14,399 | 654 | 20,954 | 4,570 | 114 |
+| 7,500 | 2 | at the start of `staging`, and then `tracing` again | 18.8 | 13,836 | 365 | 20,112 | 3,750 | 28 |
+| 7,500 | 3 | `tracing` | 18.5 | 13,773 | 407 | 20,053 | 3,696 | 1 |
+| 8,500 | 1 | `tracing` | 22.9 | 14,526 | 434 | 20,931 | 4,527 | 144 |
+| 8,500 | 2 | between `fencing` and `applying` | 10.8 | 12,215 | 1,388 | 19,080 | 1,974 | 5 |
+| 8,500 | 3 | `tracing` | 21.0 | 14,192 | 435 | 20,556 | 4,191 | 43 |
+
+So only one run had its kills in the cutover. All 12 replays had the profile's seed, and those with faults killed the same four nodes.
