@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 /** Runs the random simulation. {@code SimulatorMain --replay SEED} prints the transcript of a seed that fails. */
 class RandomRunTest {
-    private static final int SEED_COUNT = 1_000;
+    private static final int SEED_COUNT = 2_000;
     private static final int MIXED_SEED_COUNT = 200;
     private static final int MEMBERSHIP_MIXED_SEED_COUNT = 50;
 
