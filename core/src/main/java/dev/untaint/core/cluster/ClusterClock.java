@@ -1,6 +1,7 @@
 package dev.untaint.core.cluster;
 
 import dev.untaint.core.message.ControlMessage;
+import dev.untaint.core.record.Timestamps;
 import java.util.Arrays;
 import java.util.OptionalLong;
 import java.util.function.IntSupplier;
@@ -12,9 +13,6 @@ import java.util.function.IntSupplier;
 public final class ClusterClock {
     /** Stands for an absent time in messages and commands. */
     public static final long UNKNOWN_MILLIS = 0;
-
-    /** The cluster times of two nodes differ by less than this. */
-    public static final long MAX_SKEW_MILLIS = 1_000;
 
     private static final long BROADCAST_MILLIS = 250;
     private static final long AGREEMENT_MILLIS = 1_000;
@@ -95,7 +93,7 @@ public final class ClusterClock {
      * ahead, so {@code agreedMillis} is raised to {@code latestRequestMillis}, the greatest bound of any log group.
      */
     public static long getSelectorEndMillis(long agreedMillis, long latestRequestMillis) {
-        return Math.clamp(latestRequestMillis, agreedMillis, agreedMillis + MAX_SKEW_MILLIS);
+        return Math.clamp(latestRequestMillis, agreedMillis, agreedMillis + Timestamps.MAX_SKEW_MILLIS);
     }
 
     private void broadcastTime() {

@@ -1,6 +1,6 @@
 package dev.untaint.core.group;
 
-import dev.untaint.core.cluster.ClusterClock;
+import dev.untaint.core.record.Timestamps;
 import dev.untaint.core.repair.Clearance;
 import dev.untaint.core.repair.Containment;
 import dev.untaint.core.repair.ContainmentScope;
@@ -15,7 +15,7 @@ import java.util.List;
  */
 record ContainmentTraces(List<TraceRun> runs, boolean hasAllRuns) {
     /** A replay needs a margin before the time of a request's first step, which may precede that of its id. */
-    private static final long PIN_MARGIN_MILLIS = 1_000 + ClusterClock.MAX_SKEW_MILLIS;
+    private static final long PIN_MARGIN_MILLIS = 1_000 + Timestamps.MAX_SKEW_MILLIS;
 
     static ContainmentTraces select(Policy policy, Collection<TraceRun> allRuns) {
         List<List<Containment>> sets = ContainmentScope.listTracedSets(policy);

@@ -1,12 +1,12 @@
 package dev.untaint.core.group;
 
-import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.cluster.ReconcileLoop;
 import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.history.CorruptHistoryException;
 import dev.untaint.core.history.UnreadableHistoryException;
 import dev.untaint.core.log.ReplicatedLog;
+import dev.untaint.core.record.Timestamps;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,7 +63,7 @@ final class GroupTerm {
 
     /** See {@link LogGroup#getLatestRequestMillis}. The appends of earlier terms are bounded by the clock skew. */
     long getLatestRequestMillis() {
-        long remainingMillis = startMillis + ClusterClock.MAX_SKEW_MILLIS - node.getMonotonicMillis();
+        long remainingMillis = startMillis + Timestamps.MAX_SKEW_MILLIS - node.getMonotonicMillis();
         OptionalLong nowMillis = node.clusterClock().findMillis();
         return nowMillis.isEmpty()
                 ? Long.MAX_VALUE

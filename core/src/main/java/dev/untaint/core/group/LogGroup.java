@@ -3,6 +3,7 @@ package dev.untaint.core.group;
 import dev.untaint.core.cluster.LogNodeContext;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.codec.Codecs;
+import dev.untaint.core.history.GroupView;
 import dev.untaint.core.history.History;
 import dev.untaint.core.history.HistoryWriter;
 import dev.untaint.core.log.ReplicatedLog;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * role: follower to leader when the log says so, and back. All that a leader holds beyond the state is lost with its
  * term, and its successor rebuilds it from the state and from the shards' and the coordinator's repeated messages.
  */
-public final class LogGroup implements ReplicatedStateMachine {
+public final class LogGroup implements ReplicatedStateMachine, GroupView {
     static {
         // These are first used while commands are held.
         Codecs.generateCodecs(GroupCommand.Prepare.class, GroupCommand.Decide.class, ControlMessage.Decision.class);
@@ -198,12 +199,12 @@ public final class LogGroup implements ReplicatedStateMachine {
         }
     }
 
-    /** Returns the layout as this replica knows it. Any thread may call. */
+    @Override
     public Topology getTopology() {
         return state.getLayout().getTopology();
     }
 
-    /** Returns the history of the streams and keys that the group holds now. */
+    @Override
     public History getHistory() {
         return state.getHistory();
     }
@@ -213,7 +214,7 @@ public final class LogGroup implements ReplicatedStateMachine {
         return state.getStoredHistory();
     }
 
-    /** Returns the time from which no record has expired, or 0 if none has. */
+    @Override
     public long getExpiredBeforeMillis() {
         return state.getExpiredBeforeMillis();
     }
@@ -227,7 +228,7 @@ public final class LogGroup implements ReplicatedStateMachine {
         return state.getWorklists();
     }
 
-    /** Returns the time of the last accepted loss, or 0. */
+    @Override
     public long getLossMillis() {
         return state.getLineage().getAcceptance().timeMillis();
     }
@@ -243,7 +244,7 @@ public final class LogGroup implements ReplicatedStateMachine {
                         .anyMatch(commit -> commit.selectorEndMillis() < lossMillis);
     }
 
-    /** Returns each retained closure once, in epoch order. */
+    @Override
     public List<Closure> getSavedClosures() {
         return state.getSavedClosures();
     }
@@ -267,17 +268,17 @@ public final class LogGroup implements ReplicatedStateMachine {
         return !state.getStream(shardId).open();
     }
 
-    /** Returns whether this group has committed the repair, even if its closure has expired since. */
+    @Override
     public boolean hasCommitted(long repairId) {
         return state.getCommitsAfter(0).stream().anyMatch(commit -> commit.repairId() == repairId);
     }
 
-    /** Returns the retained closures before {@code epoch} for a tracer. Copied streams repeat them. */
+    @Override
     public List<Closure> getClosuresBefore(int epoch) {
         return state.getClosuresBefore(epoch);
     }
 
-    /** Returns the closure of a committed repair, or what a run has found so far, or null. */
+    @Override
     public @Nullable Closure findClosure(long repairId) {
         Stream<Closure> traced = leader == null
                 ? Stream.of()

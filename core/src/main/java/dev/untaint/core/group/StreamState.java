@@ -33,23 +33,23 @@ public record StreamState(
         StreamSummary summary,
         @Since(9) long timestamp) {
 
-    static final Codec<StreamState> CODEC = Codecs.get(StreamState.class);
+    public static final Codec<StreamState> CODEC = Codecs.get(StreamState.class);
 
     private static final int LAST_UNRECORDED_SCHEMA_VERSION = 8;
 
     /** A log or a snapshot of an earlier release may have the handover. */
-    static StreamState decode(CopyPage.Handover handover) {
+    public static StreamState decode(CopyPage.Handover handover) {
         ByteReader reader = new ByteReader(handover.streamState());
         reader.setSchemaVersion(Math.max(handover.schemaVersion(), LAST_UNRECORDED_SCHEMA_VERSION));
         return CODEC.read(reader);
     }
 
-    static StreamState createEmpty(int shardId) {
+    public static StreamState createEmpty(int shardId) {
         return new StreamState(shardId, 0, 0, 0, false, true, 0, 0, 0, 0, StreamSummary.EMPTY, 0);
     }
 
     /** Returns the stream of a shard that is split from this one. Its ids will be later than each commit's selector. */
-    StreamState createSplitStream(int newShardId, List<StreamMessage.Commit> commits) {
+    public StreamState createSplitStream(int newShardId, List<StreamMessage.Commit> commits) {
         long idFloorMillis = commits.stream()
                 .mapToLong(StreamMessage.Commit::selectorEndMillis)
                 .max()
@@ -61,7 +61,7 @@ public record StreamState(
                 newShardId, 0, 0, 0, false, true, 0, endPosition, idFloorMillis, lastCrashMillis, inherited, timestamp);
     }
 
-    StreamState withOwner(StreamMessage.OpenStream owner, long nextWriterEpoch) {
+    public StreamState withOwner(StreamMessage.OpenStream owner, long nextWriterEpoch) {
         return new StreamState(
                 shardId,
                 owner.processId(),
@@ -77,7 +77,7 @@ public record StreamState(
                 timestamp);
     }
 
-    StreamState withAppend(StreamMessage.Append append) {
+    public StreamState withAppend(StreamMessage.Append append) {
         boolean release = append.release();
         return new StreamState(
                 shardId,
@@ -94,7 +94,7 @@ public record StreamState(
                 Math.max(timestamp, append.timestamp()));
     }
 
-    StreamState withClose() {
+    public StreamState withClose() {
         return new StreamState(
                 shardId,
                 processId,
@@ -111,7 +111,7 @@ public record StreamState(
     }
 
     /** Closes the stream as after a crash of its owner, since appends up to {@code timeMillis} may be lost. */
-    StreamState withLoss(long timeMillis) {
+    public StreamState withLoss(long timeMillis) {
         long limitMillis = Math.max(idLimitMillis, timeMillis);
         return new StreamState(
                 shardId,
@@ -128,7 +128,7 @@ public record StreamState(
                 timestamp);
     }
 
-    boolean accepts(StreamMessage.Append append) {
+    public boolean accepts(StreamMessage.Append append) {
         return open
                 && append.writerEpoch() == writerEpoch
                 && append.sequence() == sequence + 1

@@ -1,6 +1,5 @@
 package dev.untaint.core.group;
 
-import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.cluster.Leases;
 import dev.untaint.core.cluster.Stamp;
 import dev.untaint.core.message.ControlMessage;
@@ -10,6 +9,7 @@ import dev.untaint.core.message.ControlMessage.RunPhase;
 import dev.untaint.core.message.ControlMessage.RunSetup;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.Ids;
+import dev.untaint.core.record.Timestamps;
 import dev.untaint.core.repair.Closure;
 import dev.untaint.core.repair.ContainmentScope;
 import dev.untaint.core.repair.FieldBase;
@@ -367,7 +367,7 @@ abstract class TraceRun {
         List<Finding> findings = new ArrayList<>();
         for (ShardSession session : setup.scope() == null ? sessions : List.<ShardSession>of()) {
             findings.addAll(session.getStream().getState().summary().heldWork());
-            if (oldestMemberMillis - ClusterClock.MAX_SKEW_MILLIS
+            if (oldestMemberMillis - Timestamps.MAX_SKEW_MILLIS
                     < term.state.getStreamLineages().getLossMillis(session.getId())) {
                 findings.add(new Finding(Finding.Kind.HISTORY_GAPS, "", 1));
             }

@@ -15,6 +15,9 @@ public final class Timestamps {
     /** The timestamp of a step of format version 1. */
     public static final long NONE = 0;
 
+    /** The cluster times of two nodes differ by less than this. */
+    public static final long MAX_SKEW_MILLIS = 1_000;
+
     static final int TIME_SHIFT = 23;
     static final long SUFFIX_MASK = (1L << TIME_SHIFT) - 1;
 

@@ -1,10 +1,10 @@
 package dev.untaint.core.repair;
 
-import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.record.Ancestry;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.Timestamps;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.store.StoredEffect;
 
@@ -26,7 +26,7 @@ public record RequestOrigin(RequestInfo request, Ancestry ancestry, long startMi
 
     /** The child has no step before {@code earliestStartMillis}, by the clock of its sender or its receiver. */
     public static RequestOrigin ofPendingChild(RequestInfo child, Ancestry ancestry, long earliestStartMillis) {
-        return new RequestOrigin(child, ancestry, earliestStartMillis - ClusterClock.MAX_SKEW_MILLIS);
+        return new RequestOrigin(child, ancestry, earliestStartMillis - Timestamps.MAX_SKEW_MILLIS);
     }
 
     /** An effect can be cancelled without the steps of its request. */

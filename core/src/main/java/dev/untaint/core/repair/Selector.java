@@ -1,10 +1,10 @@
 package dev.untaint.core.repair;
 
-import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.codec.Since;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RequestInfo;
 import dev.untaint.core.record.Rerun;
+import dev.untaint.core.record.Timestamps;
 import dev.untaint.core.record.TraceId;
 import java.util.Arrays;
 import java.util.Collections;
@@ -109,7 +109,7 @@ public record Selector(
             return Match.NO;
         }
         Match isIncluded = include == null ? Match.NO : matchTraces(include.traceIds(), origin);
-        boolean hasExpiredSteps = origin.startMillis() - ClusterClock.MAX_SKEW_MILLIS < defaultFromMillis;
+        boolean hasExpiredSteps = origin.startMillis() - Timestamps.MAX_SKEW_MILLIS < defaultFromMillis;
         return isIncluded.or(matchExpiredTerms(origin)).and(hasExpiredSteps ? Match.UNKNOWN : Match.YES);
     }
 

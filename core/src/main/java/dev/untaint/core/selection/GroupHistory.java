@@ -2,7 +2,7 @@ package dev.untaint.core.selection;
 
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
-import dev.untaint.core.group.LogGroup;
+import dev.untaint.core.history.GroupView;
 import dev.untaint.core.history.History;
 import dev.untaint.core.history.HistoryReader;
 import dev.untaint.core.history.Index;
@@ -63,7 +63,7 @@ public final class GroupHistory {
     }
 
     /** Call it on the owner thread of {@code group}. Any thread may then use the view. */
-    public GroupHistory(LogGroup group) {
+    public GroupHistory(GroupView group) {
         this(group.getHistory(), group.getTopology(), group.getSavedClosures(), group.getExpiredBeforeMillis());
     }
 

@@ -1,8 +1,8 @@
 package dev.untaint.core.selection;
 
-import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.Timestamps;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.core.repair.ChildFilter;
 import dev.untaint.core.repair.Inclusion;
@@ -216,7 +216,7 @@ public final class SelectorResolver {
                 others,
                 found -> hasParentWithoutRootCall(found, requests)
                         && !found.ancestry().isKnown()
-                        && Ids.getTimeMillis(getPredecessorId(found.request())) - ClusterClock.MAX_SKEW_MILLIS
+                        && Ids.getTimeMillis(getPredecessorId(found.request())) - Timestamps.MAX_SKEW_MILLIS
                                 < coveredFromMillis);
         excludeReplacements(others, candidateIds, ids);
         // A replacement whose parent has a root call follows that parent, which may be marked or included.

@@ -1,12 +1,12 @@
 package dev.untaint.simulator.invariant;
 
-import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.Op;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.Rerun;
 import dev.untaint.core.record.StepDetails;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.Timestamps;
 import dev.untaint.core.record.TraceId;
 import dev.untaint.simulator.cluster.DurableRecord;
 import dev.untaint.simulator.workload.ClientRequest;
@@ -185,7 +185,7 @@ final class IdempotencyInvariant implements Invariant {
                 .toList();
         boolean replacesCancelledEffect = equalEffects.stream().noneMatch(Effect::attempted)
                 && equalEffects.stream()
-                        .anyMatch(earlier -> earlier.dueMillis <= effect.dueMillis + ClusterClock.MAX_SKEW_MILLIS);
+                        .anyMatch(earlier -> earlier.dueMillis <= effect.dueMillis + Timestamps.MAX_SKEW_MILLIS);
         return replacesCancelledEffect || hasRepeatedAll(effect.content.target, earlierEffects, repeatedIds);
     }
 

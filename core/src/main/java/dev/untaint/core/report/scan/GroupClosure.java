@@ -2,7 +2,7 @@ package dev.untaint.core.report.scan;
 
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
-import dev.untaint.core.group.LogGroup;
+import dev.untaint.core.history.GroupView;
 import dev.untaint.core.history.History;
 import dev.untaint.core.history.Index;
 import dev.untaint.core.history.Terms;
@@ -32,7 +32,7 @@ public record GroupClosure(
         long repairOffset,
         long lossMillis) {
     /** Reads a repair's closure on the owner thread of {@code group}, or throws {@link ReportException}. */
-    public static GroupClosure read(int groupIndex, LogGroup group, long repairId) {
+    public static GroupClosure read(int groupIndex, GroupView group, long repairId) {
         Closure closure = group.findClosure(repairId);
         boolean committed = group.hasCommitted(repairId);
         // Not the end offset of closure, which a later copy of a stream moves past those records.
@@ -56,7 +56,7 @@ public record GroupClosure(
                 group.getClosuresBefore(closure.epoch()),
                 committed,
                 repairOffset,
-                group.getLineage().getAcceptance().timeMillis());
+                group.getLossMillis());
     }
 
     public GroupClosure withBatches(List<MemberBatch> batches) {

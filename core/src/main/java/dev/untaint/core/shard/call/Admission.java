@@ -1,11 +1,11 @@
 package dev.untaint.core.shard.call;
 
-import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.message.StreamMessage;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.KeyedRun;
 import dev.untaint.core.record.Outcome;
 import dev.untaint.core.record.RequestInfo;
+import dev.untaint.core.record.Timestamps;
 import dev.untaint.core.repair.RequestOrigin;
 import dev.untaint.core.shard.key.KeyState;
 import dev.untaint.core.shard.outbox.OutboxHost.Verdict;
@@ -21,7 +21,7 @@ import java.util.List;
  * deadline, unless it {@link Call#mustFinish}.
  */
 public final class Admission {
-    private static final long MAX_ID_LEAD_MILLIS = 5 * ClusterClock.MAX_SKEW_MILLIS;
+    private static final long MAX_ID_LEAD_MILLIS = 5 * Timestamps.MAX_SKEW_MILLIS;
 
     final WritePredictor writePredictor = new WritePredictor();
 

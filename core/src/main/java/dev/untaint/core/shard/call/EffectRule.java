@@ -1,8 +1,8 @@
 package dev.untaint.core.shard.call;
 
-import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Rerun.PriorEffect;
+import dev.untaint.core.record.Timestamps;
 import dev.untaint.core.record.WithheldKind;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -88,7 +88,7 @@ final class EffectRule {
 
     /** A handler may compute a delay from its own clock, to reach a fixed time. */
     private static boolean isDueBy(PriorEffect effect, PriorEffect emit) {
-        return effect.dueMillis() <= emit.dueMillis() + ClusterClock.MAX_SKEW_MILLIS;
+        return effect.dueMillis() <= emit.dueMillis() + Timestamps.MAX_SKEW_MILLIS;
     }
 
     private Verdict pairByPayload(PriorEffect partner) {

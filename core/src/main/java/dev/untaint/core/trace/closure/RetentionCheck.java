@@ -1,9 +1,9 @@
 package dev.untaint.core.trace.closure;
 
-import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.RecordView;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.Timestamps;
 import dev.untaint.core.repair.MemberBatch;
 import dev.untaint.core.repair.Selector;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
@@ -104,7 +104,7 @@ public final class RetentionCheck {
 
     private void addStartTime(long childId, long encodedTime) {
         if (Ids.getTimeMillis(childId) < coveredFromMillis
-                && MemberBatch.decodeStartTime(encodedTime) - ClusterClock.MAX_SKEW_MILLIS >= coveredFromMillis) {
+                && MemberBatch.decodeStartTime(encodedTime) - Timestamps.MAX_SKEW_MILLIS >= coveredFromMillis) {
             coveredChildIds.add(childId);
             uncoveredIds.remove(childId);
         }

@@ -2,6 +2,7 @@ package dev.untaint.server.admin.repair;
 
 import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.group.LogGroup;
+import dev.untaint.core.record.Timestamps;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.routing.AccessControl;
@@ -28,7 +29,7 @@ record SelectorEnd(AdminServices services) {
         long agreedMillis = services.local().getAgreedTimeMillis();
         long latestRequestMillis = Collections.max(services.groups().callAllInAnyLayout(this::getLatestRequestMillis));
         long endMillis = ClusterClock.getSelectorEndMillis(agreedMillis, latestRequestMillis);
-        Thread.sleep(Math.clamp(endMillis - services.local().getAgreedTimeMillis(), 0, ClusterClock.MAX_SKEW_MILLIS));
+        Thread.sleep(Math.clamp(endMillis - services.local().getAgreedTimeMillis(), 0, Timestamps.MAX_SKEW_MILLIS));
         return endMillis;
     }
 

@@ -1,6 +1,5 @@
 package dev.untaint.server.admin.report;
 
-import dev.untaint.core.cluster.ClusterClock;
 import dev.untaint.core.cluster.ShardInfo;
 import dev.untaint.core.cluster.Topology;
 import dev.untaint.core.group.LogGroup;
@@ -13,6 +12,7 @@ import dev.untaint.core.record.EffectPairing;
 import dev.untaint.core.record.EffectStatus;
 import dev.untaint.core.record.Ids;
 import dev.untaint.core.record.StreamRecord;
+import dev.untaint.core.record.Timestamps;
 import dev.untaint.core.record.WithheldKind;
 import dev.untaint.core.repair.EffectBatch;
 import dev.untaint.core.repair.FeedItem;
@@ -120,7 +120,7 @@ final class WorklistParts {
     private static ObjectNode convertWithheld(ShardInfo shard, StreamRecord.Withheld record) {
         // An alias is an id that the repeating request has created. An earlier run's effect precedes that request.
         boolean mayHaveAlias = record.kind() == WithheldKind.UNCHANGED_EFFECT
-                && Ids.getTimeMillis(record.effectId()) + ClusterClock.MAX_SKEW_MILLIS
+                && Ids.getTimeMillis(record.effectId()) + Timestamps.MAX_SKEW_MILLIS
                         >= Ids.getTimeMillis(record.requestId());
         return Json.createObject()
                 .put(WorklistBuilder.EPOCH_MEMBER, record.epoch())
