@@ -9,26 +9,31 @@
   <description>Undoes malicious requests, and all they contaminated, across live services.</description>
   <modules>
     <module>api</module>
-    <module>core</module>
+    <module>model</module>
+    <module>protocol</module>
+    <module>shard</module>
+    <module>analysis</module>
+    <module>control</module>
+    <module>json</module>
     <module>config</module>
     <module>client</module>
     <module>transport</module>
     <module>metrics</module>
     <module>rocksdb</module>
-    <module>faults</module>
     <module>runtime</module>
     <module>replication</module>
-    <module>history</module>
+    <module>storage</module>
     <module>console</module>
     <module>server</module>
     <module>testkit</module>
-    <module>oracle</module>
-    <module>simulator</module>
-    <module>examples</module>
     <module>launcher</module>
-    <module>benchmarks</module>
     <module>cli</module>
-    <module>spring-example</module>
+    <module>tools/faults</module>
+    <module>tools/oracle</module>
+    <module>tools/simulator</module>
+    <module>tools/benchmarks</module>
+    <module>examples/applications</module>
+    <module>examples/spring</module>
   </modules>
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
@@ -44,7 +49,32 @@
       </dependency>
       <dependency>
         <groupId>dev.untaint</groupId>
-        <artifactId>untaint-core</artifactId>
+        <artifactId>untaint-model</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.untaint</groupId>
+        <artifactId>untaint-protocol</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.untaint</groupId>
+        <artifactId>untaint-shard</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.untaint</groupId>
+        <artifactId>untaint-analysis</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.untaint</groupId>
+        <artifactId>untaint-control</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.untaint</groupId>
+        <artifactId>untaint-json</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -90,7 +120,7 @@
       </dependency>
       <dependency>
         <groupId>dev.untaint</groupId>
-        <artifactId>untaint-history</artifactId>
+        <artifactId>untaint-storage</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

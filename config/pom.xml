@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.untaint</groupId>
-      <artifactId>untaint-core</artifactId>
+      <artifactId>untaint-model</artifactId>
     </dependency>
     <dependency>
       <groupId>tools.jackson.core</groupId>

@@ -14,7 +14,12 @@
   <dependencies>
     <dependency>
       <groupId>dev.untaint</groupId>
-      <artifactId>untaint-core</artifactId>
+      <artifactId>untaint-protocol</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.untaint</groupId>
+      <artifactId>untaint-control</artifactId>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

@@ -19,6 +19,14 @@
     </dependency>
     <dependency>
       <groupId>dev.untaint</groupId>
+      <artifactId>untaint-json</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.untaint</groupId>
+      <artifactId>untaint-shard</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.untaint</groupId>
       <artifactId>untaint-transport</artifactId>
     </dependency>
     <dependency>
@@ -32,10 +40,6 @@
     <dependency>
       <groupId>tools.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.objenesis</groupId>
-      <artifactId>objenesis</artifactId>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

@@ -27,7 +27,11 @@
     </dependency>
     <dependency>
       <groupId>dev.untaint</groupId>
-      <artifactId>untaint-history</artifactId>
+      <artifactId>untaint-storage</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.untaint</groupId>
+      <artifactId>untaint-control</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.untaint</groupId>

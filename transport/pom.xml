@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.untaint</groupId>
-      <artifactId>untaint-core</artifactId>
+      <artifactId>untaint-protocol</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.untaint</groupId>

@@ -3,7 +3,7 @@
 if [[ -f $root/pom.xml ]]; then
   runtime=$root/build/runtime
   common_options=$root/launcher/src/main/resources/dev/untaint/launcher/jvm.options
-  inputs=("$root"/{pom.xml,bin,*/pom.xml,*/src/main,profiles})
+  inputs=("$root"/{pom.xml,bin,{.,tools,examples}/*/{pom.xml,src/main},profiles})
 else
   # A release has its jars, and may be installed read-only.
   runtime=${XDG_CACHE_HOME:-$HOME/.cache}/untaint/$(stat --format '%n %s %Y' "$root"/lib/untaint-*.jar | sha256sum | cut -c -16)

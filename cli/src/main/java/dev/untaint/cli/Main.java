@@ -1,6 +1,6 @@
 package dev.untaint.cli;
 
-import dev.untaint.benchmarks.BenchmarkException;
+import dev.untaint.benchmarks.profile.BenchmarkException;
 import dev.untaint.cli.benchmark.BenchAgentCommand;
 import dev.untaint.cli.benchmark.BenchCommand;
 import dev.untaint.cli.benchmark.DemoCommand;

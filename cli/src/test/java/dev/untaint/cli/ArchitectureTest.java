@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The import direction and the purity of {@code core}. It is in this module, whose class path has all the others. */
+/** The import direction and the purity of the state machines. This module's class path has all the others. */
 class ArchitectureTest {
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
@@ -35,19 +35,24 @@ class ArchitectureTest {
     @ParameterizedTest
     @CsvSource({
         "api, ''",
-        "core, ''",
+        "model, ''",
+        "json, api model",
+        "protocol, model",
+        "shard, model protocol",
+        "analysis, model protocol",
+        "control, model protocol analysis",
         "oracle, ''",
         "examples, api",
-        "config, core",
-        "client, core config",
-        "transport, core config",
+        "config, model",
+        "client, model config",
+        "transport, model protocol config",
         "rocksdb, ''",
-        "history, core rocksdb",
-        "replication, core",
+        "storage, model protocol analysis rocksdb",
+        "replication, model protocol",
         "metrics, ''",
-        "runtime, api core config transport metrics rocksdb",
-        "server, core config transport metrics history replication",
-        "launcher, api core config client runtime server"
+        "runtime, api json model protocol shard config transport metrics rocksdb",
+        "server, model protocol analysis control config transport metrics storage replication",
+        "launcher, api model control config client runtime server"
     })
     void importsOnlyLowerModules(String module, String lowerModules) {
         String[] allowedPackages = Stream.of((module + " " + lowerModules).split(" "))
@@ -64,10 +69,15 @@ class ArchitectureTest {
     }
 
     @Test
-    void coreHasNoIoThreadsClockOrRandomness() {
+    void stateMachinesHaveNoIoThreadsClockOrRandomness() {
         noClasses()
                 .that()
-                .resideInAPackage("dev.untaint.core..")
+                .resideInAnyPackage(
+                        "dev.untaint.model..",
+                        "dev.untaint.protocol..",
+                        "dev.untaint.shard..",
+                        "dev.untaint.analysis..",
+                        "dev.untaint.control..")
                 .should()
                 .accessTargetWhere(DescribedPredicate.<JavaAccess<?>>describe(
                         "the target does I/O, or uses threads, the clock or unseeded randomness",
@@ -78,11 +88,9 @@ class ArchitectureTest {
     }
 
     @Test
-    void shardHasNoPackageCycle() {
+    void packagesHaveNoCycle() {
         SlicesRuleDefinition.slices()
-                .matching("dev.untaint.core.(**)")
-                .that(DescribedPredicate.describe(
-                        "belong to the shard", slice -> slice.getNamePart(1).matches("step|shard.*")))
+                .matching("dev.untaint.(**)")
                 .should()
                 .beFreeOfCycles()
                 .check(CLASSES);

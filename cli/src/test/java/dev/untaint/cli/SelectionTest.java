@@ -6,7 +6,7 @@ import static dev.untaint.cli.MarketplaceCluster.SET_RATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.config.ClusterFile;
-import dev.untaint.core.record.Ids;
+import dev.untaint.model.id.Ids;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.Charset;

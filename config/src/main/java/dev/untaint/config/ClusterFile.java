@@ -3,9 +3,9 @@ package dev.untaint.config;
 import static dev.untaint.config.InvalidConfigException.require;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.untaint.core.cluster.NodeIds;
-import dev.untaint.core.cluster.Topology;
-import dev.untaint.core.placement.Member;
+import dev.untaint.model.id.NodeIds;
+import dev.untaint.model.placement.Member;
+import dev.untaint.model.topology.Topology;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;

@@ -40,7 +40,7 @@ public sealed interface NodeConfig permits LogNodeConfig, SpareNodeConfig, Servi
 
     Path pidFile();
 
-    /** Returns the id that addresses this node in messages: see {@link dev.untaint.core.cluster.NodeIds}. */
+    /** Returns the id that addresses this node in messages: see {@link dev.untaint.model.id.NodeIds}. */
     int getNodeId();
 
     /** Returns the base URL of the node's HTTP server: the ingress of a shard, or the admin API of a log node. */

@@ -4,7 +4,7 @@ import static dev.untaint.config.InvalidConfigException.require;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
-import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.model.id.NodeIds;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

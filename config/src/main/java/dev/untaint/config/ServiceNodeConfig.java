@@ -1,6 +1,6 @@
 package dev.untaint.config;
 
-import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.model.topology.ShardInfo;
 import java.net.URI;
 import java.nio.file.Path;
 

@@ -1,7 +1,7 @@
 package dev.untaint.config;
 
-import dev.untaint.core.cluster.ProtocolVersions;
-import dev.untaint.core.placement.Member;
+import dev.untaint.model.codec.ProtocolVersions;
+import dev.untaint.model.placement.Member;
 import java.net.URI;
 import java.util.List;
 

@@ -1,6 +1,6 @@
 package dev.untaint.config;
 
-import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.model.id.NodeIds;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.untaint.config;
 
-import dev.untaint.core.replacement.Replacement;
-import dev.untaint.core.replacement.ReplacementTable;
+import dev.untaint.model.placement.Replacement;
+import dev.untaint.model.placement.ReplacementTable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

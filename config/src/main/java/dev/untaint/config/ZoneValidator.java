@@ -3,7 +3,7 @@ package dev.untaint.config;
 import static dev.untaint.config.InvalidConfigException.require;
 import static java.util.stream.Collectors.groupingBy;
 
-import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.model.id.NodeIds;
 import java.util.List;
 
 /** Refuses a layout in which the loss of one zone stops a log group, or a service with several nodes. */

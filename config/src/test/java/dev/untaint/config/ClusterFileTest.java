@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.awaitility.Awaitility.await;
 
-import dev.untaint.core.cluster.NodeIds;
-import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.model.id.NodeIds;
+import dev.untaint.model.topology.ShardInfo;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.FileSystems;

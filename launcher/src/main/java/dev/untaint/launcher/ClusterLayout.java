@@ -2,8 +2,8 @@ package dev.untaint.launcher;
 
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.NodeConfig;
-import dev.untaint.core.cluster.NodeIds;
-import dev.untaint.core.cluster.ShardInfo;
+import dev.untaint.model.id.NodeIds;
+import dev.untaint.model.topology.ShardInfo;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.untaint.launcher;
 
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.NodeConfig;
-import dev.untaint.core.loss.LogIds;
+import dev.untaint.control.lineage.LogIds;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;

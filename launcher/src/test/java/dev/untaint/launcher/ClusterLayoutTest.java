@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.NodeConfig;
-import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.model.id.NodeIds;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;

@@ -3,7 +3,7 @@ package dev.untaint.launcher;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.config.NodeConfig;
-import dev.untaint.core.loss.LogIds;
+import dev.untaint.control.lineage.LogIds;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package dev.untaint.replication;
 
-import dev.untaint.core.history.CorruptHistoryException;
+import dev.untaint.protocol.environment.CorruptHistoryException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;

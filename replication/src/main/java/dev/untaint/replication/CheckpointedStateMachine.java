@@ -1,6 +1,6 @@
 package dev.untaint.replication;
 
-import dev.untaint.core.log.ReplicatedStateMachine;
+import dev.untaint.protocol.environment.ReplicatedStateMachine;
 
 /** A state machine that a {@link RaftReplica} can checkpoint and replace. All calls come from the owner thread. */
 public interface CheckpointedStateMachine extends ReplicatedStateMachine, AutoCloseable {

@@ -1,7 +1,7 @@
 package dev.untaint.replication;
 
-import dev.untaint.core.codec.Codec;
-import dev.untaint.core.codec.Codecs;
+import dev.untaint.model.codec.Codec;
+import dev.untaint.model.codec.Codecs;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package dev.untaint.replication;
 
-import dev.untaint.core.lineage.LossAcceptance;
+import dev.untaint.model.lineage.LossAcceptance;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.untaint.replication;
 
-import dev.untaint.core.history.CorruptHistoryException;
-import dev.untaint.core.history.UnreadableHistoryException;
+import dev.untaint.protocol.environment.CorruptHistoryException;
+import dev.untaint.protocol.environment.UnreadableHistoryException;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;

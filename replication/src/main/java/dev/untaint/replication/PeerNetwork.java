@@ -1,6 +1,6 @@
 package dev.untaint.replication;
 
-import dev.untaint.core.cluster.ProtocolVersions;
+import dev.untaint.model.codec.ProtocolVersions;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.IOException;

@@ -1,8 +1,8 @@
 package dev.untaint.replication;
 
-import dev.untaint.core.codec.Codec;
-import dev.untaint.core.codec.Codecs;
-import dev.untaint.core.codec.MalformedDataException;
+import dev.untaint.model.codec.Codec;
+import dev.untaint.model.codec.Codecs;
+import dev.untaint.model.codec.MalformedDataException;
 import java.io.IOException;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package dev.untaint.replication;
 
-import dev.untaint.core.lineage.LossAcceptance;
-import dev.untaint.core.log.ReplicatedLog;
+import dev.untaint.model.lineage.LossAcceptance;
+import dev.untaint.protocol.environment.ReplicatedLog;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;

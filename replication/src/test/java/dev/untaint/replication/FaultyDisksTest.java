@@ -3,10 +3,10 @@ package dev.untaint.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.untaint.core.history.UnreadableHistoryException;
 import dev.untaint.faults.FaultyDisk;
 import dev.untaint.faults.FaultyDisk.Fault;
 import dev.untaint.faults.FileOperation;
+import dev.untaint.protocol.environment.UnreadableHistoryException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,7 +2,7 @@ package dev.untaint.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.untaint.core.lineage.LossAcceptance;
+import dev.untaint.model.lineage.LossAcceptance;
 import dev.untaint.replication.LogLineage.Term;
 import java.io.IOException;
 import java.util.List;

@@ -2,12 +2,12 @@ package dev.untaint.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.untaint.core.cluster.NodeIds;
-import dev.untaint.core.replacement.DiskReport;
-import dev.untaint.core.replacement.NodeReport;
-import dev.untaint.core.replacement.Replacement;
-import dev.untaint.core.replacement.ReplacementTable;
-import dev.untaint.core.replacement.ReplacementVerifier;
+import dev.untaint.control.membership.DiskReport;
+import dev.untaint.control.membership.NodeReport;
+import dev.untaint.control.membership.ReplacementVerifier;
+import dev.untaint.model.id.NodeIds;
+import dev.untaint.model.placement.Replacement;
+import dev.untaint.model.placement.ReplacementTable;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;

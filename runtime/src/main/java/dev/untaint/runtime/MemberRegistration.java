@@ -4,7 +4,7 @@ import dev.untaint.config.ClusterFile;
 import dev.untaint.config.ServiceProcessConfig;
 import dev.untaint.config.tls.Authority;
 import dev.untaint.config.tls.ClusterTls;
-import dev.untaint.core.host.PlacementFollower;
+import dev.untaint.protocol.environment.PlacementFollower;
 import dev.untaint.transport.JoinExchange;
 import java.io.IOException;
 import java.net.InetSocketAddress;

@@ -1,10 +1,10 @@
 package dev.untaint.runtime;
 
-import dev.untaint.core.host.ShardHost;
-import dev.untaint.core.placement.ShardReport;
-import dev.untaint.core.shard.ShardMetrics;
-import dev.untaint.core.shard.stream.Counter;
 import dev.untaint.metrics.MetricsPage;
+import dev.untaint.model.placement.ShardReport;
+import dev.untaint.shard.ShardMetrics;
+import dev.untaint.shard.host.ShardHost;
+import dev.untaint.shard.stream.Counter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

@@ -2,11 +2,11 @@ package dev.untaint.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.analysis.history.History;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.RepairRequest;
 import dev.untaint.client.RepairStatus;
 import dev.untaint.client.Selector;
-import dev.untaint.core.history.History;
 import dev.untaint.examples.script.ScriptApplication;
 import dev.untaint.launcher.ClusterSpec;
 import java.nio.file.Path;

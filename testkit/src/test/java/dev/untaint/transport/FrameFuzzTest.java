@@ -2,10 +2,10 @@ package dev.untaint.transport;
 
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.InvalidConfigException;
-import dev.untaint.core.codec.MalformedDataException;
-import dev.untaint.core.message.Message;
 import dev.untaint.launcher.ClusterLayout;
 import dev.untaint.launcher.ClusterSpec;
+import dev.untaint.model.codec.MalformedDataException;
+import dev.untaint.protocol.message.Message;
 import dev.untaint.testkit.fuzz.Fuzzer;
 import dev.untaint.testkit.fuzz.RandomValues;
 import io.netty.buffer.ByteBuf;

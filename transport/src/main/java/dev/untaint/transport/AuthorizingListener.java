@@ -1,9 +1,9 @@
 package dev.untaint.transport;
 
-import dev.untaint.core.cluster.NodeIds;
-import dev.untaint.core.message.Message;
-import dev.untaint.core.message.MessagePolicy;
-import dev.untaint.core.message.Routed;
+import dev.untaint.model.id.NodeIds;
+import dev.untaint.protocol.message.Message;
+import dev.untaint.protocol.message.MessagePolicy;
+import dev.untaint.protocol.message.Routed;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.function.Consumer;

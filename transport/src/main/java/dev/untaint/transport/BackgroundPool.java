@@ -1,6 +1,6 @@
 package dev.untaint.transport;
 
-import dev.untaint.core.cluster.Background;
+import dev.untaint.protocol.environment.Background;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;

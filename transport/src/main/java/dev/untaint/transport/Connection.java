@@ -1,9 +1,9 @@
 package dev.untaint.transport;
 
-import dev.untaint.core.message.CallMessage;
-import dev.untaint.core.message.Message;
-import dev.untaint.core.message.Routed;
-import dev.untaint.core.message.StreamMessage;
+import dev.untaint.protocol.message.CallMessage;
+import dev.untaint.protocol.message.Message;
+import dev.untaint.protocol.message.Routed;
+import dev.untaint.protocol.message.StreamMessage;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;

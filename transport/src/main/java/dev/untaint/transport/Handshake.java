@@ -1,7 +1,7 @@
 package dev.untaint.transport;
 
 import dev.untaint.config.NodeConfig;
-import dev.untaint.core.cluster.ProtocolVersions;
+import dev.untaint.model.codec.ProtocolVersions;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;

@@ -1,9 +1,9 @@
 package dev.untaint.transport;
 
-import dev.untaint.core.codec.Codec;
-import dev.untaint.core.codec.Codecs;
-import dev.untaint.core.codec.MalformedDataException;
-import dev.untaint.core.placement.Member;
+import dev.untaint.model.codec.Codec;
+import dev.untaint.model.codec.Codecs;
+import dev.untaint.model.codec.MalformedDataException;
+import dev.untaint.model.placement.Member;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;

@@ -1,8 +1,8 @@
 package dev.untaint.transport;
 
-import dev.untaint.core.cluster.NodeIds;
-import dev.untaint.core.message.Message;
-import dev.untaint.core.message.Routed;
+import dev.untaint.model.id.NodeIds;
+import dev.untaint.protocol.message.Message;
+import dev.untaint.protocol.message.Routed;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelFuture;

@@ -1,6 +1,6 @@
 package dev.untaint.transport;
 
-import dev.untaint.core.cluster.Leases;
+import dev.untaint.protocol.environment.Leases;
 
 /**
  * Decides whether one stall of an event loop will end by itself. A loop that is blocked gets no CPU time, and one that

@@ -1,8 +1,8 @@
 package dev.untaint.transport;
 
 import dev.untaint.config.InvalidConfigException;
-import dev.untaint.core.cluster.Leases;
-import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.model.id.NodeIds;
+import dev.untaint.protocol.environment.Leases;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;

@@ -1,6 +1,6 @@
 package dev.untaint.transport;
 
-import dev.untaint.core.cluster.Clock;
+import dev.untaint.protocol.environment.Clock;
 
 /** The operating system's clocks, with timers on a node's event loop. Thread-safe. */
 @SuppressWarnings("FutureReturnValueIgnored")

@@ -1,9 +1,9 @@
 package dev.untaint.transport;
 
-import dev.untaint.core.message.Message;
-import dev.untaint.core.message.MessagePolicy;
-import dev.untaint.core.message.Routed;
-import dev.untaint.core.placement.Member;
+import dev.untaint.model.placement.Member;
+import dev.untaint.protocol.message.Message;
+import dev.untaint.protocol.message.MessagePolicy;
+import dev.untaint.protocol.message.Routed;
 import java.util.function.Consumer;
 
 /** Receives a {@link Transport}'s events on its event loop, never from within {@code send}. */

@@ -3,7 +3,7 @@ package dev.untaint.transport;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.tls.Authority;
 import dev.untaint.config.tls.ClusterTls;
-import dev.untaint.core.placement.Member;
+import dev.untaint.model.placement.Member;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import java.security.Principal;

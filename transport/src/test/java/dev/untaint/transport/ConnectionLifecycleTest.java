@@ -3,8 +3,8 @@ package dev.untaint.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.untaint.core.message.Message;
-import dev.untaint.core.message.StreamMessage.Fetch;
+import dev.untaint.protocol.message.Message;
+import dev.untaint.protocol.message.StreamMessage.Fetch;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;

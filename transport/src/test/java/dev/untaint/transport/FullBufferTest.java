@@ -3,12 +3,12 @@ package dev.untaint.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.untaint.core.message.CallMessage;
-import dev.untaint.core.message.ContextMessage;
-import dev.untaint.core.message.Message;
-import dev.untaint.core.message.Routed;
-import dev.untaint.core.record.Outcome;
-import dev.untaint.core.record.TraceId;
+import dev.untaint.model.record.Outcome;
+import dev.untaint.model.record.TraceId;
+import dev.untaint.protocol.message.CallMessage;
+import dev.untaint.protocol.message.ContextMessage;
+import dev.untaint.protocol.message.Message;
+import dev.untaint.protocol.message.Routed;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -1,13 +1,13 @@
 package dev.untaint.transport;
 
 import dev.untaint.config.ClusterFile;
-import dev.untaint.core.message.CallMessage;
-import dev.untaint.core.message.ContextMessage;
-import dev.untaint.core.message.Message;
-import dev.untaint.core.message.Routed;
-import dev.untaint.core.message.StreamMessage.AppendAck;
-import dev.untaint.core.message.StreamMessage.Fetch;
-import dev.untaint.core.record.TraceId;
+import dev.untaint.model.record.TraceId;
+import dev.untaint.protocol.message.CallMessage;
+import dev.untaint.protocol.message.ContextMessage;
+import dev.untaint.protocol.message.Message;
+import dev.untaint.protocol.message.Routed;
+import dev.untaint.protocol.message.StreamMessage.AppendAck;
+import dev.untaint.protocol.message.StreamMessage.Fetch;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;

@@ -8,7 +8,7 @@ import dev.untaint.benchmarks.load.GeneratorServer;
 import dev.untaint.benchmarks.load.LoadGenerator;
 import dev.untaint.benchmarks.profile.ProfileReader;
 import dev.untaint.benchmarks.workload.Workload;
-import dev.untaint.cli.cluster.DirectoryOption;
+import dev.untaint.cli.connection.DirectoryOption;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.launcher.LocalCluster;
 import java.io.IOException;

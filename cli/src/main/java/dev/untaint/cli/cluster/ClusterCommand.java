@@ -1,5 +1,7 @@
 package dev.untaint.cli.cluster;
 
+import dev.untaint.cli.connection.AdminOptions;
+import dev.untaint.cli.connection.DirectoryOption;
 import dev.untaint.cli.incident.AcceptLossCommand;
 import dev.untaint.cli.terminal.Table;
 import dev.untaint.cli.terminal.TerminalText;

@@ -1,5 +1,6 @@
 package dev.untaint.cli.cluster;
 
+import dev.untaint.cli.connection.AdminOptions;
 import dev.untaint.cli.terminal.Table;
 import dev.untaint.cli.terminal.TerminalText;
 import dev.untaint.client.AdminClient;

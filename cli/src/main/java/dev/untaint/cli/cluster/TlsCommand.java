@@ -1,5 +1,6 @@
 package dev.untaint.cli.cluster;
 
+import dev.untaint.cli.connection.DirectoryOption;
 import dev.untaint.launcher.CertificateIssuer;
 import dev.untaint.launcher.ClusterDirectory;
 import java.io.PrintWriter;

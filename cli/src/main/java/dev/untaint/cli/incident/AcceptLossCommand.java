@@ -2,7 +2,7 @@ package dev.untaint.cli.incident;
 
 import dev.untaint.cli.terminal.TerminalText;
 import dev.untaint.client.AdminClient;
-import dev.untaint.core.cluster.NodeIds;
+import dev.untaint.model.id.NodeIds;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

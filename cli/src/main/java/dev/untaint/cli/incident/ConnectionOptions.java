@@ -1,6 +1,6 @@
 package dev.untaint.cli.incident;
 
-import dev.untaint.cli.cluster.AdminOptions;
+import dev.untaint.cli.connection.AdminOptions;
 import dev.untaint.cli.terminal.Table;
 import dev.untaint.cli.terminal.TerminalText;
 import dev.untaint.client.AdminClient;

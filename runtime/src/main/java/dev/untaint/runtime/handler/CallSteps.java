@@ -1,7 +1,7 @@
 package dev.untaint.runtime.handler;
 
-import dev.untaint.core.step.StepContext;
-import dev.untaint.core.step.StepResult;
+import dev.untaint.model.step.StepContext;
+import dev.untaint.model.step.StepResult;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of one call, as straight-line code on its handler's thread sees them. */

@@ -2,8 +2,8 @@ package dev.untaint.runtime.handler;
 
 import dev.untaint.api.EffectDefinition;
 import dev.untaint.api.Service;
-import dev.untaint.core.record.Ids;
-import dev.untaint.runtime.json.JsonCodec;
+import dev.untaint.json.JsonCodec;
+import dev.untaint.model.id.Ids;
 import dev.untaint.transport.NodeEventLoop;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;

@@ -2,7 +2,7 @@ package dev.untaint.runtime.handler;
 
 import dev.untaint.api.Field;
 import dev.untaint.api.FieldValues;
-import dev.untaint.core.record.Value;
+import dev.untaint.model.record.Value;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;

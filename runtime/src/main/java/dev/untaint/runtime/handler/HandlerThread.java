@@ -1,9 +1,9 @@
 package dev.untaint.runtime.handler;
 
-import dev.untaint.core.record.Outcome;
-import dev.untaint.core.step.Execution;
-import dev.untaint.core.step.StepContext;
-import dev.untaint.core.step.StepResult;
+import dev.untaint.model.record.Outcome;
+import dev.untaint.model.step.Execution;
+import dev.untaint.model.step.StepContext;
+import dev.untaint.model.step.StepResult;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;

@@ -2,11 +2,11 @@ package dev.untaint.runtime.handler;
 
 import dev.untaint.api.Field;
 import dev.untaint.api.ValueType;
-import dev.untaint.core.record.JsonMarker;
-import dev.untaint.core.record.Op;
-import dev.untaint.core.record.Value;
-import dev.untaint.runtime.json.CanonicalJson;
-import dev.untaint.runtime.json.LegacyJson;
+import dev.untaint.json.CanonicalJson;
+import dev.untaint.json.LegacyJson;
+import dev.untaint.model.record.JsonMarker;
+import dev.untaint.model.record.Op;
+import dev.untaint.model.record.Value;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

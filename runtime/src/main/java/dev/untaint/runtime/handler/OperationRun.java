@@ -2,10 +2,10 @@ package dev.untaint.runtime.handler;
 
 import dev.untaint.api.Operation;
 import dev.untaint.api.ValueType;
-import dev.untaint.core.record.Value;
-import dev.untaint.runtime.json.CanonicalJson;
-import dev.untaint.runtime.json.CanonicalJson.Decoded;
-import dev.untaint.runtime.json.EarlierMapping;
+import dev.untaint.json.CanonicalJson;
+import dev.untaint.json.CanonicalJson.Decoded;
+import dev.untaint.json.EarlierMapping;
+import dev.untaint.model.record.Value;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package dev.untaint.runtime.handler;
 
 import dev.untaint.api.ErrorCode;
-import dev.untaint.core.record.Outcome;
+import dev.untaint.model.record.Outcome;
 
 /** Maps between the API's error codes and recorded outcomes, whose failures have the same names. */
 public final class Outcomes {

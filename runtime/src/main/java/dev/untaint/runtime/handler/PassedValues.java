@@ -1,8 +1,8 @@
 package dev.untaint.runtime.handler;
 
-import dev.untaint.core.record.Op;
-import dev.untaint.core.step.StepContext;
-import dev.untaint.runtime.json.StoredJson;
+import dev.untaint.json.StoredJson;
+import dev.untaint.model.record.Op;
+import dev.untaint.model.step.StepContext;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

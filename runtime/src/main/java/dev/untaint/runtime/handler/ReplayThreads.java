@@ -1,6 +1,6 @@
 package dev.untaint.runtime.handler;
 
-import dev.untaint.core.step.HandlerBatch;
+import dev.untaint.model.step.HandlerBatch;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;

@@ -3,10 +3,10 @@ package dev.untaint.runtime.handler;
 import dev.untaint.api.HandlerDefinition;
 import dev.untaint.api.HandlerOption;
 import dev.untaint.api.Service;
-import dev.untaint.core.step.HandlerCode;
-import dev.untaint.core.step.HandlerInfo;
-import dev.untaint.core.step.Invocation;
-import dev.untaint.core.step.StepDriver;
+import dev.untaint.model.step.HandlerCode;
+import dev.untaint.model.step.HandlerInfo;
+import dev.untaint.model.step.Invocation;
+import dev.untaint.model.step.StepDriver;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

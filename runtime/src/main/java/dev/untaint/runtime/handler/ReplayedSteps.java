@@ -1,8 +1,8 @@
 package dev.untaint.runtime.handler;
 
-import dev.untaint.core.step.StepContext;
-import dev.untaint.core.step.StepDriver;
-import dev.untaint.core.step.StepResult;
+import dev.untaint.model.step.StepContext;
+import dev.untaint.model.step.StepDriver;
+import dev.untaint.model.step.StepResult;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of a call in a replay. None waits, so the handler runs on the thread that creates this. */

@@ -1,7 +1,7 @@
 package dev.untaint.runtime.http;
 
 import dev.untaint.api.InvalidRequestException;
-import dev.untaint.core.record.TraceId;
+import dev.untaint.model.record.TraceId;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;

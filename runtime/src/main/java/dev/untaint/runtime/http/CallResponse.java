@@ -1,7 +1,7 @@
 package dev.untaint.runtime.http;
 
 import dev.untaint.api.ErrorCode;
-import dev.untaint.core.record.Ids;
+import dev.untaint.model.id.Ids;
 import io.netty.util.AsciiString;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,11 @@
 package dev.untaint.runtime.store;
 
-import dev.untaint.core.store.CorruptStoreException;
-import dev.untaint.core.store.FailedStoreException;
-import dev.untaint.core.store.Mutation;
-import dev.untaint.core.store.Store;
-import dev.untaint.core.store.StoreLayout;
-import dev.untaint.core.store.Table;
+import dev.untaint.model.store.CorruptStoreException;
+import dev.untaint.model.store.FailedStoreException;
+import dev.untaint.model.store.Mutation;
+import dev.untaint.model.store.Store;
+import dev.untaint.model.store.StoreLayout;
+import dev.untaint.model.store.Table;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

@@ -1,6 +1,6 @@
 package dev.untaint.runtime.store;
 
-import dev.untaint.core.host.ShardStores;
+import dev.untaint.shard.host.ShardStores;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

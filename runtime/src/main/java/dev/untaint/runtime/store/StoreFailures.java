@@ -1,7 +1,7 @@
 package dev.untaint.runtime.store;
 
-import dev.untaint.core.store.CorruptStoreException;
-import dev.untaint.core.store.FailedStoreException;
+import dev.untaint.model.store.CorruptStoreException;
+import dev.untaint.model.store.FailedStoreException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,9 +1,9 @@
 package dev.untaint.runtime.handler;
 
-import dev.untaint.core.record.Value;
-import dev.untaint.core.step.CallOutput;
-import dev.untaint.core.step.StepContext;
-import dev.untaint.core.step.StepResult;
+import dev.untaint.model.record.Value;
+import dev.untaint.model.step.CallOutput;
+import dev.untaint.model.step.StepContext;
+import dev.untaint.model.step.StepResult;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.untaint.api.ErrorCode;
-import dev.untaint.core.record.TraceId;
 import dev.untaint.metrics.MetricsPage;
+import dev.untaint.model.record.TraceId;
 import dev.untaint.transport.NodeEventLoop;
 import java.io.IOException;
 import java.io.InputStream;

@@ -3,11 +3,11 @@ package dev.untaint.runtime.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.untaint.core.store.CorruptStoreException;
-import dev.untaint.core.store.FailedStoreException;
-import dev.untaint.core.store.InMemoryStore;
-import dev.untaint.core.store.Mutation;
-import dev.untaint.core.store.Store;
+import dev.untaint.model.store.CorruptStoreException;
+import dev.untaint.model.store.FailedStoreException;
+import dev.untaint.model.store.InMemoryStore;
+import dev.untaint.model.store.Mutation;
+import dev.untaint.model.store.Store;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;

@@ -2,8 +2,8 @@ package dev.untaint.runtime.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.untaint.core.store.CorruptStoreException;
-import dev.untaint.core.store.FailedStoreException;
+import dev.untaint.model.store.CorruptStoreException;
+import dev.untaint.model.store.FailedStoreException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.rocksdb.RocksDBException;

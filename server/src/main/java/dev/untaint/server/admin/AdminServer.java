@@ -1,11 +1,11 @@
 package dev.untaint.server.admin;
 
+import dev.untaint.analysis.report.scan.MemoryBudgetException;
+import dev.untaint.analysis.report.scan.ReportException;
+import dev.untaint.analysis.selection.SelectionException;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.NodeConfig;
-import dev.untaint.core.replacement.NodeReport;
-import dev.untaint.core.report.scan.MemoryBudgetException;
-import dev.untaint.core.report.scan.ReportException;
-import dev.untaint.core.selection.SelectionException;
+import dev.untaint.control.membership.NodeReport;
 import dev.untaint.metrics.MetricsPage;
 import dev.untaint.server.admin.access.AuditEndpoints;
 import dev.untaint.server.admin.access.RefusalAudit;

@@ -3,7 +3,7 @@ package dev.untaint.server.admin;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.NodeConfig;
 import dev.untaint.config.tls.CertificateMonitor;
-import dev.untaint.core.replacement.NodeReport;
+import dev.untaint.control.membership.NodeReport;
 import dev.untaint.metrics.MetricsPage;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.http.ConnectionLimiter;

@@ -1,9 +1,9 @@
 package dev.untaint.server.replica;
 
-import dev.untaint.core.cluster.Background;
-import dev.untaint.core.cluster.Clock;
-import dev.untaint.core.cluster.Environment;
-import dev.untaint.core.codec.MalformedDataException;
+import dev.untaint.model.codec.MalformedDataException;
+import dev.untaint.protocol.environment.Background;
+import dev.untaint.protocol.environment.Clock;
+import dev.untaint.protocol.environment.Environment;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;

@@ -1,11 +1,11 @@
 package dev.untaint.server.replica;
 
 import dev.untaint.config.LogNodeConfig;
-import dev.untaint.core.cluster.Topology;
-import dev.untaint.core.group.GroupSnapshot;
-import dev.untaint.core.group.ImportedStreams;
-import dev.untaint.history.SegmentHistory;
+import dev.untaint.control.group.GroupSnapshot;
+import dev.untaint.control.group.ImportedStreams;
+import dev.untaint.model.topology.Topology;
 import dev.untaint.replication.CheckpointImport;
+import dev.untaint.storage.SegmentHistory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,16 +1,16 @@
 package dev.untaint.server.replica;
 
-import dev.untaint.core.cluster.ClusterClock;
-import dev.untaint.core.cluster.LogNodeContext;
-import dev.untaint.core.group.GroupSnapshot;
-import dev.untaint.core.group.LogGroup;
-import dev.untaint.core.message.ControlMessage;
-import dev.untaint.core.message.Message;
-import dev.untaint.core.message.StreamMessage;
-import dev.untaint.history.HistoryCheckpoint;
-import dev.untaint.history.SegmentHistory;
+import dev.untaint.control.group.GroupSnapshot;
+import dev.untaint.control.group.LogGroup;
+import dev.untaint.protocol.environment.ClusterClock;
+import dev.untaint.protocol.environment.LogNodeContext;
+import dev.untaint.protocol.message.ControlMessage;
+import dev.untaint.protocol.message.Message;
+import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.replication.Checkpoint;
 import dev.untaint.replication.RaftReplica;
+import dev.untaint.storage.HistoryCheckpoint;
+import dev.untaint.storage.SegmentHistory;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;

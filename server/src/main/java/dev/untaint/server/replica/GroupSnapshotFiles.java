@@ -1,11 +1,11 @@
 package dev.untaint.server.replica;
 
-import dev.untaint.core.cluster.MemoryBudget;
-import dev.untaint.core.codec.Since;
-import dev.untaint.core.group.GroupSnapshot;
-import dev.untaint.core.group.PreparedRepair;
-import dev.untaint.core.repair.MemberBatch;
-import dev.untaint.core.repair.Policy;
+import dev.untaint.control.group.GroupSnapshot;
+import dev.untaint.control.group.PreparedRepair;
+import dev.untaint.model.codec.Since;
+import dev.untaint.model.repair.MemberBatch;
+import dev.untaint.model.repair.Policy;
+import dev.untaint.model.spill.MemoryBudget;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package dev.untaint.server.replica;
 
-import dev.untaint.core.cluster.ClusterClock;
-import dev.untaint.core.log.ReplicatedStateMachine;
+import dev.untaint.protocol.environment.ClusterClock;
+import dev.untaint.protocol.environment.ReplicatedStateMachine;
 import dev.untaint.replication.CheckpointedStateMachine;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,16 +1,16 @@
 package dev.untaint.server.replica;
 
 import dev.untaint.config.ClusterFile;
-import dev.untaint.core.cluster.LayoutChange;
-import dev.untaint.core.cluster.LogNodeContext;
-import dev.untaint.core.cluster.NodeIds;
-import dev.untaint.core.cluster.ShardInfo;
-import dev.untaint.core.cluster.Topology;
-import dev.untaint.core.coordinator.AuditEntry;
-import dev.untaint.core.coordinator.CommandResult;
-import dev.untaint.core.coordinator.Coordinator;
-import dev.untaint.core.coordinator.MetadataCommand;
-import dev.untaint.core.placement.Member;
+import dev.untaint.control.coordinator.AuditEntry;
+import dev.untaint.control.coordinator.CommandResult;
+import dev.untaint.control.coordinator.Coordinator;
+import dev.untaint.control.coordinator.MetadataCommand;
+import dev.untaint.model.id.NodeIds;
+import dev.untaint.model.placement.Member;
+import dev.untaint.model.topology.LayoutChange;
+import dev.untaint.model.topology.ShardInfo;
+import dev.untaint.model.topology.Topology;
+import dev.untaint.protocol.environment.LogNodeContext;
 import dev.untaint.transport.JoinExchange;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;

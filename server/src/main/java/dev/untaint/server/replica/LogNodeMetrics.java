@@ -1,12 +1,12 @@
 package dev.untaint.server.replica;
 
-import dev.untaint.core.coordinator.Coordinator;
-import dev.untaint.core.coordinator.PlacementState;
-import dev.untaint.core.coordinator.PlacementStatus;
-import dev.untaint.core.coordinator.RepairStatus;
-import dev.untaint.core.placement.Member;
-import dev.untaint.core.placement.ShardReport;
+import dev.untaint.control.coordinator.Coordinator;
+import dev.untaint.control.coordinator.PlacementState;
+import dev.untaint.control.coordinator.PlacementStatus;
+import dev.untaint.control.coordinator.RepairStatus;
 import dev.untaint.metrics.MetricsPage;
+import dev.untaint.model.placement.Member;
+import dev.untaint.model.placement.ShardReport;
 import dev.untaint.replication.RaftReplica;
 import dev.untaint.replication.ReplicaMetrics;
 import dev.untaint.replication.ReplicaRole;

@@ -1,9 +1,9 @@
 package dev.untaint.server.replica;
 
-import dev.untaint.core.cluster.NodeIds;
-import dev.untaint.core.lineage.LossAcceptance;
-import dev.untaint.core.loss.LineageState;
-import dev.untaint.core.loss.LogIds;
+import dev.untaint.control.lineage.LineageState;
+import dev.untaint.control.lineage.LogIds;
+import dev.untaint.model.id.NodeIds;
+import dev.untaint.model.lineage.LossAcceptance;
 import dev.untaint.replication.RaftReplica;
 import java.io.IOException;
 import java.util.Comparator;

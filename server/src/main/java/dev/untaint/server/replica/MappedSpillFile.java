@@ -1,7 +1,7 @@
 package dev.untaint.server.replica;
 
-import dev.untaint.core.cluster.SpillException;
-import dev.untaint.core.cluster.SpillFile;
+import dev.untaint.model.spill.SpillException;
+import dev.untaint.model.spill.SpillFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

@@ -1,9 +1,9 @@
 package dev.untaint.server.replica;
 
-import dev.untaint.core.cluster.MemoryBudget;
-import dev.untaint.core.group.ClosureSpiller;
-import dev.untaint.core.repair.BatchSpiller;
-import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.control.group.ClosureSpiller;
+import dev.untaint.model.repair.BatchSpiller;
+import dev.untaint.model.repair.MemberBatch;
+import dev.untaint.model.spill.MemoryBudget;
 import dev.untaint.replication.CorruptStateException;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;

@@ -1,9 +1,9 @@
 package dev.untaint.server.replica;
 
-import dev.untaint.core.cluster.ClusterClock;
-import dev.untaint.core.cluster.LogNodeContext;
-import dev.untaint.core.coordinator.Coordinator;
-import dev.untaint.core.coordinator.MetadataSnapshot;
+import dev.untaint.control.coordinator.Coordinator;
+import dev.untaint.control.coordinator.MetadataSnapshot;
+import dev.untaint.protocol.environment.ClusterClock;
+import dev.untaint.protocol.environment.LogNodeContext;
 import dev.untaint.replication.Checkpoint;
 import dev.untaint.replication.RaftReplica;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package dev.untaint.server.replica;
 
-import dev.untaint.core.group.OldPolicyReader;
-import dev.untaint.core.repair.Policy;
+import dev.untaint.control.group.OldPolicyReader;
+import dev.untaint.model.repair.Policy;
 import dev.untaint.replication.ReplicaOptions;
 import dev.untaint.replication.StoredLog;
 import java.io.IOException;

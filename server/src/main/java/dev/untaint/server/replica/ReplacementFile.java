@@ -1,6 +1,6 @@
 package dev.untaint.server.replica;
 
-import dev.untaint.core.replacement.ReplacementTable;
+import dev.untaint.model.placement.ReplacementTable;
 import dev.untaint.replication.CorruptStateException;
 import dev.untaint.replication.DurableFiles;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package dev.untaint.server.replica;
 
-import dev.untaint.core.cluster.LogNodeContext;
-import dev.untaint.core.cluster.ShardInfo;
-import dev.untaint.core.message.InspectionMessage;
-import dev.untaint.core.message.InspectionMessage.Inspected;
+import dev.untaint.model.topology.ShardInfo;
+import dev.untaint.protocol.environment.LogNodeContext;
+import dev.untaint.protocol.message.InspectionMessage;
+import dev.untaint.protocol.message.InspectionMessage.Inspected;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.LinkedHashMap;

@@ -1,8 +1,8 @@
 package dev.untaint.server.replica;
 
-import dev.untaint.core.cluster.ShardInfo;
-import dev.untaint.core.message.InspectionMessage;
-import dev.untaint.core.message.InspectionMessage.Inspected;
+import dev.untaint.model.topology.ShardInfo;
+import dev.untaint.protocol.message.InspectionMessage;
+import dev.untaint.protocol.message.InspectionMessage.Inspected;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

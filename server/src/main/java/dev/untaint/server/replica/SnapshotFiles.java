@@ -1,9 +1,9 @@
 package dev.untaint.server.replica;
 
-import dev.untaint.core.codec.ByteReader;
-import dev.untaint.core.codec.Codecs;
-import dev.untaint.core.codec.MalformedDataException;
-import dev.untaint.core.codec.VersionedCodec;
+import dev.untaint.model.codec.ByteReader;
+import dev.untaint.model.codec.Codecs;
+import dev.untaint.model.codec.MalformedDataException;
+import dev.untaint.model.codec.VersionedCodec;
 import dev.untaint.replication.CorruptStateException;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -3,8 +3,8 @@ package dev.untaint.server.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.untaint.core.cluster.MemoryBudget;
-import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.model.repair.MemberBatch;
+import dev.untaint.model.spill.MemoryBudget;
 import dev.untaint.replication.CorruptStateException;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,10 +1,10 @@
 package dev.untaint.testkit.fuzz;
 
-import dev.untaint.core.codec.ByteWriter;
-import dev.untaint.core.codec.Codecs;
-import dev.untaint.core.record.Op;
-import dev.untaint.core.record.StreamRecord;
-import dev.untaint.core.repair.MemberBatch;
+import dev.untaint.model.codec.ByteWriter;
+import dev.untaint.model.codec.Codecs;
+import dev.untaint.model.record.Op;
+import dev.untaint.model.record.StreamRecord;
+import dev.untaint.model.repair.MemberBatch;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.RecordComponent;

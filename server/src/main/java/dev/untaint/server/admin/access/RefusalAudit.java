@@ -1,7 +1,7 @@
 package dev.untaint.server.admin.access;
 
-import dev.untaint.core.coordinator.AuditEntry;
-import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.control.coordinator.AuditEntry;
+import dev.untaint.control.coordinator.MetadataCommand;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.routing.AccessControl;

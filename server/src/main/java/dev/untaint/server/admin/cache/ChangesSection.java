@@ -1,7 +1,7 @@
 package dev.untaint.server.admin.cache;
 
-import dev.untaint.core.report.block.ReportBlock;
-import dev.untaint.core.report.change.ChangeSummary;
+import dev.untaint.analysis.report.block.ReportBlock;
+import dev.untaint.analysis.report.change.ChangeSummary;
 import dev.untaint.server.admin.format.RowFile;
 import java.util.List;
 import java.util.concurrent.Callable;

@@ -1,16 +1,16 @@
 package dev.untaint.server.admin.cache;
 
-import dev.untaint.core.coordinator.Repair;
-import dev.untaint.core.report.block.ReportBlock;
-import dev.untaint.core.report.block.RowBlock.Kind;
-import dev.untaint.core.report.honest.HonestSummary;
-import dev.untaint.core.report.honest.StoppedList;
-import dev.untaint.core.report.member.RequestSummary;
-import dev.untaint.core.report.scan.ReportMemory;
+import dev.untaint.analysis.report.block.ReportBlock;
+import dev.untaint.analysis.report.block.RowBlock.Kind;
+import dev.untaint.analysis.report.honest.HonestSummary;
+import dev.untaint.analysis.report.honest.StoppedList;
+import dev.untaint.analysis.report.member.RequestSummary;
+import dev.untaint.analysis.report.scan.ReportMemory;
+import dev.untaint.control.coordinator.Repair;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.RowFile;
 import dev.untaint.server.admin.format.RowJson;
-import dev.untaint.server.admin.repair.ApplyBound;
+import dev.untaint.server.admin.input.ApplyBound;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package dev.untaint.server.admin.cache;
 
-import dev.untaint.core.report.ReportPart;
+import dev.untaint.analysis.report.ReportPart;
 import dev.untaint.server.admin.format.RequestRows;
 import java.util.List;
 

@@ -1,9 +1,9 @@
 package dev.untaint.server.admin.cache;
 
-import dev.untaint.core.cluster.MemoryBudget;
-import dev.untaint.core.report.scan.MemoryBudgetException;
-import dev.untaint.core.report.scan.ReportException;
-import dev.untaint.core.report.scan.ReportMemory;
+import dev.untaint.analysis.report.scan.MemoryBudgetException;
+import dev.untaint.analysis.report.scan.ReportException;
+import dev.untaint.analysis.report.scan.ReportMemory;
+import dev.untaint.model.spill.MemoryBudget;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.RowFile;
 import java.io.IOException;

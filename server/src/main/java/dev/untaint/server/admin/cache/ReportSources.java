@@ -1,11 +1,11 @@
 package dev.untaint.server.admin.cache;
 
-import dev.untaint.core.cluster.MemoryBudget;
-import dev.untaint.core.coordinator.Coordinator;
-import dev.untaint.core.coordinator.Repair;
-import dev.untaint.core.coordinator.RepairStatus;
-import dev.untaint.core.report.ReportPart;
-import dev.untaint.core.report.block.ReportBlock;
+import dev.untaint.analysis.report.ReportPart;
+import dev.untaint.analysis.report.block.ReportBlock;
+import dev.untaint.control.coordinator.Coordinator;
+import dev.untaint.control.coordinator.Repair;
+import dev.untaint.control.coordinator.RepairStatus;
+import dev.untaint.model.spill.MemoryBudget;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.routing.GroupCalls;
 import dev.untaint.server.admin.routing.LeaderClient;

@@ -1,14 +1,14 @@
 package dev.untaint.server.admin.cache;
 
-import dev.untaint.core.coordinator.Repair;
-import dev.untaint.core.report.block.ReportBlock;
-import dev.untaint.core.report.member.MemberList;
-import dev.untaint.core.report.member.RequestSummary;
-import dev.untaint.core.report.scan.ReportMemory;
+import dev.untaint.analysis.report.block.ReportBlock;
+import dev.untaint.analysis.report.member.MemberList;
+import dev.untaint.analysis.report.member.RequestSummary;
+import dev.untaint.analysis.report.scan.ReportMemory;
+import dev.untaint.control.coordinator.Repair;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.RowFile;
 import dev.untaint.server.admin.format.RowJson;
-import dev.untaint.server.admin.repair.ApplyBound;
+import dev.untaint.server.admin.input.ApplyBound;
 import dev.untaint.server.admin.routing.GroupCalls;
 import dev.untaint.server.admin.search.Lookups;
 import tools.jackson.databind.node.ObjectNode;

@@ -1,6 +1,6 @@
 package dev.untaint.server.admin.cache;
 
-import dev.untaint.core.report.block.ReportBlock;
+import dev.untaint.analysis.report.block.ReportBlock;
 import dev.untaint.server.admin.format.Spool;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,13 +1,13 @@
 package dev.untaint.server.admin.cache;
 
-import dev.untaint.core.coordinator.SignOff;
-import dev.untaint.core.record.Ids;
-import dev.untaint.core.report.block.ReportGaps;
-import dev.untaint.core.report.worklist.RowEvent;
-import dev.untaint.core.report.worklist.RowVersion;
-import dev.untaint.core.report.worklist.Worklist;
-import dev.untaint.core.report.worklist.WorklistView;
-import dev.untaint.core.selection.GroupHistory;
+import dev.untaint.analysis.report.block.ReportGaps;
+import dev.untaint.analysis.report.worklist.RowEvent;
+import dev.untaint.analysis.report.worklist.RowVersion;
+import dev.untaint.analysis.report.worklist.Worklist;
+import dev.untaint.analysis.report.worklist.WorklistView;
+import dev.untaint.analysis.selection.GroupHistory;
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.repair.SignOff;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Lists;
 import dev.untaint.server.admin.format.RequestRows;

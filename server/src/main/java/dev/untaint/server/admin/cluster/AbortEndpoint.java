@@ -1,10 +1,10 @@
 package dev.untaint.server.admin.cluster;
 
-import dev.untaint.core.cluster.ShardInfo;
-import dev.untaint.core.coordinator.MetadataCommand;
-import dev.untaint.core.message.InspectionMessage.AbortCommand;
-import dev.untaint.core.message.InspectionMessage.AbortResult;
-import dev.untaint.core.record.Ids;
+import dev.untaint.control.coordinator.MetadataCommand;
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.topology.ShardInfo;
+import dev.untaint.protocol.message.InspectionMessage.AbortCommand;
+import dev.untaint.protocol.message.InspectionMessage.AbortResult;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.routing.AdminServices;

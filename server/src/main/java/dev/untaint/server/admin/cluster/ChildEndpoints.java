@@ -2,14 +2,14 @@ package dev.untaint.server.admin.cluster;
 
 import static java.util.stream.Collectors.groupingBy;
 
-import dev.untaint.core.cluster.ShardInfo;
-import dev.untaint.core.coordinator.MetadataCommand;
-import dev.untaint.core.message.InspectionMessage.ChildList;
-import dev.untaint.core.message.InspectionMessage.ChildrenDismissed;
-import dev.untaint.core.message.InspectionMessage.DismissChildren;
-import dev.untaint.core.message.InspectionMessage.ListChildren;
-import dev.untaint.core.record.ChildSummary;
-import dev.untaint.core.record.Ids;
+import dev.untaint.control.coordinator.MetadataCommand;
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.record.ChildSummary;
+import dev.untaint.model.topology.ShardInfo;
+import dev.untaint.protocol.message.InspectionMessage.ChildList;
+import dev.untaint.protocol.message.InspectionMessage.ChildrenDismissed;
+import dev.untaint.protocol.message.InspectionMessage.DismissChildren;
+import dev.untaint.protocol.message.InspectionMessage.ListChildren;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Lists;

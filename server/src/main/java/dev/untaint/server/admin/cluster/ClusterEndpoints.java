@@ -1,9 +1,9 @@
 package dev.untaint.server.admin.cluster;
 
-import dev.untaint.core.cluster.Topology;
-import dev.untaint.core.coordinator.MetadataCommand;
-import dev.untaint.core.group.LogGroup;
-import dev.untaint.core.group.StreamState;
+import dev.untaint.analysis.history.StreamState;
+import dev.untaint.control.coordinator.MetadataCommand;
+import dev.untaint.control.group.LogGroup;
+import dev.untaint.model.topology.Topology;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Lists;
 import dev.untaint.server.admin.format.QueryCheck;

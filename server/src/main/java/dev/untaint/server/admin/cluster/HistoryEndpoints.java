@@ -1,13 +1,13 @@
 package dev.untaint.server.admin.cluster;
 
 import com.github.luben.zstd.ZstdCompressCtx;
-import dev.untaint.core.cluster.Topology;
-import dev.untaint.core.group.LogGroup;
-import dev.untaint.core.history.History;
-import dev.untaint.core.history.KeySlice;
-import dev.untaint.core.record.HistoryPageWriter;
-import dev.untaint.core.record.StreamRecord;
-import dev.untaint.core.selection.GroupHistory;
+import dev.untaint.analysis.history.History;
+import dev.untaint.analysis.history.KeySlice;
+import dev.untaint.analysis.selection.GroupHistory;
+import dev.untaint.control.group.LogGroup;
+import dev.untaint.model.record.HistoryPageWriter;
+import dev.untaint.model.record.StreamRecord;
+import dev.untaint.model.topology.Topology;
 import dev.untaint.server.admin.access.AuditEndpoints;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.HistoryJson;

@@ -1,8 +1,8 @@
 package dev.untaint.server.admin.cluster;
 
 import dev.untaint.config.ClusterFile;
-import dev.untaint.core.lineage.LossAcceptance;
-import dev.untaint.core.record.ByteSlice;
+import dev.untaint.model.lineage.LossAcceptance;
+import dev.untaint.model.record.ByteSlice;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Parameters;

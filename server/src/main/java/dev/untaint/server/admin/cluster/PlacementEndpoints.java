@@ -1,16 +1,16 @@
 package dev.untaint.server.admin.cluster;
 
-import dev.untaint.core.cluster.ProtocolVersions;
-import dev.untaint.core.cluster.ShardInfo;
-import dev.untaint.core.coordinator.Coordinator;
-import dev.untaint.core.coordinator.MetadataCommand;
-import dev.untaint.core.coordinator.PlacementStatus;
-import dev.untaint.core.placement.Assignment;
-import dev.untaint.core.placement.Member;
-import dev.untaint.core.placement.MemberReport;
-import dev.untaint.core.placement.Move;
-import dev.untaint.core.placement.PlacementTable;
-import dev.untaint.core.placement.ShardReport;
+import dev.untaint.control.coordinator.Coordinator;
+import dev.untaint.control.coordinator.MetadataCommand;
+import dev.untaint.control.coordinator.PlacementStatus;
+import dev.untaint.model.codec.ProtocolVersions;
+import dev.untaint.model.placement.Assignment;
+import dev.untaint.model.placement.Member;
+import dev.untaint.model.placement.MemberReport;
+import dev.untaint.model.placement.Move;
+import dev.untaint.model.placement.PlacementTable;
+import dev.untaint.model.placement.ShardReport;
+import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.routing.LeaderClient;

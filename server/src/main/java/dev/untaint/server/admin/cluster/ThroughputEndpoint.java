@@ -1,7 +1,7 @@
 package dev.untaint.server.admin.cluster;
 
-import dev.untaint.core.message.InspectionMessage;
-import dev.untaint.core.message.InspectionMessage.Counters;
+import dev.untaint.protocol.message.InspectionMessage;
+import dev.untaint.protocol.message.InspectionMessage.Counters;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.QueryCheck;
 import dev.untaint.server.admin.routing.AdminServices;

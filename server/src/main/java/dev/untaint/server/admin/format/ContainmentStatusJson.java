@@ -2,9 +2,9 @@ package dev.untaint.server.admin.format;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.untaint.core.coordinator.ContainmentStatus;
-import dev.untaint.core.record.Ids;
-import dev.untaint.core.repair.Containment;
+import dev.untaint.control.coordinator.ContainmentStatus;
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.repair.Containment;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

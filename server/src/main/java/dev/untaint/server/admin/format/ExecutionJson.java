@@ -1,11 +1,11 @@
 package dev.untaint.server.admin.format;
 
-import dev.untaint.core.record.Op;
-import dev.untaint.core.record.Outcome;
-import dev.untaint.core.record.StepDetails;
-import dev.untaint.core.record.StreamRecord;
-import dev.untaint.core.record.Suspension;
-import dev.untaint.core.repair.Closure;
+import dev.untaint.model.record.Op;
+import dev.untaint.model.record.Outcome;
+import dev.untaint.model.record.StepDetails;
+import dev.untaint.model.record.StreamRecord;
+import dev.untaint.model.record.Suspension;
+import dev.untaint.model.repair.Closure;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;

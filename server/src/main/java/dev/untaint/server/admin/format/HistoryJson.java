@@ -1,14 +1,14 @@
 package dev.untaint.server.admin.format;
 
-import dev.untaint.core.cluster.ShardInfo;
-import dev.untaint.core.cluster.Topology;
-import dev.untaint.core.record.Ids;
-import dev.untaint.core.record.Op;
-import dev.untaint.core.record.RequestInfo;
-import dev.untaint.core.record.StoredRecord;
-import dev.untaint.core.record.StreamRecord;
-import dev.untaint.core.record.Value;
-import dev.untaint.core.repair.Closure;
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.record.Op;
+import dev.untaint.model.record.RequestInfo;
+import dev.untaint.model.record.StoredRecord;
+import dev.untaint.model.record.StreamRecord;
+import dev.untaint.model.record.Value;
+import dev.untaint.model.repair.Closure;
+import dev.untaint.model.topology.ShardInfo;
+import dev.untaint.model.topology.Topology;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.untaint.server.admin.format;
 
-import dev.untaint.core.record.Ids;
-import dev.untaint.core.record.TraceId;
-import dev.untaint.core.record.Value;
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.record.TraceId;
+import dev.untaint.model.record.Value;
 import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import java.nio.ByteBuffer;

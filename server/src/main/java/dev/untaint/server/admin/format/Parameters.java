@@ -1,8 +1,8 @@
 package dev.untaint.server.admin.format;
 
-import dev.untaint.core.record.Ids;
-import dev.untaint.core.record.TraceId;
-import dev.untaint.core.selection.RootCallFilter;
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.record.TraceId;
+import dev.untaint.model.selector.RootCallFilter;
 import io.javalin.http.Context;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;

@@ -1,10 +1,10 @@
 package dev.untaint.server.admin.format;
 
-import dev.untaint.core.record.Ids;
-import dev.untaint.core.record.RequestInfo;
-import dev.untaint.core.record.TraceId;
-import dev.untaint.core.selection.FoundRequest;
-import dev.untaint.core.selection.GroupHistory;
+import dev.untaint.analysis.selection.GroupHistory;
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.record.RequestInfo;
+import dev.untaint.model.record.TraceId;
+import dev.untaint.model.selector.FoundRequest;
 import java.util.List;
 import java.util.Objects;
 import tools.jackson.databind.JsonNode;

@@ -1,7 +1,7 @@
 package dev.untaint.server.admin.format;
 
-import dev.untaint.core.report.block.RowBlock;
-import dev.untaint.core.report.block.RowSink;
+import dev.untaint.analysis.report.block.RowBlock;
+import dev.untaint.analysis.report.block.RowSink;
 import io.javalin.http.HttpStatus;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.ByteArrayOutputStream;

@@ -1,12 +1,12 @@
 package dev.untaint.server.admin.format;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.untaint.core.record.Ids;
-import dev.untaint.core.record.TraceId;
-import dev.untaint.core.repair.Inclusion;
-import dev.untaint.core.repair.Selector;
-import dev.untaint.core.selection.RootCallFilter;
-import dev.untaint.core.selection.Selection;
+import dev.untaint.analysis.selection.Selection;
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.record.TraceId;
+import dev.untaint.model.selector.Inclusion;
+import dev.untaint.model.selector.RootCallFilter;
+import dev.untaint.model.selector.Selector;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.List;

@@ -1,10 +1,10 @@
 package dev.untaint.server.admin.format;
 
-import dev.untaint.core.cluster.Topology;
-import dev.untaint.core.record.StoredRecord;
-import dev.untaint.core.record.StreamRecord;
-import dev.untaint.core.report.scan.ReportMemory;
-import dev.untaint.core.selection.GroupHistory;
+import dev.untaint.analysis.report.scan.ReportMemory;
+import dev.untaint.analysis.selection.GroupHistory;
+import dev.untaint.model.record.StoredRecord;
+import dev.untaint.model.record.StreamRecord;
+import dev.untaint.model.topology.Topology;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;

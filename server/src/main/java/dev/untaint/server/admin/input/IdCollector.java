@@ -1,8 +1,8 @@
 package dev.untaint.server.admin.input;
 
-import dev.untaint.core.record.Ids;
-import dev.untaint.core.record.TraceId;
-import dev.untaint.core.selection.Selection;
+import dev.untaint.analysis.selection.Selection;
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.record.TraceId;
 import java.io.Reader;
 import java.util.LinkedHashSet;
 import java.util.List;

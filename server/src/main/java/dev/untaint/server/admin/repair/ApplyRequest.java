@@ -1,10 +1,11 @@
 package dev.untaint.server.admin.repair;
 
-import dev.untaint.core.coordinator.Repair;
-import dev.untaint.core.repair.Confirmation;
-import dev.untaint.core.repair.TraceCounts;
+import dev.untaint.control.coordinator.Repair;
+import dev.untaint.model.repair.Confirmation;
+import dev.untaint.model.repair.TraceCounts;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.input.ApplyBound;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

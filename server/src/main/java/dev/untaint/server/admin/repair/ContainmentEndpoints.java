@@ -1,9 +1,9 @@
 package dev.untaint.server.admin.repair;
 
-import dev.untaint.core.coordinator.ContainmentStatus;
-import dev.untaint.core.coordinator.MetadataCommand;
-import dev.untaint.core.coordinator.PolicyControl;
-import dev.untaint.core.repair.Containment;
+import dev.untaint.control.coordinator.ContainmentStatus;
+import dev.untaint.control.coordinator.MetadataCommand;
+import dev.untaint.control.coordinator.PolicyControl;
+import dev.untaint.model.repair.Containment;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.ContainmentStatusJson;
 import dev.untaint.server.admin.format.Json;

@@ -1,7 +1,7 @@
 package dev.untaint.server.admin.repair;
 
-import dev.untaint.core.coordinator.Repair;
-import dev.untaint.core.coordinator.RepairStatus;
+import dev.untaint.control.coordinator.Repair;
+import dev.untaint.control.coordinator.RepairStatus;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package dev.untaint.server.admin.repair;
 
-import dev.untaint.core.cluster.ClusterClock;
-import dev.untaint.core.group.LogGroup;
-import dev.untaint.core.record.Timestamps;
+import dev.untaint.control.group.LogGroup;
+import dev.untaint.model.id.Timestamps;
+import dev.untaint.protocol.environment.ClusterClock;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.routing.AccessControl;

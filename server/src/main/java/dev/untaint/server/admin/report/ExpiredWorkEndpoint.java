@@ -1,12 +1,12 @@
 package dev.untaint.server.admin.report;
 
-import dev.untaint.core.cluster.ShardInfo;
-import dev.untaint.core.message.InspectionMessage.ExpiredWork;
-import dev.untaint.core.message.InspectionMessage.ExpiredWorkPage;
-import dev.untaint.core.message.InspectionMessage.ListExpiredWork;
-import dev.untaint.core.record.Ids;
-import dev.untaint.core.repair.Match;
-import dev.untaint.core.repair.Selector;
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.selector.Match;
+import dev.untaint.model.selector.Selector;
+import dev.untaint.model.topology.ShardInfo;
+import dev.untaint.protocol.message.InspectionMessage.ExpiredWork;
+import dev.untaint.protocol.message.InspectionMessage.ExpiredWorkPage;
+import dev.untaint.protocol.message.InspectionMessage.ListExpiredWork;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Lists;
 import dev.untaint.server.admin.format.Parameters;

@@ -1,13 +1,13 @@
 package dev.untaint.server.admin.report;
 
-import dev.untaint.core.cluster.Topology;
-import dev.untaint.core.record.Ids;
-import dev.untaint.core.report.explain.CauseChain;
-import dev.untaint.core.report.explain.LinkSearch;
-import dev.untaint.core.report.scan.GroupClosure;
-import dev.untaint.core.report.scan.ReportException;
-import dev.untaint.core.report.scan.ReportMemory;
-import dev.untaint.core.report.scan.ScanTasks;
+import dev.untaint.analysis.report.explain.CauseChain;
+import dev.untaint.analysis.report.explain.LinkSearch;
+import dev.untaint.analysis.report.scan.GroupClosure;
+import dev.untaint.analysis.report.scan.ReportException;
+import dev.untaint.analysis.report.scan.ReportMemory;
+import dev.untaint.analysis.report.scan.ScanTasks;
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.topology.Topology;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.HistoryJson;
 import dev.untaint.server.admin.format.Json;

@@ -1,14 +1,14 @@
 package dev.untaint.server.admin.report;
 
-import dev.untaint.core.cluster.ShardInfo;
-import dev.untaint.core.group.LogGroup;
-import dev.untaint.core.group.StreamState;
-import dev.untaint.core.message.InspectionMessage.HeldChildrenPage;
-import dev.untaint.core.message.InspectionMessage.ListHeldChildren;
-import dev.untaint.core.record.HeldChild;
-import dev.untaint.core.record.Ids;
-import dev.untaint.core.repair.Finding;
-import dev.untaint.core.report.worklist.Worklist;
+import dev.untaint.analysis.history.StreamState;
+import dev.untaint.analysis.report.worklist.Worklist;
+import dev.untaint.control.group.LogGroup;
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.record.HeldChild;
+import dev.untaint.model.repair.Finding;
+import dev.untaint.model.topology.ShardInfo;
+import dev.untaint.protocol.message.InspectionMessage.HeldChildrenPage;
+import dev.untaint.protocol.message.InspectionMessage.ListHeldChildren;
 import dev.untaint.server.admin.cache.WorklistBuilder;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.routing.AdminServices;

@@ -1,14 +1,14 @@
 package dev.untaint.server.admin.report;
 
-import dev.untaint.core.cluster.ShardInfo;
-import dev.untaint.core.coordinator.SignOff;
-import dev.untaint.core.message.InspectionMessage;
-import dev.untaint.core.message.InspectionMessage.HeldChildId;
-import dev.untaint.core.message.InspectionMessage.HeldEffect;
-import dev.untaint.core.record.WithheldKind;
-import dev.untaint.core.report.worklist.RowEvent;
-import dev.untaint.core.report.worklist.Worklist;
-import dev.untaint.core.report.worklist.WorklistView;
+import dev.untaint.analysis.report.worklist.RowEvent;
+import dev.untaint.analysis.report.worklist.Worklist;
+import dev.untaint.analysis.report.worklist.WorklistView;
+import dev.untaint.model.record.WithheldKind;
+import dev.untaint.model.repair.SignOff;
+import dev.untaint.model.topology.ShardInfo;
+import dev.untaint.protocol.message.InspectionMessage;
+import dev.untaint.protocol.message.InspectionMessage.HeldChildId;
+import dev.untaint.protocol.message.InspectionMessage.HeldEffect;
 import dev.untaint.server.admin.cache.WorklistBuilder;
 import dev.untaint.server.admin.cache.WorklistSection;
 import dev.untaint.server.admin.format.ApiException;

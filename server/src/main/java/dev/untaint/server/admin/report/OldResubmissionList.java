@@ -1,14 +1,14 @@
 package dev.untaint.server.admin.report;
 
-import dev.untaint.core.record.Ids;
-import dev.untaint.core.record.Outcome;
-import dev.untaint.core.record.ResubmissionResult;
-import dev.untaint.core.record.StreamRecord;
-import dev.untaint.core.repair.MemberBatch;
-import dev.untaint.core.repair.Selector;
-import dev.untaint.core.report.scan.GroupClosure;
-import dev.untaint.core.selection.FoundRequest;
-import dev.untaint.core.selection.GroupHistory;
+import dev.untaint.analysis.report.scan.GroupClosure;
+import dev.untaint.analysis.selection.GroupHistory;
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.record.Outcome;
+import dev.untaint.model.record.ResubmissionResult;
+import dev.untaint.model.record.StreamRecord;
+import dev.untaint.model.repair.MemberBatch;
+import dev.untaint.model.selector.FoundRequest;
+import dev.untaint.model.selector.Selector;
 import dev.untaint.server.admin.access.AuditEndpoints;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Lists;

@@ -1,12 +1,12 @@
 package dev.untaint.server.admin.report;
 
-import dev.untaint.core.coordinator.AuditEntry;
-import dev.untaint.core.coordinator.MetadataCommand;
-import dev.untaint.core.coordinator.RepairStatus;
-import dev.untaint.core.coordinator.SignOff;
-import dev.untaint.core.record.Ids;
-import dev.untaint.core.report.worklist.Worklist;
-import dev.untaint.core.report.worklist.WorklistView;
+import dev.untaint.analysis.report.worklist.Worklist;
+import dev.untaint.analysis.report.worklist.WorklistView;
+import dev.untaint.control.coordinator.AuditEntry;
+import dev.untaint.control.coordinator.MetadataCommand;
+import dev.untaint.control.coordinator.RepairStatus;
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.repair.SignOff;
 import dev.untaint.server.admin.cache.RepairList;
 import dev.untaint.server.admin.cache.Reports;
 import dev.untaint.server.admin.cache.ResultLease;

@@ -1,6 +1,6 @@
 package dev.untaint.server.admin.routing;
 
-import dev.untaint.core.coordinator.AdminToken;
+import dev.untaint.control.coordinator.AdminToken;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import io.javalin.config.RoutesConfig;

@@ -1,11 +1,11 @@
 package dev.untaint.server.admin.routing;
 
+import dev.untaint.analysis.report.scan.GroupClosure;
+import dev.untaint.analysis.report.scan.ReportMemory;
+import dev.untaint.analysis.selection.GroupHistory;
 import dev.untaint.config.ClusterFile;
-import dev.untaint.core.cluster.ShardInfo;
-import dev.untaint.core.cluster.Topology;
-import dev.untaint.core.report.scan.GroupClosure;
-import dev.untaint.core.report.scan.ReportMemory;
-import dev.untaint.core.selection.GroupHistory;
+import dev.untaint.model.topology.ShardInfo;
+import dev.untaint.model.topology.Topology;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Parameters;
 import dev.untaint.server.replica.NodeReplicas;

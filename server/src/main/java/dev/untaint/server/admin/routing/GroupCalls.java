@@ -1,8 +1,8 @@
 package dev.untaint.server.admin.routing;
 
-import dev.untaint.core.cluster.Topology;
-import dev.untaint.core.report.block.ReportBlock;
-import dev.untaint.core.report.scan.MemoryBudgetException;
+import dev.untaint.analysis.report.block.ReportBlock;
+import dev.untaint.analysis.report.scan.MemoryBudgetException;
+import dev.untaint.model.topology.Topology;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Lists;

@@ -1,8 +1,8 @@
 package dev.untaint.server.admin.routing;
 
-import dev.untaint.core.coordinator.CommandResult;
-import dev.untaint.core.coordinator.Coordinator;
-import dev.untaint.core.coordinator.MetadataCommand;
+import dev.untaint.control.coordinator.CommandResult;
+import dev.untaint.control.coordinator.Coordinator;
+import dev.untaint.control.coordinator.MetadataCommand;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

@@ -1,16 +1,16 @@
 package dev.untaint.server.admin.routing;
 
-import dev.untaint.core.coordinator.AdminRecords;
-import dev.untaint.core.coordinator.AdminToken;
-import dev.untaint.core.coordinator.AuditEntry;
-import dev.untaint.core.coordinator.CommandResult;
-import dev.untaint.core.coordinator.Coordinator;
-import dev.untaint.core.coordinator.MetadataCommand;
-import dev.untaint.core.coordinator.PolicyControl;
-import dev.untaint.core.coordinator.Repair;
-import dev.untaint.core.coordinator.RepairStatus;
-import dev.untaint.core.group.LogGroup;
-import dev.untaint.core.loss.LogIds;
+import dev.untaint.control.coordinator.AdminRecords;
+import dev.untaint.control.coordinator.AdminToken;
+import dev.untaint.control.coordinator.AuditEntry;
+import dev.untaint.control.coordinator.CommandResult;
+import dev.untaint.control.coordinator.Coordinator;
+import dev.untaint.control.coordinator.MetadataCommand;
+import dev.untaint.control.coordinator.PolicyControl;
+import dev.untaint.control.coordinator.Repair;
+import dev.untaint.control.coordinator.RepairStatus;
+import dev.untaint.control.group.LogGroup;
+import dev.untaint.control.lineage.LogIds;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.RepairStatusJson;
 import dev.untaint.server.replica.NodeReplicas;

@@ -1,9 +1,9 @@
 package dev.untaint.server.admin.routing;
 
 import com.github.luben.zstd.ZstdOutputStream;
-import dev.untaint.core.cluster.LogNodeContext;
-import dev.untaint.core.cluster.Topology;
-import dev.untaint.core.group.LogGroup;
+import dev.untaint.control.group.LogGroup;
+import dev.untaint.model.topology.Topology;
+import dev.untaint.protocol.environment.LogNodeContext;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.http.ListLimiter;

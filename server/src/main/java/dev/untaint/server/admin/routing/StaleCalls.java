@@ -1,7 +1,7 @@
 package dev.untaint.server.admin.routing;
 
-import dev.untaint.core.coordinator.AdminRecords;
-import dev.untaint.core.coordinator.AuditEntry;
+import dev.untaint.control.coordinator.AdminRecords;
+import dev.untaint.control.coordinator.AuditEntry;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Parameters;
 import io.javalin.http.Context;

@@ -1,11 +1,11 @@
 package dev.untaint.server.admin.scan;
 
-import dev.untaint.core.report.ReportPart;
-import dev.untaint.core.report.block.PartOutput;
-import dev.untaint.core.report.block.ReportBlock;
-import dev.untaint.core.report.scan.GroupClosure;
-import dev.untaint.core.report.scan.ReportMemory;
-import dev.untaint.core.report.scan.ScanTasks;
+import dev.untaint.analysis.report.ReportPart;
+import dev.untaint.analysis.report.block.PartOutput;
+import dev.untaint.analysis.report.block.ReportBlock;
+import dev.untaint.analysis.report.scan.GroupClosure;
+import dev.untaint.analysis.report.scan.ReportMemory;
+import dev.untaint.analysis.report.scan.ScanTasks;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Lists;
 import dev.untaint.server.admin.format.RowJson;

@@ -1,13 +1,13 @@
 package dev.untaint.server.admin.scan;
 
-import dev.untaint.core.cluster.ShardInfo;
-import dev.untaint.core.group.LogGroup;
-import dev.untaint.core.group.StreamState;
-import dev.untaint.core.message.InspectionMessage.PairingsPreviewed;
-import dev.untaint.core.message.InspectionMessage.PreviewPairings;
-import dev.untaint.core.repair.FeedItem;
-import dev.untaint.core.report.scan.ShardAccess;
-import dev.untaint.core.report.scan.ShardEvaluation;
+import dev.untaint.analysis.history.StreamState;
+import dev.untaint.analysis.report.scan.ShardAccess;
+import dev.untaint.analysis.report.scan.ShardEvaluation;
+import dev.untaint.control.group.LogGroup;
+import dev.untaint.model.repair.FeedItem;
+import dev.untaint.model.topology.ShardInfo;
+import dev.untaint.protocol.message.InspectionMessage.PairingsPreviewed;
+import dev.untaint.protocol.message.InspectionMessage.PreviewPairings;
 import dev.untaint.server.admin.routing.AdminServices;
 import dev.untaint.server.admin.routing.LocalReplicas;
 import dev.untaint.server.replica.ShardInspections;

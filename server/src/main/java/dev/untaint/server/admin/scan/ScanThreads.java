@@ -1,7 +1,7 @@
 package dev.untaint.server.admin.scan;
 
-import dev.untaint.core.report.ReportPart;
-import dev.untaint.core.report.scan.ScanTasks;
+import dev.untaint.analysis.report.ReportPart;
+import dev.untaint.analysis.report.scan.ScanTasks;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.transport.BackgroundPool;
 import java.util.concurrent.CompletableFuture;

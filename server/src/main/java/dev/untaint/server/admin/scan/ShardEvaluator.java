@@ -1,14 +1,14 @@
 package dev.untaint.server.admin.scan;
 
-import dev.untaint.core.cluster.ShardInfo;
-import dev.untaint.core.codec.Codecs;
-import dev.untaint.core.message.InspectionMessage.EffectPreview;
-import dev.untaint.core.message.InspectionMessage.EffectState;
-import dev.untaint.core.message.InspectionMessage.Inspected;
-import dev.untaint.core.message.InspectionMessage.KeyPreview;
-import dev.untaint.core.message.InspectionMessage.KeyResult;
-import dev.untaint.core.repair.FeedItem;
-import dev.untaint.core.report.scan.ShardEvaluation;
+import dev.untaint.analysis.report.scan.ShardEvaluation;
+import dev.untaint.model.codec.Codecs;
+import dev.untaint.model.repair.FeedItem;
+import dev.untaint.model.topology.ShardInfo;
+import dev.untaint.protocol.message.InspectionMessage.EffectPreview;
+import dev.untaint.protocol.message.InspectionMessage.EffectState;
+import dev.untaint.protocol.message.InspectionMessage.Inspected;
+import dev.untaint.protocol.message.InspectionMessage.KeyPreview;
+import dev.untaint.protocol.message.InspectionMessage.KeyResult;
 import dev.untaint.server.replica.ShardInspector;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package dev.untaint.server.admin.scan;
 
-import dev.untaint.core.cluster.ShardInfo;
-import dev.untaint.core.message.InspectionMessage.EffectPreview;
-import dev.untaint.core.message.InspectionMessage.Inspected;
-import dev.untaint.core.message.InspectionMessage.KeyPreview;
+import dev.untaint.model.topology.ShardInfo;
+import dev.untaint.protocol.message.InspectionMessage.EffectPreview;
+import dev.untaint.protocol.message.InspectionMessage.Inspected;
+import dev.untaint.protocol.message.InspectionMessage.KeyPreview;
 import dev.untaint.server.replica.ShardInspector;
 import java.time.Duration;
 import java.util.HashMap;

@@ -1,10 +1,10 @@
 package dev.untaint.server.admin.search;
 
-import dev.untaint.core.cluster.Topology;
-import dev.untaint.core.history.History;
-import dev.untaint.core.history.Index;
-import dev.untaint.core.history.Terms;
-import dev.untaint.core.record.StreamRecord;
+import dev.untaint.analysis.history.History;
+import dev.untaint.analysis.history.Index;
+import dev.untaint.model.record.StreamRecord;
+import dev.untaint.model.record.Terms;
+import dev.untaint.model.topology.Topology;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Parameters;

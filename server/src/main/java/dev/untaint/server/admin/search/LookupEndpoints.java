@@ -1,11 +1,11 @@
 package dev.untaint.server.admin.search;
 
-import dev.untaint.core.codec.Codecs;
-import dev.untaint.core.record.Ancestry;
-import dev.untaint.core.record.Ids;
-import dev.untaint.core.repair.Selector;
-import dev.untaint.core.report.scan.ReportMemory;
-import dev.untaint.core.selection.GroupHistory;
+import dev.untaint.analysis.report.scan.ReportMemory;
+import dev.untaint.analysis.selection.GroupHistory;
+import dev.untaint.model.codec.Codecs;
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.record.Ancestry;
+import dev.untaint.model.selector.Selector;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Parameters;
 import dev.untaint.server.admin.format.RequestRows;

@@ -1,13 +1,13 @@
 package dev.untaint.server.admin.search;
 
-import dev.untaint.core.codec.Codecs;
-import dev.untaint.core.record.Ancestry;
-import dev.untaint.core.record.Ids;
-import dev.untaint.core.repair.Selector;
-import dev.untaint.core.report.member.MemberList;
-import dev.untaint.core.selection.FoundRequest;
-import dev.untaint.core.selection.GroupHistory;
-import dev.untaint.core.selection.RequestSource;
+import dev.untaint.analysis.report.member.MemberList;
+import dev.untaint.analysis.selection.GroupHistory;
+import dev.untaint.analysis.selection.RequestSource;
+import dev.untaint.model.codec.Codecs;
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.record.Ancestry;
+import dev.untaint.model.selector.FoundRequest;
+import dev.untaint.model.selector.Selector;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.RequestRows;

@@ -1,15 +1,15 @@
 package dev.untaint.server.admin.search;
 
-import dev.untaint.core.cluster.ShardInfo;
-import dev.untaint.core.cluster.Topology;
-import dev.untaint.core.record.Ids;
-import dev.untaint.core.repair.Closure;
-import dev.untaint.core.repair.Selector;
-import dev.untaint.core.report.scan.ReportMemory;
-import dev.untaint.core.selection.GroupHistory;
-import dev.untaint.core.selection.KeyHistorySearch;
-import dev.untaint.core.selection.RequestSearch;
-import dev.untaint.core.selection.RootCallFilter;
+import dev.untaint.analysis.report.scan.ReportMemory;
+import dev.untaint.analysis.selection.GroupHistory;
+import dev.untaint.analysis.selection.KeyHistorySearch;
+import dev.untaint.analysis.selection.RequestSearch;
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.repair.Closure;
+import dev.untaint.model.selector.RootCallFilter;
+import dev.untaint.model.selector.Selector;
+import dev.untaint.model.topology.ShardInfo;
+import dev.untaint.model.topology.Topology;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Lists;

@@ -3,7 +3,7 @@ package dev.untaint.server.admin.cache;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import dev.untaint.core.cluster.MemoryBudget;
+import dev.untaint.model.spill.MemoryBudget;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.RowFile;
 import java.nio.channels.ClosedChannelException;

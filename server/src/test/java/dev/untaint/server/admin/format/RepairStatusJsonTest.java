@@ -2,11 +2,11 @@ package dev.untaint.server.admin.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.untaint.core.cluster.Stamp;
-import dev.untaint.core.coordinator.Repair;
-import dev.untaint.core.coordinator.RepairStatus;
-import dev.untaint.core.repair.Selector;
-import dev.untaint.core.repair.TraceCounts;
+import dev.untaint.control.coordinator.Repair;
+import dev.untaint.control.coordinator.RepairStatus;
+import dev.untaint.model.id.Stamp;
+import dev.untaint.model.repair.TraceCounts;
+import dev.untaint.model.selector.Selector;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;

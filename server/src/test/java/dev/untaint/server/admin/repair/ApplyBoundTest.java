@@ -3,12 +3,13 @@ package dev.untaint.server.admin.repair;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.untaint.core.coordinator.Repair;
-import dev.untaint.core.repair.RepairKind;
-import dev.untaint.core.repair.ReplayCounts;
-import dev.untaint.core.repair.Selector;
-import dev.untaint.core.repair.TraceCounts;
+import dev.untaint.control.coordinator.Repair;
+import dev.untaint.model.repair.RepairKind;
+import dev.untaint.model.repair.ReplayCounts;
+import dev.untaint.model.repair.TraceCounts;
+import dev.untaint.model.selector.Selector;
 import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.input.ApplyBound;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

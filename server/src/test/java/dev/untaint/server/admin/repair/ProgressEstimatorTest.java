@@ -2,10 +2,10 @@ package dev.untaint.server.admin.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.untaint.core.coordinator.Repair;
-import dev.untaint.core.coordinator.RepairStatus;
-import dev.untaint.core.repair.Selector;
-import dev.untaint.core.repair.TraceCounts;
+import dev.untaint.control.coordinator.Repair;
+import dev.untaint.control.coordinator.RepairStatus;
+import dev.untaint.model.repair.TraceCounts;
+import dev.untaint.model.selector.Selector;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

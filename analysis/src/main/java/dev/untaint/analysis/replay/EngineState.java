@@ -1,0 +1,375 @@
+package dev.untaint.analysis.replay;
+
+import dev.untaint.analysis.replay.job.EncodedRevision;
+import dev.untaint.analysis.replay.job.ExecutorPayload;
+import dev.untaint.analysis.replay.job.ReplayInput;
+import dev.untaint.analysis.replay.job.ReplayOutput;
+import dev.untaint.analysis.replay.message.EngineMessage;
+import dev.untaint.analysis.replay.read.ReplayContext;
+import dev.untaint.analysis.replay.read.ReplayRefusedException;
+import dev.untaint.analysis.replay.request.MemberChanges;
+import dev.untaint.analysis.replay.request.RequestTable;
+import dev.untaint.analysis.trace.closure.Refusals;
+import dev.untaint.analysis.trace.closure.Workers;
+import dev.untaint.model.id.Timestamps;
+import dev.untaint.model.repair.FieldBase;
+import dev.untaint.model.repair.Finding;
+import dev.untaint.model.repair.LegacyOperationFields;
+import dev.untaint.model.repair.MemberBatch;
+import dev.untaint.model.repair.ReplayCounts;
+import dev.untaint.model.repair.TraceCounts;
+import dev.untaint.model.replay.CallAddress;
+import dev.untaint.model.replay.PassState;
+import dev.untaint.model.replay.Removal;
+import dev.untaint.model.spill.MemoryBudget;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The state of a {@link ReplayEngine}, and the rounds that advance it. One thread uses it at a time. */
+final class EngineState {
+    /** The bases are saved in one log entry. */
+    private static final long MAX_BASE_BYTES = 8 << 20;
+
+    /** Beyond this fraction of the budget, further encoded calls go to disk. The fields cannot. */
+    private static final int SPILL_THRESHOLD_DIVISOR = 3;
+
+    private static final int MAX_PIN_CANDIDATES = 8;
+
+    /** A unit of work retains a few hundred bytes. */
+    private static final int BUDGET_BYTES_PER_WORK = 4 << 10;
+
+    final RequestTable requests;
+    final ReplayContext context;
+
+    private final EngineLimits limits;
+    private final MemoryBudget.Reservation memory;
+    private final MemberChanges members;
+    private final Partitions partitions;
+    private final Passes passes;
+    private final RequestLoader loader;
+    private final PeerLinks peers;
+    private final ExecutorTasks tasks = new ExecutorTasks();
+    private final TimeWindow window;
+
+    private long targetOffset = -1;
+
+    /** No round has run since the calls without a caller were evaluated. */
+    private boolean orphansChecked = true;
+
+    EngineState(ReplayContext context, Workers workers, EngineLimits limits, MemoryBudget.Reservation memory) {
+        this.context = context;
+        this.limits = limits;
+        this.memory = memory;
+        requests = new RequestTable(context);
+        members = new MemberChanges(context, requests);
+        partitions = new Partitions(context, requests, workers, limits.cacheBytes());
+        passes = new Passes(context, requests, partitions);
+        loader = new RequestLoader(context, requests, partitions, passes);
+        peers = new PeerLinks(context.job.group(), context.topology.getGroupCount());
+        window = new TimeWindow(context.topology.getGroupCount(), limits.sliceWork());
+    }
+
+    ReplayOutput advance(ReplayInput input) {
+        refuseUnlessEmpty(context.job.setup().kind().hasTarget() ? "" : Refusals.checkSelector(context.job.trace()));
+        passes.applyDecision(input.decision(), this::broadcast, this::onRequestChanged);
+        targetOffset = input.endOffset();
+        if (context.endOffset < 0 && targetOffset >= 0) {
+            context.endOffset = targetOffset;
+            loader.loadNewChildren(this::broadcast);
+            deliverMessages();
+        }
+        if (input.cutTimestamp() > context.cutTimestamp) {
+            context.cutTimestamp = input.cutTimestamp();
+            partitions.all.forEach(partition -> partition.calls.onCutMoved());
+        }
+        input.batches()
+                .forEach(batch ->
+                        PeerLinks.splitBatch(batch, partitions, message -> onBroadcast(batch.group(), message)));
+        input.markedIds().forEach(id -> broadcast(new EngineMessage.Join(id, Removal.MARKED)));
+        input.results().forEach(tasks::onResult);
+        for (long work = 0; work < limits.roundWork() && isRunnable(); ) {
+            work += runPhase() + partitions.all.size();
+            checkLimits();
+        }
+        return createOutput(input.readyShards());
+    }
+
+    private boolean isRunnable() {
+        long oldestItem = Math.min(
+                tasks.findOldestTimestamp(),
+                partitions.findMin(partition ->
+                        Math.min(partition.scope.oldestItemTimestamp, partition.scope.store.getWaitingTimestamp())));
+        window.setOldestTimestamp(Math.min(findFirstTimestamp(), oldestItem));
+        return targetOffset >= 0
+                && (loader.isSearchingMarked()
+                        || context.endOffset < targetOffset
+                        || hasRoundWork()
+                        || canMoveWindow()
+                        || (isQuiescent()
+                                && (!orphansChecked || (hasUnpublishedRevisions() && !isRevisionQueueFull()))));
+    }
+
+    private long runPhase() {
+        if (loader.isSearchingMarked()) {
+            return loader.searchMarked(this::broadcast);
+        } else if (context.endOffset < targetOffset) {
+            long work = loader.scanTail(targetOffset, this::broadcast);
+            if (context.endOffset == targetOffset && context.replays) {
+                broadcast(new EngineMessage.HistoryExtended());
+            }
+            return work + runRound();
+        } else if (hasRoundWork()) {
+            return runRound();
+        } else if (canMoveWindow()) {
+            window.addSlice(findFirstTimestamp());
+            return runRound();
+        } else if (!orphansChecked) {
+            orphansChecked = true;
+            long work = partitions.sum(Partition::evaluateOrphans);
+            deliverMessages();
+            return work;
+        }
+        return partitions.runAll(
+                partitions.sum(Partition::getUnpublishedCount),
+                index -> partitions.all.get(index).publishRevisions(limits.roundWork()));
+    }
+
+    private boolean hasRoundWork() {
+        return loader.hasLookups() || loader.getCandidateTimestamp() <= getFoldLimit() || estimateRoundWork() > 0;
+    }
+
+    private long estimateRoundWork() {
+        long maxTimestamp = getFoldLimit();
+        return partitions.sum(partition -> partition.estimateWork(maxTimestamp));
+    }
+
+    /** Folds find new work, so they wait for the executors, and until all known removals have been applied. */
+    private long getFoldLimit() {
+        return isSaturated() || loader.hasLookups() ? -1 : window.getEnd();
+    }
+
+    private boolean isSaturated() {
+        return countOutstandingItems() >= limits.maxOutstandingItems()
+                || tasks.getByteCount() >= Math.max(1, limits.cacheBytes() / 2)
+                || isRevisionQueueFull();
+    }
+
+    /** The engine waits for shards that take its revisions more slowly than it computes them. */
+    private boolean isRevisionQueueFull() {
+        return context.job.trace().scope() == null
+                && partitions.sum(partition -> partition.queue.getQueuedBytes()) > limits.cacheBytes();
+    }
+
+    private boolean hasUnpublishedRevisions() {
+        return partitions.sum(Partition::getUnpublishedCount) > 0;
+    }
+
+    private long countOutstandingItems() {
+        return tasks.getItemCount() + partitions.sum(partition -> partition.calls.countPendingItems());
+    }
+
+    private boolean canMoveWindow() {
+        return !isSaturated() && window.canReach(findFirstTimestamp());
+    }
+
+    private long findFirstTimestamp() {
+        return Math.min(
+                loader.getCandidateTimestamp(),
+                partitions.findMin(partition -> partition.scope.fields.getFirstTimestamp()));
+    }
+
+    /** Requires that no phase but the last has work. */
+    private boolean isQuiescent() {
+        return findFirstTimestamp() == Long.MAX_VALUE && countOutstandingItems() == 0;
+    }
+
+    private long runRound() {
+        loader.takeCandidates(getFoldLimit(), this::onRequestChanged);
+        long[] changedIds = loader.hasLookups() ? loader.runLookups() : new long[0];
+        deliverMessages();
+        long maxTimestamp = getFoldLimit();
+        // The budget is checked only between rounds, so one round may use just a small part of it.
+        long partitionWork =
+                Math.clamp(memory.getMaxBytes() / BUDGET_BYTES_PER_WORK / partitions.all.size(), 1, limits.roundWork());
+        long work = changedIds.length
+                + partitions.runAll(
+                        estimateRoundWork() + changedIds.length,
+                        index -> partitions
+                                .all
+                                .get(index)
+                                .run(changedIds, maxTimestamp, window, partitionWork, limits.maxOutstandingItems()));
+        deliverMessages();
+        orphansChecked = false;
+        window.addWork(work, findFirstTimestamp());
+        window.adaptLead(getExecutionCount(), partitions.sum(partition -> partition.calls.getRepetitionCount()));
+        return work;
+    }
+
+    private void deliverMessages() {
+        for (Partition partition : partitions.all) {
+            for (EngineMessage message : partition.localOutbox) {
+                if (message instanceof EngineMessage.Addressed addressed) {
+                    partitions
+                            .getByKey(addressed.to().service(), addressed.to().key())
+                            .inbox
+                            .add(addressed);
+                } else {
+                    onBroadcast(context.job.group(), (EngineMessage.Broadcast) message);
+                }
+            }
+            partition.remoteOutbox.forEach(peers::send);
+            partition.localOutbox.clear();
+            partition.remoteOutbox.clear();
+        }
+    }
+
+    private void broadcast(EngineMessage.Broadcast message) {
+        peers.broadcast(message);
+        onBroadcast(context.job.group(), message);
+    }
+
+    private void onBroadcast(int senderGroup, EngineMessage.Broadcast message) {
+        switch (message) {
+            case EngineMessage.RequestUpdate update -> {
+                if (requests.applyUpdate(update)) {
+                    onRequestChanged(update.requestId());
+                }
+            }
+            case EngineMessage.FindCaller(CallAddress callee) -> loader.addCallerSearch(callee);
+            case EngineMessage.HistoryExtended _ ->
+                partitions.all.forEach(partition -> partition.calls.repeatCallerSearches());
+            case EngineMessage.WindowLimit limit -> window.setPeerLimit(senderGroup, limit);
+            case EngineMessage.LastStop stop -> passes.addLastStop(stop);
+            case EngineMessage.StartTimes(MemberBatch batch) -> loader.retention.addReceived(batch);
+        }
+    }
+
+    private void onRequestChanged(long requestId) {
+        loader.addChangedRequest(requestId);
+        members.onChange(requestId);
+    }
+
+    long getAllocatedBytes() {
+        return partitions.sum(Partition::getAllocatedBytes)
+                + requests.getAllocatedBytes()
+                + context.getAllocatedBytes()
+                + 2 * tasks.getByteCount();
+    }
+
+    long getExecutionCount() {
+        return partitions.sum(partition -> partition.calls.getExecutionCount());
+    }
+
+    private void checkLimits() {
+        long byteCount = getAllocatedBytes();
+        memory.resize(byteCount);
+        long otherBytes = memory.getOtherBytes();
+        context.allocator.setHeapAllowance(memory.getMaxBytes() / SPILL_THRESHOLD_DIVISOR - byteCount - otherBytes);
+        if (byteCount + otherBytes > memory.getMaxBytes()) {
+            refuseUnlessEmpty("the corrected history exceeds the tracer's memory budget of "
+                    + (memory.getMaxBytes() >> 20) + " MiB after "
+                    + members.getMemberCount() + " removed requests and " + getExecutionCount() + " replayed calls"
+                    + Refusals.describeRemedy(byteCount, otherBytes, memory.getMaxBytes()));
+        }
+        if (requests.getDueChildCount() > limits.maxNewChildren()) {
+            refuseUnlessEmpty("the corrected history would run more than " + limits.maxNewChildren()
+                    + " new child requests before the cutover; use the mode `remove`");
+        }
+        refuseUnlessEmpty(Refusals.checkClosureSize(context.job.trace(), members.getMemberCount()));
+    }
+
+    private static void refuseUnlessEmpty(String refusal) {
+        if (!refusal.isEmpty()) {
+            throw new ReplayRefusedException(refusal);
+        }
+    }
+
+    private ReplayOutput createOutput(List<Integer> readyShards) {
+        List<ExecutorPayload> newTasks = tasks.createTasks(partitions);
+        if (context.job.trace().scope() != null) {
+            // A containment needs only the members.
+            partitions.all.forEach(partition -> partition.queue.discardEntries());
+        }
+        List<EncodedRevision> revisions = partitions.drainRevisions(readyShards);
+        boolean runnable = isRunnable();
+        boolean idle = targetOffset >= 0 && !runnable && isQuiescent() && !hasUnpublishedRevisions();
+        EngineMessage.WindowLimit limit = window.updateLimit(findFirstTimestamp(), isSaturated());
+        if (limit != null) {
+            peers.broadcast(limit);
+        }
+        loader.retention.drainFound().forEach(batch -> peers.broadcast(new EngineMessage.StartTimes(batch)));
+
+        BitSet shardsWithWork = new BitSet();
+        partitions.all.forEach(partition -> shardsWithWork.or(partition.queue.shardsWithWork));
+        return new ReplayOutput(
+                peers.drainBatches(),
+                newTasks,
+                revisions,
+                idle ? members.drainBatches() : List.of(),
+                runnable,
+                idle,
+                List.copyOf(partitions.countQueuedBytes().keySet()),
+                shardsWithWork.stream().boxed().toList(),
+                findFirstOffset(),
+                idle ? listBases() : null,
+                idle ? passes.createState() : PassState.NO_STOPS,
+                createCounts(idle),
+                "",
+                Refusals.checkRetention(context.job.trace(), loader.retention));
+    }
+
+    private @Nullable List<FieldBase> listBases() {
+        List<FieldBase> bases = new ArrayList<>();
+        partitions.all.forEach(partition -> bases.addAll(partition.fieldRevisions.getBases()));
+        return FieldBase.sumBytes(bases) > MAX_BASE_BYTES ? null : bases;
+    }
+
+    private long findFirstOffset() {
+        long offset = partitions.findMin(partition -> partition.queue.firstOffset);
+        long timestamp = partitions.findMin(partition -> partition.queue.firstTimestamp);
+        return timestamp == Long.MAX_VALUE
+                ? offset
+                : Math.min(offset, context.history.findFirstOffset(Timestamps.getTimeMillis(timestamp)));
+    }
+
+    /** Field names can be unique to a request, so only the most frequent candidates for a pin are reported. */
+    private List<Finding> listFindings() {
+        List<Finding> sums = Finding.sumCounts(partitions.all.stream()
+                .flatMap(partition -> partition.queue.findingCounts.entrySet().stream())
+                .map(entry -> new Finding(entry.getKey().kind(), entry.getKey().subject(), entry.getValue())));
+        return Stream.concat(
+                        sums.stream().filter(finding -> finding.kind() != Finding.Kind.PIN_CANDIDATES),
+                        sums.stream()
+                                .filter(finding -> finding.kind() == Finding.Kind.PIN_CANDIDATES)
+                                .sorted(Comparator.comparingLong(Finding::count).reversed())
+                                .limit(MAX_PIN_CANDIDATES))
+                .toList();
+    }
+
+    /** Every engine knows all members, so only the first group's counts them in the sums. */
+    private TraceCounts createCounts(boolean isIdle) {
+        int weight = context.job.group() == 0 ? 1 : 0;
+        return new TraceCounts(
+                        members.getMarkedCount(),
+                        members.getMemberCount(),
+                        partitions.sum(partition -> partition.fieldRevisions.getDirtyCount()),
+                        partitions.sum(partition -> partition.queue.effectCount),
+                        new ReplayCounts(
+                                partitions.sum(partition -> partition.queue.rerunRequests),
+                                partitions.sum(partition -> partition.queue.changedResponses),
+                                weight * members.getStoppedCount(),
+                                weight * members.getRestoredCount(),
+                                weight * members.getUnsentCount(),
+                                partitions.sum(partition -> partition.queue.newChildCount)))
+                .plusFindings(isIdle ? listFindings() : List.of())
+                .plusFindings(
+                        Finding.Kind.MARKED_PINNED_WRITES,
+                        partitions.sum(partition -> partition.queue.markedPinnedWrites))
+                .plusFindings(LegacyOperationFields.listFindings(
+                        partitions.all.stream().map(partition -> partition.scope.fields.legacyOperationFields)));
+    }
+}

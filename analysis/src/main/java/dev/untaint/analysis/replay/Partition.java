@@ -1,0 +1,193 @@
+package dev.untaint.analysis.replay;
+
+import dev.untaint.analysis.replay.call.CallScope;
+import dev.untaint.analysis.replay.call.Calls;
+import dev.untaint.analysis.replay.field.FieldRevisions;
+import dev.untaint.analysis.replay.field.FieldScope;
+import dev.untaint.analysis.replay.field.FieldState;
+import dev.untaint.analysis.replay.message.EngineMessage;
+import dev.untaint.analysis.replay.read.LoadedRecord;
+import dev.untaint.analysis.replay.read.ReplayContext;
+import dev.untaint.analysis.replay.request.RequestTable;
+import dev.untaint.analysis.replay.result.RevisionQueue;
+import dev.untaint.analysis.replay.state.KeyState;
+import dev.untaint.model.replay.CallAddress;
+import dev.untaint.protocol.task.ItemResult;
+import dev.untaint.protocol.task.TaskItem;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The keys of one hash range, with their fields and calls. One thread at a time runs it, within a phase of the
+ * engine.
+ */
+final class Partition {
+    /** A message for another group, or for all others if {@code group} is {@link #ALL_GROUPS}. */
+    record RemoteMessage(int group, int slot, byte[] content) {}
+
+    /** An executor's response to {@code item}, encoded. */
+    record ItemResponse(CallScope.PendingItem item, byte[] content) {}
+
+    static final int ALL_GROUPS = -1;
+
+    /** The slot of a broadcast. Keys have the lower ones. */
+    static final int BROADCAST_SLOT = 192;
+
+    /** An estimate, with the call that the message may create. */
+    private static final int MESSAGE_BYTES = 1 << 10;
+
+    final CallScope scope;
+    final RevisionQueue queue;
+    final Calls calls;
+    final FieldRevisions fieldRevisions;
+
+    final List<EngineMessage.Addressed> inbox = new ArrayList<>();
+    final List<byte[]> encodedInbox = new ArrayList<>();
+    final List<ItemResponse> responses = new ArrayList<>();
+    final LongArrayList tailOffsets = new LongArrayList();
+
+    final List<EngineMessage> localOutbox = new ArrayList<>();
+    final List<RemoteMessage> remoteOutbox = new ArrayList<>();
+
+    private final FieldScope fields;
+
+    Partition(ReplayContext context, RequestTable requests, long maxExpandedBytes) {
+        scope = new CallScope(context, requests, maxExpandedBytes);
+        fields = scope.fields;
+        queue = new RevisionQueue(!context.job.setup().kind().hasTarget());
+        calls = new Calls(scope, queue);
+        fieldRevisions = new FieldRevisions(fields);
+    }
+
+    /** Engines may have different numbers of partitions, each of which has some slots. */
+    static int getSlot(String service, String key) {
+        return Math.floorMod(HashCommon.mix(31 * service.hashCode() + key.hashCode()), BROADCAST_SLOT);
+    }
+
+    /** Returns about the work that waits, if folds may proceed up to {@code maxTimestamp}. */
+    long estimateWork(long maxTimestamp) {
+        long firstTimestamp = fields.getFirstTimestamp();
+        return 8L
+                        * (inbox.size()
+                                + encodedInbox.size()
+                                + responses.size()
+                                + fields.suspects.size()
+                                + scope.getQueuedCount())
+                + tailOffsets.size()
+                + (firstTimestamp <= maxTimestamp && firstTimestamp != Long.MAX_VALUE ? 32 : 0);
+    }
+
+    /**
+     * Takes all input, and then does about {@code maxWork}. Folds wait once {@code maxItems} need an executor. Returns
+     * the work done.
+     */
+    long run(long[] changedRequestIds, long maxTimestamp, TimeWindow window, long maxWork, long maxItems) {
+        fields.maxSpeculatedTimestamp = window.getLeadEnd();
+        scope.generation = window.getGeneration();
+        fields.workCount = 1;
+        for (int index = 0; index < tailOffsets.size(); index++) {
+            addTailRecord(fields.records.getRecord(tailOffsets.getLong(index)));
+        }
+        for (long requestId : changedRequestIds) {
+            calls.onRequestChanged(requestId);
+        }
+        inbox.forEach(calls::onMessage);
+        encodedInbox.forEach(encoded -> calls.onMessage((EngineMessage.Addressed) EngineMessage.CODEC.decode(encoded)));
+        responses.forEach(response -> response.item.onResult().accept(ItemResult.CODEC.decode(response.content)));
+        tailOffsets.clear();
+        inbox.clear();
+        encodedInbox.clear();
+        responses.clear();
+        for (long endWork = fields.workCount + maxWork; fields.workCount < endWork || scope.hasSpeculativeCall(); ) {
+            if (!calls.evaluateNext()
+                    && (calls.countPendingItems() >= maxItems || !fields.advanceFirst(maxTimestamp))) {
+                break;
+            }
+        }
+        requestOperations();
+        routeOutbox();
+        return fields.workCount;
+    }
+
+    private void addTailRecord(LoadedRecord record) {
+        KeyState key = scope.store.findKey(record.service, record.key);
+        if (key != null) {
+            key.fields.addTailRecord(record);
+        }
+        if (record.step != null) {
+            calls.addTailStep(record);
+        }
+    }
+
+    private void requestOperations() {
+        for (FieldState field; (field = fields.unevaluatedFields.poll()) != null; ) {
+            TaskItem item = field.createOperationItem();
+            if (item != null) {
+                scope.items.add(new CallScope.PendingItem(
+                        field.getKeyName().shardId(), TaskItem.CODEC.encode(item), field::addOperationResults));
+            }
+        }
+    }
+
+    /** Encodes the messages for other groups. */
+    void routeOutbox() {
+        ReplayContext context = scope.context;
+        for (EngineMessage message : scope.outbox) {
+            if (message instanceof EngineMessage.Addressed addressed) {
+                CallAddress to = addressed.to();
+                int group = context.getOwner(to.service(), to.key()).group();
+                if (group != context.job.group()) {
+                    remoteOutbox.add(new RemoteMessage(
+                            group, getSlot(to.service(), to.key()), fields.encode(EngineMessage.CODEC, message)));
+                    continue;
+                }
+            } else if (context.topology.getGroupCount() > 1) {
+                remoteOutbox.add(
+                        new RemoteMessage(ALL_GROUPS, BROADCAST_SLOT, fields.encode(EngineMessage.CODEC, message)));
+            }
+            if (!(message instanceof EngineMessage.FindCaller)) {
+                localOutbox.add(message);
+            }
+        }
+        scope.outbox.clear();
+    }
+
+    /** Returns the work done. */
+    long evaluateOrphans() {
+        fields.workCount = 0;
+        calls.evaluateOrphans();
+        requestOperations();
+        routeOutbox();
+        return fields.workCount;
+    }
+
+    long getUnpublishedCount() {
+        return (long) calls.getUnpublishedCount() + fields.changedFields.size();
+    }
+
+    /** Queues about {@code maxWork} outdated revisions. Nothing else may be left to do. Returns the work done. */
+    long publishRevisions(long maxWork) {
+        fields.workCount = 1;
+        fields.records.clearLargeRecords();
+        while (fields.workCount <= maxWork && getUnpublishedCount() > 0) {
+            if (!calls.publishNext()) {
+                FieldState field = fields.changedFields.remove();
+                byte[] encoded = fieldRevisions.updateRevision(field);
+                if (encoded != null) {
+                    queue.addField(field.getKeyName(), encoded);
+                }
+            }
+        }
+        return fields.workCount;
+    }
+
+    long getAllocatedBytes() {
+        long messageCount = (long) inbox.size() + encodedInbox.size() + responses.size();
+        return fields.byteCount
+                + MESSAGE_BYTES * messageCount
+                + queue.getQueuedBytes()
+                + fields.records.getCachedBytes();
+    }
+}

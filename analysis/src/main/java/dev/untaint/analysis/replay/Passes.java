@@ -1,0 +1,126 @@
+package dev.untaint.analysis.replay;
+
+import dev.untaint.analysis.replay.call.CallScope;
+import dev.untaint.analysis.replay.message.EngineMessage;
+import dev.untaint.analysis.replay.read.LoadedRecord;
+import dev.untaint.analysis.replay.read.ReplayContext;
+import dev.untaint.analysis.replay.request.RequestTable;
+import dev.untaint.analysis.replay.state.CallState;
+import dev.untaint.model.record.StreamRecord;
+import dev.untaint.model.repair.MemberBatch;
+import dev.untaint.model.replay.PassDecision;
+import dev.untaint.model.replay.PassState;
+import dev.untaint.model.replay.Removal;
+import dev.untaint.model.replay.StepOrder;
+import dev.untaint.model.replay.StopReason;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** Ends and restarts the passes of one engine. The engine's thread calls it, unless a method says otherwise. */
+final class Passes {
+    private final ReplayContext context;
+    private final RequestTable requests;
+    private final Partitions partitions;
+
+    /** By pass, from 1: the end offset when it ended. */
+    private final Map<Integer, Long> endOffsets = new HashMap<>();
+
+    /** By pass: the timestamp of its last stop in any group. */
+    private final NavigableMap<Integer, Long> lastStops = new TreeMap<>();
+
+    private int sequence;
+    private int invalidPass = Integer.MAX_VALUE;
+
+    Passes(ReplayContext context, RequestTable requests, Partitions partitions) {
+        this.context = context;
+        this.requests = requests;
+        this.partitions = partitions;
+    }
+
+    /** {@code broadcast} must tell all engines. Each engine finds the restored requests by itself. */
+    void applyDecision(PassDecision decision, Consumer<EngineMessage.Broadcast> broadcast, LongConsumer onRestored) {
+        if (decision.sequence() <= sequence) {
+            return;
+        }
+        sequence = decision.sequence();
+        StepOrder horizon = decision.horizon();
+        if (horizon == null) {
+            invalidPass = invalidPass < decision.pass() ? invalidPass : Integer.MAX_VALUE;
+            lastStops.tailMap(decision.pass()).clear();
+            requests.undoPasses(decision.pass(), onRestored);
+            return;
+        }
+        endOffsets.put(decision.pass(), context.endOffset);
+        long lastTimestamp = -1;
+        for (Partition partition : partitions.all) {
+            for (Map.Entry<CallState, CallScope.Stop> entry : partition.scope.stops.entrySet()) {
+                CallScope.Stop stop = entry.getValue();
+                if (!horizon.isBefore(stop.order())) {
+                    lastTimestamp = Math.max(lastTimestamp, stop.order().timestamp());
+                    broadcast.accept(new EngineMessage.Join(
+                            entry.getKey().requestId,
+                            new Removal(MemberBatch.STOPPED, stop.reason(), decision.pass())));
+                }
+            }
+        }
+        if (lastTimestamp >= 0) {
+            broadcast.accept(new EngineMessage.LastStop(decision.pass(), lastTimestamp));
+        }
+    }
+
+    void addLastStop(EngineMessage.LastStop stop) {
+        lastStops.merge(stop.pass(), stop.timestamp(), Math::max);
+    }
+
+    /** A stop may result from a new child that has since got an original, and so runs at another time. */
+    private void checkRefutedChildren(CallScope scope) {
+        lastStops.forEach((pass, timestamp) ->
+                invalidPass = timestamp >= scope.refutedTimestamp ? Math.min(invalidPass, pass) : invalidPass);
+        scope.refutedTimestamp = Long.MAX_VALUE;
+    }
+
+    /** Notes if {@code record} may refute why its request was removed. Any thread of a phase may call. */
+    void checkRecord(LoadedRecord record) {
+        StreamRecord.Step step = record.getStep();
+        long id = step.request().id();
+        Removal join = requests.findJoin(id);
+        if (join != null
+                && join.pass() > 0
+                && Objects.requireNonNull(join.stopReason()).isProvisional()
+                && record.offset >= Objects.requireNonNull(endOffsets.get(join.pass()))
+                && step.details().callOutcome() != null
+                && (step.callPath().isEmpty() || !requests.hasObstacle(id, StopReason.STILL_RUNNING))) {
+            synchronized (this) {
+                invalidPass = Math.min(invalidPass, join.pass());
+            }
+        }
+    }
+
+    PassState createState() {
+        StepOrder firstStop = StepOrder.MAX;
+        StepOrder exactUntil = StepOrder.MAX;
+        for (Partition partition : partitions.all) {
+            checkRefutedChildren(partition.scope);
+            for (Map.Entry<CallState, CallScope.Stop> entry : partition.scope.stops.entrySet()) {
+                CallScope.Stop stop = entry.getValue();
+                firstStop = StepOrder.min(firstStop, stop.order());
+                if (stop.order().isBefore(exactUntil) && (stop.isOrphan() || lacksRecords(entry.getKey().requestId))) {
+                    exactUntil = stop.order();
+                }
+            }
+        }
+        return new PassState(firstStop, exactUntil, invalidPass);
+    }
+
+    /** Returns whether the records may not show which of the request's steps follow its stop. */
+    private boolean lacksRecords(long requestId) {
+        return requests.hasObstacle(requestId, StopReason.STILL_RUNNING)
+                || requests.hasObstacle(requestId, StopReason.RECORD_INCOMPLETE)
+                || requests.hasObstacle(requestId, StopReason.CALL_INTERRUPTED);
+    }
+}

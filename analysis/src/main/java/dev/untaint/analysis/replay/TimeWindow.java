@@ -1,0 +1,142 @@
+package dev.untaint.analysis.replay;
+
+import dev.untaint.analysis.replay.message.EngineMessage;
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.id.Timestamps;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Limits how far the folds run ahead of the changes that are still on their way. That bounds the rollbacks, and keeps
+ * the records in use close together. No result depends on it. The engine's thread calls it.
+ *
+ * <p>The window moves forward in <b>slices</b> of about equal work, and other engines may be a few slices ahead. While
+ * many calls run more than once, this engine folds only up to the <b>lead</b> after the oldest unfinished work of all
+ * engines. No limit precedes its engine's oldest work, so the engine that is furthest behind can always go on.
+ */
+final class TimeWindow {
+    private static final long MILLISECOND = Timestamps.createFirst(Ids.START_MILLIS + 1);
+    private static final long MAX_SPAN = 86_400_000 * MILLISECOND;
+    private static final int PEER_SLICES = 3;
+    private static final EngineMessage.WindowLimit NO_LIMIT =
+            new EngineMessage.WindowLimit(Long.MAX_VALUE, Long.MAX_VALUE);
+
+    /** The lead changes after this many executions. */
+    private static final int SAMPLE_EXECUTIONS = 64;
+
+    private final EngineMessage.WindowLimit[] peerLimits;
+    private final long sliceWork;
+    private long sliceEnd;
+    private long slice = 100 * MILLISECOND;
+    private long workCount;
+    private boolean isSliceWhole;
+    private long oldestTimestamp = Long.MAX_VALUE;
+    private long lead = MAX_SPAN;
+    private int generation;
+    private long sampledExecutions;
+    private long sampledRepetitions;
+    private EngineMessage.WindowLimit publishedLimit = NO_LIMIT;
+
+    TimeWindow(int groupCount, long sliceWork) {
+        this.sliceWork = sliceWork;
+        peerLimits = new EngineMessage.WindowLimit[groupCount];
+        Arrays.fill(peerLimits, NO_LIMIT);
+    }
+
+    /** Returns the last timestamp that may be folded. */
+    long getEnd() {
+        return Math.min(sliceEnd, getLimit());
+    }
+
+    /** Returns the last timestamp at which a call may run speculatively. */
+    long getLeadEnd() {
+        long oldest = findOldestOfAll();
+        return lead == MAX_SPAN || oldest == Long.MAX_VALUE ? Long.MAX_VALUE : oldest + lead;
+    }
+
+    /** Takes the timestamp of the first fold that waits or call that runs, or {@link Long#MAX_VALUE}. */
+    void setOldestTimestamp(long timestamp) {
+        oldestTimestamp = timestamp;
+    }
+
+    /** Changes when the lead shrinks, so that a single rollback of any length shrinks it only once. */
+    int getGeneration() {
+        return generation;
+    }
+
+    void setPeerLimit(int group, EngineMessage.WindowLimit limit) {
+        peerLimits[group] = limit;
+    }
+
+    /** {@code firstTimestamp} is that of the first fold that waits, or {@link Long#MAX_VALUE}. */
+    boolean canReach(long firstTimestamp) {
+        return firstTimestamp != Long.MAX_VALUE && firstTimestamp <= getLimit();
+    }
+
+    /** Adds a slice that starts at {@code firstTimestamp}, which it {@link #canReach}. */
+    void addSlice(long firstTimestamp) {
+        if (workCount > 2 * sliceWork) {
+            slice = Math.max(MILLISECOND, slice / (workCount / sliceWork));
+        } else if (workCount < sliceWork / 2 && isSliceWhole) {
+            slice = Math.min(MAX_SPAN, 2 * slice);
+        }
+        workCount = 0;
+        sliceEnd = Math.min(firstTimestamp + slice, getLimit());
+        isSliceWhole = sliceEnd == firstTimestamp + slice;
+    }
+
+    /** Counts a round's work, and ends a slice at {@code firstTimestamp} if it has turned out to be dense. */
+    void addWork(long work, long firstTimestamp) {
+        workCount += work;
+        if (workCount > 8 * sliceWork && firstTimestamp > sliceEnd - slice && firstTimestamp < sliceEnd) {
+            slice = Math.max(MILLISECOND, firstTimestamp - (sliceEnd - slice));
+            sliceEnd = firstTimestamp;
+            workCount = sliceWork;
+        }
+    }
+
+    /** Takes the engine's totals: all executions, and those of calls that had run again in the same generation. */
+    void adaptLead(long executionCount, long repetitionCount) {
+        long executions = executionCount - sampledExecutions;
+        long repetitions = repetitionCount - sampledRepetitions;
+        if (executions < SAMPLE_EXECUTIONS || oldestTimestamp == Long.MAX_VALUE) {
+            return;
+        }
+        sampledExecutions = executionCount;
+        sampledRepetitions = repetitionCount;
+        if (2 * repetitions > executions) {
+            lead = Math.clamp(sliceEnd - findOldestOfAll(), 0, lead) / 4;
+            generation++;
+        } else if (4 * repetitions < executions) {
+            lead = Math.min(MAX_SPAN, lead + lead / 4 + MILLISECOND);
+        }
+    }
+
+    /** Returns the limit that the other engines must get, or null if they have it. */
+    EngineMessage.@Nullable WindowLimit updateLimit(long firstTimestamp, boolean isSaturated) {
+        long start = isSaturated ? sliceEnd : Math.max(sliceEnd, firstTimestamp);
+        var limit = new EngineMessage.WindowLimit(
+                start == Long.MAX_VALUE ? start : start + PEER_SLICES * slice, oldestTimestamp);
+        if (limit.equals(publishedLimit)) {
+            return null;
+        }
+        publishedLimit = limit;
+        return limit;
+    }
+
+    private long getLimit() {
+        long limit = getLeadEnd();
+        for (EngineMessage.WindowLimit peerLimit : peerLimits) {
+            limit = Math.min(limit, peerLimit.timestamp());
+        }
+        return limit;
+    }
+
+    private long findOldestOfAll() {
+        long oldest = oldestTimestamp;
+        for (EngineMessage.WindowLimit peerLimit : peerLimits) {
+            oldest = Math.min(oldest, peerLimit.oldestTimestamp());
+        }
+        return oldest;
+    }
+}

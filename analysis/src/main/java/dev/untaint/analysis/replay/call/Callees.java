@@ -1,0 +1,231 @@
+package dev.untaint.analysis.replay.call;
+
+import dev.untaint.analysis.replay.message.CallBinding;
+import dev.untaint.analysis.replay.message.CallOrigin;
+import dev.untaint.analysis.replay.message.CallReport;
+import dev.untaint.analysis.replay.message.EngineMessage;
+import dev.untaint.analysis.replay.state.CallData;
+import dev.untaint.analysis.replay.state.CallLinks;
+import dev.untaint.analysis.replay.state.Original;
+import dev.untaint.model.record.CallId;
+import dev.untaint.model.record.RecordedOutput;
+import dev.untaint.model.replay.CallAddress;
+import dev.untaint.model.replay.CallExecution;
+import dev.untaint.model.replay.ChildBinding;
+import dev.untaint.model.replay.DerivedIds;
+import dev.untaint.model.replay.ExecutedStep;
+import dev.untaint.model.replay.OutgoingCall;
+import dev.untaint.model.replay.StepOrder;
+import dev.untaint.model.step.CallTarget;
+import dev.untaint.protocol.task.ItemResult;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Exchanges bindings and reports between the calls of a request. */
+final class Callees {
+    private final CallScope scope;
+
+    Callees(CallScope scope) {
+        this.scope = scope;
+    }
+
+    /** Returns the calls of a step, with the known callees that the original's records do not reach. */
+    static List<OutgoingCall> listCalls(CallData data, @Nullable CallExecution execution, int stepIndex) {
+        if (execution != null || stepIndex != data.original.getOpenStepIndex()) {
+            return data.getSteps(execution).get(stepIndex).calls();
+        }
+        return data.links.callees.keySet().stream()
+                .filter(id -> id >= 0 && data.original.findReply(id) == null)
+                .sorted()
+                .map(id -> new OutgoingCall(id, null, false))
+                .toList();
+    }
+
+    /**
+     * Binds the callees of the first {@code stepCount} steps of the chosen execution, and retracts all others. While no
+     * execution is valid, it binds only callees that are linked already.
+     */
+    void bindCallees(CallData data, List<StepOrder> orders, int stepCount, boolean permitted) {
+        if (data.links.callees.isEmpty()
+                && (data.invalid
+                        || (data.chosen == null
+                                && data.revision == null
+                                && (data.outline == null || data.outline.calls().isEmpty())))) {
+            return;
+        }
+        LongOpenHashSet invokedIds = new LongOpenHashSet(4);
+        for (int stepIndex = 0; stepIndex < stepCount; stepIndex++) {
+            List<OutgoingCall> calls = listCalls(data, data.chosen, stepIndex);
+            for (int index = 0; index < calls.size(); index++) {
+                OutgoingCall outgoing = calls.get(index);
+                if (!outgoing.rejected()
+                        && bindCallee(
+                                data,
+                                outgoing,
+                                StepWalk.inherit(orders.get(stepIndex), data.position, stepIndex, index),
+                                permitted)) {
+                    invokedIds.add(outgoing.calleeId());
+                    data.awaitedCount += data.links.isAwaited(outgoing.calleeId()) ? 1 : 0;
+                }
+            }
+        }
+        for (OutgoingCall outgoing : listKnownCalls(data)) {
+            if (invokedIds.add(outgoing.calleeId())) {
+                bindCallee(data, outgoing, null, permitted);
+            }
+        }
+    }
+
+    private static List<OutgoingCall> listKnownCalls(CallData data) {
+        List<OutgoingCall> calls = new ArrayList<>();
+        data.links.callees.keySet().forEach(id -> calls.add(new OutgoingCall(id, null, false)));
+        calls.addAll(data.outline == null ? List.of() : data.outline.calls());
+        CallExecution base = data.findBaseExecution();
+        (base == null ? List.<ExecutedStep>of() : base.steps()).forEach(step -> calls.addAll(step.calls()));
+        calls.removeIf(OutgoingCall::rejected);
+        return calls;
+    }
+
+    /** {@code start} is null to retract the call. Returns whether the callee is linked. */
+    private boolean bindCallee(CallData data, OutgoingCall outgoing, @Nullable StepOrder start, boolean permitted) {
+        long id = outgoing.calleeId();
+        CallLinks.Callee link = data.links.callees.get(id);
+        CallTarget target = data.findTarget(outgoing);
+        if (link == null && target != null && !data.invalid) {
+            link = new CallLinks.Callee(id, target.service(), target.key(), 0, null);
+        }
+        if (link == null) {
+            return false;
+        }
+        byte[] input = start == null || outgoing.target() == null
+                ? null
+                : outgoing.target().input();
+        StepOrder order = start == null ? StepOrder.MIN : start;
+        RecordedOutput reply = data.original.findReply(id);
+        // The digest follows from the reply, and is needed only in a message.
+        boolean hasReply = reply != null && !Original.isInterruption(reply);
+        long hash = CallScope.hashMessage((permitted ? 1 : 0) + (hasReply ? 2 : 0), order, input);
+        if (hash != link.bindHash()) {
+            data.links.callees.put(id, new CallLinks.Callee(id, link.service(), link.key(), hash, link.report()));
+            CallTarget original = data.findOriginalTarget(id);
+            CallOrigin origin = data.origin;
+            scope.outbox.add(new EngineMessage.Bind(
+                    getCalleeAddress(data, id, link.service(), link.key()),
+                    new CallOrigin(
+                            origin.request(),
+                            target == null ? "" : target.handler(),
+                            origin.keyedRun(),
+                            getFirstEpoch(data)),
+                    new CallBinding(
+                            data.call.getAddress(),
+                            start != null,
+                            permitted,
+                            target != null && target.queryHandler(),
+                            input,
+                            original == null ? null : original.input(),
+                            hasReply ? ItemResult.digestOutput(Objects.requireNonNull(reply)) : 0,
+                            order)));
+        }
+        return true;
+    }
+
+    /** Returns an epoch that no step of an active call's callees has ever preceded. */
+    private static int getFirstEpoch(CallData data) {
+        return data.revision != null
+                ? 0
+                : Math.min(data.origin.firstEpoch(), data.getStart().epoch());
+    }
+
+    private static CallAddress getCalleeAddress(CallData data, long calleeId, String service, String key) {
+        return new CallAddress(
+                service, key, data.call.requestId, DerivedIds.createCalleePath(data.call.path, calleeId));
+    }
+
+    /** Reaches the callees that have only a revision, and so are in no index of their request. */
+    void loadRevisedCallees(CallData data) {
+        CallExecution base = data.findBaseExecution();
+        for (ExecutedStep step : base == null ? List.<ExecutedStep>of() : base.steps()) {
+            for (OutgoingCall outgoing : step.calls()) {
+                CallTarget target = outgoing.target();
+                if (target != null && !outgoing.rejected()) {
+                    scope.outbox.add(new EngineMessage.Load(
+                            getCalleeAddress(data, outgoing.calleeId(), target.service(), target.key()), 0));
+                }
+            }
+        }
+    }
+
+    /** Requests a binding from the caller. */
+    void findCaller(CallData data) {
+        CallAddress callee = data.call.getAddress();
+        ChildBinding known = data.revision == null ? null : data.revision.binding();
+        if (known != null) {
+            scope.outbox.add(new EngineMessage.Register(known.sender(), callee));
+        } else if (!registerWithLocalCaller(callee)) {
+            scope.outbox.add(new EngineMessage.FindCaller(callee));
+        }
+    }
+
+    /** Returns false if this group has no record of the caller. */
+    boolean registerWithLocalCaller(CallAddress callee) {
+        String path = new CallId(callee.requestId(), callee.path()).getCaller().callPath();
+        LongArrayList offsets = scope.fields
+                .records
+                .getIndex(callee.requestId())
+                .offsetsByPath()
+                .get(path);
+        if (offsets != null) {
+            scope.outbox.add(new EngineMessage.Register(
+                    scope.fields.records.getRecord(offsets.getLong(0)).getCallAddress(), callee));
+        }
+        return offsets != null;
+    }
+
+    static boolean hasChangedCallee(CallData data) {
+        for (CallLinks.Callee callee : data.links.callees.values()) {
+            if (callee.report() != null && callee.report().changed()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Tells the caller how a settled call ends, if that has changed. */
+    void reportToCaller(CallData data, CallBinding binding) {
+        CallReport.State state = !binding.invoked()
+                ? CallReport.State.NOT_INVOKED
+                : data.stopped ? CallReport.State.STOPPED : CallReport.State.REPLIED;
+        boolean replies = state == CallReport.State.REPLIED;
+        RecordedOutput output = replies && data.chosen != null ? data.chosen.output() : null;
+        StepOrder last = replies ? data.placed.getLast().site().order() : StepOrder.MIN;
+        long callCount = 0;
+        for (CallLinks.Callee callee : data.links.callees.values()) {
+            callCount += callee.report() != null && callee.report().state() == CallReport.State.REPLIED
+                    ? 1L + callee.report().callCount()
+                    : 0;
+        }
+        var report = new CallReport(
+                state,
+                output,
+                StepOrder.create(last.epoch(), last.timestamp()),
+                (int) Math.min(callCount, Integer.MAX_VALUE),
+                replies && (CallRevisions.hasChangedSteps(data) || hasChangedCallee(data)),
+                MovedRequests.summarize(data));
+        long flags = HashCommon.murmurHash3(
+                        HashCommon.murmurHash3(callCount) + report.targets().hashCode())
+                + state.ordinal()
+                + (report.changed() ? 4 : 0)
+                + (output == null ? 0 : 8L * output.outcome().ordinal());
+        long hash = CallScope.hashMessage(flags, report.end(), output == null ? null : output.body());
+        if (hash != data.links.reportHash) {
+            data.links.reportHash = hash;
+            scope.outbox.add(
+                    new EngineMessage.Report(binding.caller(), DerivedIds.parseCalleeId(data.call.path), report));
+        }
+    }
+}

@@ -1,0 +1,300 @@
+package dev.untaint.analysis.replay.call;
+
+import dev.untaint.analysis.replay.access.Access;
+import dev.untaint.analysis.replay.access.StepAccesses;
+import dev.untaint.analysis.replay.field.StepSite;
+import dev.untaint.analysis.replay.message.CallBinding;
+import dev.untaint.analysis.replay.message.CallReport;
+import dev.untaint.analysis.replay.read.KeyName;
+import dev.untaint.analysis.replay.read.LoadedRecord;
+import dev.untaint.analysis.replay.state.CallData;
+import dev.untaint.analysis.replay.state.CallLinks;
+import dev.untaint.analysis.replay.state.CallState;
+import dev.untaint.analysis.replay.state.Original;
+import dev.untaint.analysis.replay.state.SiteView;
+import dev.untaint.model.id.Timestamps;
+import dev.untaint.model.record.Op;
+import dev.untaint.model.record.StepDetails;
+import dev.untaint.model.record.Value;
+import dev.untaint.model.replay.ExecutedStep;
+import dev.untaint.model.replay.Observations;
+import dev.untaint.model.replay.OriginalOutline;
+import dev.untaint.model.replay.StepOrder;
+import dev.untaint.model.replay.StopReason;
+import dev.untaint.model.step.Limits;
+import dev.untaint.protocol.task.ItemResult;
+import dev.untaint.protocol.task.TaskItem;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Requests the runs of handlers from the executors, and takes their results. */
+final class Executions {
+    /** After this many results that were not valid, a call gets exactly the values that the engine has. */
+    private static final int MAX_CARRIED_MISSES = 2;
+
+    /** A handler that needs further values this often may choose its fields at random. */
+    private static final int MAX_FURTHER_READ_ROUNDS = 64;
+
+    /** Every at_least on it is false. */
+    private static final Value NO_NUMBER = new Value.Bytes(new byte[0]);
+
+    private record HandlerId(String service, String handler) {}
+
+    long executionCount;
+
+    /** The executions that replace an earlier rerun. */
+    long repetitionCount;
+
+    private final CallScope scope;
+    private final Map<HandlerId, Boolean> resubmittableByHandler = new HashMap<>();
+    private final Map<HandlerId, Set<CallState>> waitingRoots = new HashMap<>();
+
+    Executions(CallScope scope) {
+        this.scope = scope;
+    }
+
+    /** Returns the number of the roots that wait for the check of their handler, and will then need an executor. */
+    long countWaitingRoots() {
+        long count = 0;
+        for (Set<CallState> roots : waitingRoots.values()) {
+            count += roots.size();
+        }
+        return count;
+    }
+
+    /** Returns null until an executor has responded. The root is then evaluated again. */
+    @Nullable Boolean findResubmittable(CallData root) {
+        var id = new HandlerId(root.fields.name.service(), root.origin.handler());
+        Boolean known = resubmittableByHandler.get(id);
+        if (known == null) {
+            waitingRoots
+                    .computeIfAbsent(id, _ -> {
+                        byte[] item = TaskItem.CODEC.encode(new TaskItem.CheckHandler(id.handler));
+                        scope.items.add(new CallScope.PendingItem(
+                                root.fields.name.shardId(), item, result -> onHandlerChecked(id, result)));
+                        return new LinkedHashSet<>();
+                    })
+                    .add(root.call);
+        }
+        return known;
+    }
+
+    private void onHandlerChecked(HandlerId id, ItemResult result) {
+        if (result instanceof ItemResult.HandlerChecked(boolean resubmittable)) {
+            resubmittableByHandler.put(id, resubmittable);
+        }
+        Objects.requireNonNull(waitingRoots.remove(id)).forEach(scope::schedule);
+    }
+
+    /** Has the call's original checked, and the call run again if {@code reruns}. */
+    void requestRun(CallData data, boolean reruns) {
+        requestRun(data, reruns, 0);
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void requestRun(CallData data, boolean reruns, int round) {
+        CallBinding binding = data.links.binding;
+        KeyName key = data.fields.name;
+        byte[] item = scope.fields.encode(
+                TaskItem.CODEC,
+                new TaskItem.RunCall(
+                        data.origin.request(),
+                        data.call.path,
+                        key.service(),
+                        key.key(),
+                        data.origin.handler(),
+                        binding != null && binding.queryExpected(),
+                        data.original.exists ? describeOriginal(data) : null,
+                        reruns ? createPredictions(data) : null));
+        Original original = data.original;
+        int replyDigest = getReplyDigest(data);
+        data.executing = true;
+        executionCount++;
+        repetitionCount +=
+                data.rerun != null && data.rerun.output() != null && data.generation == scope.generation ? 1 : 0;
+        data.generation = scope.generation;
+        scope.oldestItemTimestamp =
+                Math.min(scope.oldestItemTimestamp, data.call.timestamp == 0 ? Long.MAX_VALUE : data.call.timestamp);
+        if (item.length > TaskItem.MAX_BYTES || round > MAX_FURTHER_READ_ROUNDS) {
+            onResult(data, original, replyDigest, new ItemResult.NotReplayable(StopReason.LIMIT_EXCEEDED));
+        } else {
+            scope.items.add(new CallScope.PendingItem(key.shardId(), item, result -> {
+                if (result instanceof ItemResult.ValuesNeeded(var reads) && original == data.original) {
+                    data.furtherReads = Stream.concat(data.furtherReads.stream(), reads.stream())
+                            .toList();
+                    requestRun(data, reruns, round + 1);
+                } else {
+                    onResult(data, original, replyDigest, result);
+                }
+            }));
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void onResult(CallData data, Original original, int replyDigest, ItemResult result) {
+        data.executing = false;
+        scope.schedule(data.call);
+        if (original == data.original && result instanceof ItemResult.NotReplayable obstacle) {
+            data.executorObstacle = obstacle;
+            data.outline = data.outline == null ? createUnknownOutline(original) : data.outline;
+        } else if (original == data.original && result instanceof ItemResult.CallRun run) {
+            data.verified = replyDigest == getReplyDigest(data);
+            data.outline = run.outline();
+            data.rerun = run.execution() == null ? data.rerun : run.execution();
+            data.missCount++;
+        }
+    }
+
+    /** Without a run of its handler, any step with a record may have read the time. */
+    private static OriginalOutline createUnknownOutline(Original original) {
+        return new OriginalOutline(
+                List.of(),
+                LongStream.range(0, original.steps.size())
+                        .filter(index -> original.findRecord((int) index) != null)
+                        .toArray());
+    }
+
+    private static int getReplyDigest(CallData data) {
+        return data.links.binding == null ? 0 : data.links.binding.originalReplyDigest();
+    }
+
+    private TaskItem.RecordedCall describeOriginal(CallData data) {
+        Original original = data.original;
+        List<TaskItem.OriginalStep> steps = new ArrayList<>(original.steps.size());
+        Map<Integer, List<TaskItem.FurtherRead>> furtherReads =
+                data.furtherReads.stream().collect(Collectors.groupingBy(TaskItem.FurtherRead::stepIndex));
+        StepOrder order = data.getStart();
+        for (ExecutedStep step : original.steps) {
+            int index = steps.size();
+            LoadedRecord record = original.findRecord(index);
+            order = record == null ? order : record.order;
+            var view = new SiteView(data.fields, new StepSite(data.call, order, record), false);
+            Map<String, Value> values = record == null ? new LinkedHashMap<>() : getObservedValues(data, view, record);
+            for (TaskItem.FurtherRead read : furtherReads.getOrDefault(index, List.of())) {
+                if (read.field() == null) {
+                    values.replaceAll((_, _) -> Value.ABSENT);
+                    values.putAll(view.getAll(Limits.DEFAULTS));
+                } else {
+                    values.put(read.field(), view.getValue(read.field()));
+                }
+            }
+            steps.add(new TaskItem.OriginalStep(
+                    step.replies(),
+                    step.ops(),
+                    Observations.listFields(values),
+                    original.getEndDigest(index),
+                    record == null
+                            ? Timestamps.getTimeMillis(order.timestamp())
+                            : record.getStep().timeMillis(),
+                    record == null ? Timestamps.NONE : record.getStep().timestamp()));
+        }
+        byte[] input = original.records.isEmpty()
+                ? Objects.requireNonNull(data.links.binding).originalInput()
+                : original.findInput();
+        StepDetails last = original.records.isEmpty()
+                ? StepDetails.NONE
+                : original.records.getLast().getStep().details();
+        long randomSeed = 0;
+        for (LoadedRecord record : original.records) {
+            randomSeed =
+                    randomSeed != 0 ? randomSeed : record.getStep().details().randomSeed();
+        }
+        return new TaskItem.RecordedCall(
+                Objects.requireNonNull(input),
+                steps,
+                last.callOutcome(),
+                last.output(),
+                getReplyDigest(data),
+                randomSeed,
+                data.furtherReads);
+    }
+
+    /** A field that only at_leasts have read gets any value with their results, which saves its lookup. */
+    private Map<String, Value> getObservedValues(CallData data, SiteView view, LoadedRecord record) {
+        StepAccesses accesses = record.getAccesses();
+        if (accesses.writtenBeforeScan() != null) {
+            return view.getAll(Limits.DEFAULTS);
+        }
+        Map<String, Value> values = new LinkedHashMap<>(4);
+        for (Op op : record.ops) {
+            if (op instanceof Op.AtLeast check
+                    && !values.getOrDefault(check.field(), NO_NUMBER).isAtLeast(check.threshold())) {
+                values.put(
+                        check.field(),
+                        check.result()
+                                ? new Value.Int(check.threshold())
+                                : values.getOrDefault(check.field(), NO_NUMBER));
+            }
+        }
+        for (Op op : record.ops) {
+            if (op instanceof Op.Get get && !Access.hasWrite(accesses.findAccess(get.field()))) {
+                values.put(get.field(), scope.fields.values.getValueBefore(data.fields.name, get, record));
+            } else if (op instanceof Op.DerivedRead read) {
+                values.put(read.field(), scope.fields.values.getValueBefore(data.fields.name, read.field(), record));
+            } else if (op instanceof Op.Write write) {
+                values.remove(write.field());
+            }
+        }
+        return values;
+    }
+
+    /** Predicts the fields that the call's last execution and its original have used, at the orders of their steps. */
+    private TaskItem.Predictions createPredictions(CallData data) {
+        List<ExecutedStep> steps = data.getSteps(data.rerun != null ? data.rerun : data.findBaseExecution());
+        List<StepOrder> orders = StepWalk.computeOrders(data, steps);
+        List<TaskItem.PredictedValue> values = new ArrayList<>();
+        long[] timestamps = new long[steps.size()];
+        for (int index = 0; index < steps.size(); index++) {
+            timestamps[index] = orders.get(index).timestamp();
+            LoadedRecord record = data.original.findRecord(index);
+            StepSite site = data.getSite(index, orders.get(index));
+            Map<String, Value> before = new LinkedHashMap<>(4);
+            predictValues(data, site, steps.get(index).ops(), before);
+            predictValues(data, site, record == null ? List.of() : record.ops, before);
+            for (Map.Entry<String, Value> field : before.entrySet()) {
+                values.add(new TaskItem.PredictedValue(
+                        index,
+                        field.getKey(),
+                        field.getValue(),
+                        data.missCount >= MAX_CARRIED_MISSES
+                                ? null
+                                : data.fields.predictValueAfter(
+                                        field.getKey(), field.getValue(), data.findPlaced(index))));
+            }
+        }
+        List<TaskItem.PredictedReply> replies = new ArrayList<>();
+        for (CallLinks.Callee callee : data.links.callees.values()) {
+            CallReport report = callee.report();
+            if (report != null && report.state() == CallReport.State.REPLIED) {
+                replies.add(new TaskItem.PredictedReply(
+                        callee.calleeId(), report.output(), report.end().timestamp(), report.callCount()));
+            }
+        }
+        return new TaskItem.Predictions(
+                data.findChangedInput(), data.getStart().timestamp(), timestamps, values, replies);
+    }
+
+    private static void predictValues(CallData data, StepSite site, List<Op> ops, Map<String, Value> values) {
+        boolean scans = Observations.findWrittenBeforeScan(ops) != null;
+        if (scans) {
+            values.putAll(new SiteView(data.fields, site, true).getAll(Limits.DEFAULTS));
+        }
+        for (Op op : ops) {
+            if (op instanceof Op.FieldOp used
+                    && !(op instanceof Op.Put)
+                    && (scans || !(op instanceof Op.Add) || !data.fields.isCounted(used.field(), site))) {
+                values.computeIfAbsent(used.field(), field -> data.fields.getValue(field, site));
+            }
+        }
+    }
+}

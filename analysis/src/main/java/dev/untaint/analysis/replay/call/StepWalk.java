@@ -1,0 +1,282 @@
+package dev.untaint.analysis.replay.call;
+
+import dev.untaint.analysis.replay.access.Access;
+import dev.untaint.analysis.replay.access.StepAccesses;
+import dev.untaint.analysis.replay.field.KeyFields;
+import dev.untaint.analysis.replay.field.PlacedStep;
+import dev.untaint.analysis.replay.field.StepSite;
+import dev.untaint.analysis.replay.message.CallReport;
+import dev.untaint.analysis.replay.read.ReplayContext;
+import dev.untaint.analysis.replay.state.CallData;
+import dev.untaint.analysis.replay.state.Original;
+import dev.untaint.analysis.replay.state.SiteView;
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.id.Timestamps;
+import dev.untaint.model.record.Op;
+import dev.untaint.model.record.RecordedOutput;
+import dev.untaint.model.record.Value;
+import dev.untaint.model.replay.CallExecution;
+import dev.untaint.model.replay.Difference;
+import dev.untaint.model.replay.ExecutedStep;
+import dev.untaint.model.replay.Observations;
+import dev.untaint.model.replay.OutgoingCall;
+import dev.untaint.model.replay.StepOrder;
+import dev.untaint.model.replay.StopReason;
+import dev.untaint.model.step.OpComparison;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows one execution of a call through the corrected history, and places each step that is still valid there: its
+ * input, replies, time and observations are the present ones. Later steps stay as they were placed before.
+ */
+final class StepWalk {
+    enum Result {
+        COMPLETE,
+        /** The handler has yet to get the replies to its last calls. */
+        SUSPENDED,
+        /** A callee has stopped. */
+        BLOCKED,
+        /** The next step is valid, but stops the call. */
+        STOPPED,
+        /** The next step is not valid. */
+        DIFFERENT
+    }
+
+    /** Null for the original. */
+    final @Nullable CallExecution execution;
+
+    final List<StepOrder> orders;
+    final Result result;
+
+    int validCount;
+    int sharedCount;
+
+    @Nullable StopReason stopReason;
+
+    @Nullable Difference difference;
+    /** The walk of another execution that differs at the same step. The call stops only while both are invalid. */
+    @Nullable StepWalk alternative;
+
+    private final ReplayContext context;
+    private final CallData data;
+    private final List<ExecutedStep> steps;
+
+    /**
+     * The first {@code originalCount} steps of the original are placed, and stay so where the execution equals
+     * them.
+     */
+    StepWalk(ReplayContext context, CallData data, @Nullable CallExecution execution, int originalCount) {
+        this.context = context;
+        this.data = data;
+        this.execution = execution;
+        steps = data.getSteps(execution);
+        orders = computeOrders(data, steps);
+        result = placeSteps(originalCount);
+    }
+
+    /** A step takes the latest timestamp of its original and its predecessors. */
+    static List<StepOrder> computeOrders(CallData data, List<ExecutedStep> steps) {
+        StepOrder latest = data.getStart();
+        data.position = latest.tiePath();
+        List<StepOrder> orders = new ArrayList<>(steps.size());
+        for (ExecutedStep step : steps) {
+            StepOrder own = data.findOwnOrder(orders.size());
+            latest = own != null && latest.isBefore(own) ? own : inherit(latest, data.position, orders.size());
+            orders.add(latest);
+            for (OutgoingCall outgoing : step.calls()) {
+                CallReport report = findReport(data, outgoing);
+                if (report != null && report.state() == CallReport.State.REPLIED) {
+                    latest = StepOrder.max(latest, report.end());
+                }
+            }
+        }
+        return orders;
+    }
+
+    /**
+     * Returns the order with the timestamp of {@code predecessor}, and the tie path {@code position} and {@code
+     * suffix}.
+     */
+    static StepOrder inherit(StepOrder predecessor, long[] position, long... suffix) {
+        long[] path = Arrays.copyOf(position, position.length + suffix.length);
+        System.arraycopy(suffix, 0, path, position.length, suffix.length);
+        return new StepOrder(predecessor.epoch(), predecessor.timestamp(), path);
+    }
+
+    /** Returns null if the callee has not reported since it is invoked, or if the caller did not wait for it. */
+    static @Nullable CallReport findReport(CallData data, OutgoingCall outgoing) {
+        CallReport report = outgoing.rejected() ? null : data.links.findReport(outgoing.calleeId());
+        return report == null
+                        || report.state() == CallReport.State.NOT_INVOKED
+                        || Original.isInterruption(data.original.findReply(outgoing.calleeId()))
+                ? null
+                : report;
+    }
+
+    private Result placeSteps(int originalCount) {
+        if (steps.isEmpty() || !Arrays.equals(data.findChangedInput(), execution == null ? null : execution.input())) {
+            return differ(
+                    Difference.Kind.INPUT,
+                    data.hasCaller()
+                            ? data.call.requestId
+                            : data.origin.request().parentId());
+        }
+        for (; validCount < steps.size(); validCount++) {
+            Result end = checkInputs();
+            if (end != null) {
+                return end;
+            }
+            PlacedStep step = data.createPlacement(execution, validCount, orders.get(validCount));
+            end = checkStep(step);
+            if (end != null) {
+                return end;
+            }
+            // On an uncertain value both steps are valid, even if they have observed different values.
+            boolean isShared = execution == null
+                    || (sharedCount == validCount
+                            && validCount < originalCount
+                            && OpComparison.areSameActions(
+                                    steps.get(validCount).ops(),
+                                    data.original.steps.get(validCount).ops())
+                            && !data.fields.hasUncertainValue(step));
+            data.placeStep(
+                    validCount,
+                    isShared && execution != null
+                            ? data.createPlacement(null, validCount, orders.get(validCount))
+                            : step,
+                    false);
+            sharedCount += isShared ? 1 : 0;
+        }
+        if (execution == null || execution.output() != null) {
+            return Result.COMPLETE;
+        }
+        return hasStoppedCallee(validCount - 1) ? Result.BLOCKED : Result.SUSPENDED;
+    }
+
+    private @Nullable Result checkInputs() {
+        ExecutedStep step = steps.get(validCount);
+        if (validCount > 0 && hasStoppedCallee(validCount - 1)) {
+            return Result.BLOCKED;
+        }
+        List<OutgoingCall> calls =
+                validCount == 0 ? List.of() : steps.get(validCount - 1).calls();
+        for (int index = 0; index < calls.size(); index++) {
+            CallReport report = findReport(data, calls.get(index));
+            RecordedOutput reply = report == null
+                    ? null
+                    : report.output() != null
+                            ? report.output()
+                            : data.original.findReply(calls.get(index).calleeId());
+            if (reply != null
+                    && !OpComparison.isSameOutput(reply, step.replies().get(index))) {
+                return differ(Difference.Kind.REPLY, data.call.requestId);
+            }
+        }
+        return step.derivedTimeMillis() == 0
+                        || step.derivedTimeMillis()
+                                == Timestamps.getTimeMillis(
+                                        orders.get(validCount).timestamp())
+                ? null
+                : differ(Difference.Kind.TIME, Ids.NONE);
+    }
+
+    private boolean hasStoppedCallee(int stepIndex) {
+        for (OutgoingCall outgoing : Callees.listCalls(data, execution, stepIndex)) {
+            CallReport report = findReport(data, outgoing);
+            if (report != null && report.state() == CallReport.State.STOPPED) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private @Nullable Result checkStep(PlacedStep step) {
+        // The step must not see what this or a later step wrote when they had an earlier order.
+        for (int index = validCount;
+                index < data.placed.size() && !step.getOps().isEmpty();
+                index++) {
+            PlacedStep stale = data.placed.get(index);
+            if (!stale.getOps().isEmpty()
+                    && stale.site().order().isBefore(step.site().order())) {
+                data.placeStep(index, PlacedStep.create(stale.site(), ExecutedStep.EMPTY), false);
+            } else if (!stale.getOps().isEmpty()) {
+                break;
+            }
+        }
+        KeyFields.FieldDifference found = data.fields.findDifference(step);
+        if (found != null) {
+            difference = found.toDifference(validCount);
+            return Result.DIFFERENT;
+        }
+        stopReason = changesPinnedField(step)
+                ? StopReason.PINNED_FIELD
+                : execution != null && validCount == steps.size() - 1 ? execution.stopReason() : null;
+        return stopReason == null ? null : Result.STOPPED;
+    }
+
+    /** A step may make some of its original's writes to a pinned field, at their order. */
+    private boolean changesPinnedField(PlacedStep step) {
+        if (step.step() == null || context.job.pins().isEmpty()) {
+            return false;
+        }
+        for (Map.Entry<String, StepAccesses.FieldAccess> entry :
+                step.accesses().fields().entrySet()) {
+            String field = entry.getKey();
+            if (context.isPinned(data.fields.name.service(), field)
+                    && !isSubsequence(
+                            Access.listWrites(entry.getValue().access(), field),
+                            Access.listWrites(step.site().getRecordedAccesses().findAccess(field), field))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean isSubsequence(List<Op> writes, List<Op> allowed) {
+        int count = 0;
+        for (Op op : allowed) {
+            count += count < writes.size() && OpComparison.isSameAction(writes.get(count), op) ? 1 : 0;
+        }
+        return count == writes.size();
+    }
+
+    private Result differ(Difference.Kind kind, long sourceId) {
+        difference = new Difference(kind, validCount, "", Value.ABSENT, Value.ABSENT, sourceId);
+        return Result.DIFFERENT;
+    }
+
+    /** Returns a step that only reads what the stop at the next step depends on, or null if that is no field. */
+    @Nullable PlacedStep createWatch() {
+        List<Op> reads = Stream.concat(
+                        streamWatchedReads(), alternative == null ? Stream.empty() : alternative.streamWatchedReads())
+                .distinct()
+                .toList();
+        if (reads.isEmpty()) {
+            return null;
+        }
+        StepSite site = data.getSite(validCount, orders.get(validCount));
+        return PlacedStep.create(
+                site, Observations.createStep(List.of(), reads, new SiteView(data.fields, site, true), 0, List.of()));
+    }
+
+    /** Returns the reads whose results determine that this execution does not commit its next step. */
+    private Stream<Op> streamWatchedReads() {
+        if (result == Result.BLOCKED || (difference != null && difference.kind() != Difference.Kind.FIELD)) {
+            return Stream.empty();
+        }
+        List<Op> ops = steps.get(validCount).ops();
+        if (Observations.findWrittenBeforeScan(ops) != null) {
+            return Stream.of(new Op.GetAll());
+        } else if (difference != null) {
+            return Stream.of(new Op.Get(difference.field(), 0));
+        }
+        return ops.stream()
+                .filter(op -> op instanceof Op.FieldOp && !(op instanceof Op.Put))
+                .map(op -> new Op.Get(((Op.FieldOp) op).field(), 0));
+    }
+}

@@ -1,0 +1,139 @@
+package dev.untaint.analysis.replay.field;
+
+import dev.untaint.analysis.history.CounterSummary;
+import dev.untaint.analysis.history.HistoryReader;
+import dev.untaint.analysis.replay.access.Access;
+import dev.untaint.model.record.OpCursor;
+import dev.untaint.model.record.RecordView;
+import dev.untaint.model.record.Value;
+import dev.untaint.model.replay.StepOrder;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A field that has only adds and at_leasts since its first change, none of which can see a difference. It needs no
+ * fold: the stored summaries bound its values, and its end value is the recorded one plus the changes. Not thread-safe.
+ */
+final class CounterState {
+    static final int BYTES = 200;
+
+    private static final int PAGE_RECORDS = 1_024;
+
+    /** No change precedes it. */
+    StepOrder firstOrder = StepOrder.MAX;
+
+    final CounterSummary summary = new CounterSummary();
+
+    private long firstOffset = Long.MAX_VALUE;
+    private long fromOffset = -1;
+    private long toOffset = -1;
+    private long addCountChange;
+
+    /** The sums of the nodes' negative and positive changes. */
+    private long fall;
+
+    private long rise;
+
+    /** Returns whether a counter allows a step with {@code recorded} to have {@code access} instead. */
+    static boolean allowsChange(@Nullable Access recorded, @Nullable Access access) {
+        return hasOnlyAdds(recorded, true) && hasOnlyAdds(access, Objects.equals(recorded, access));
+    }
+
+    private static boolean hasOnlyAdds(@Nullable Access access, boolean allowsThresholds) {
+        for (int index = 0; access != null && index < access.getPartCount(); index++) {
+            Access part = access.getPart(index);
+            if (part instanceof Access.Add(long delta)
+                    ? Math.abs(delta >> 40) > 1
+                    : !(allowsThresholds && part instanceof Access.AtLeast)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Counts the change at {@code node} if {@code sign} is 1, and takes it back if that is -1. */
+    void countChange(FieldNode node, int sign) {
+        long change = sumDeltas(node.access, sign) - sumDeltas(node.recorded, -sign);
+        fall += sign * Math.max(0, -change);
+        rise += sign * Math.max(0, change);
+        firstOrder = StepOrder.min(firstOrder, node.order);
+        firstOffset = Math.min(firstOffset, Math.max(0, node.offset));
+    }
+
+    private long sumDeltas(@Nullable Access access, int countSign) {
+        long sum = 0;
+        for (int index = 0; access != null && index < access.getPartCount(); index++) {
+            if (access.getPart(index) instanceof Access.Add(long delta)) {
+                sum += delta;
+                addCountChange += countSign;
+            }
+        }
+        return sum;
+    }
+
+    /** Returns whether the summary so far allows the changes. */
+    boolean isUnobserved() {
+        return summary.isCounter && CounterSummary.isSmall(fall + rise) && summary.keepsResults(fall, rise);
+    }
+
+    boolean isLoaded(long endOffset) {
+        return toOffset == endOffset && fromOffset <= firstOffset;
+    }
+
+    /** Completes the summary, and returns whether the field is still a counter. Without an add, it bounds no value. */
+    boolean load(FieldState field) {
+        long endOffset = field.scope.context.endOffset;
+        if (toOffset >= 0) {
+            summarize(field, firstOffset, fromOffset);
+        }
+        summarize(field, toOffset < 0 ? firstOffset : toOffset, endOffset);
+        fromOffset = firstOffset;
+        toOffset = endOffset;
+        return isUnobserved() && summary.addCount > 0;
+    }
+
+    private void summarize(FieldState field, long startOffset, long endOffset) {
+        HistoryReader reader = field.scope.records.reader;
+        byte[] key = field.key.name.key().getBytes(StandardCharsets.UTF_8);
+        byte[] name = field.name.getBytes(StandardCharsets.UTF_8);
+        LongArrayList offsets = new LongArrayList();
+        int pageSize = PAGE_RECORDS / 64;
+        for (long offset = startOffset;
+                offset < endOffset && summary.isCounter;
+                pageSize = Math.min(4 * pageSize, PAGE_RECORDS)) {
+            offsets.clear();
+            reader.summarizeField(field.term, offset, endOffset, pageSize, offsets, (partKey, partField, part) -> {
+                if (partKey.contentEquals(key)
+                        && partField.contentEquals(name)
+                        && field.isOfService(part.lastShardId)) {
+                    summary.addAll(part);
+                }
+                return true;
+            });
+            for (int index = 0; index < offsets.size() && summary.isCounter; index++) {
+                RecordView event = reader.readEvent(field.term, offsets.getLong(index));
+                if (event != null && event.getKey().contentEquals(key) && field.isOfService(reader.getShardId())) {
+                    addEvent(event, name, offsets.getLong(index), reader);
+                }
+            }
+            field.scope.workCount += 1 + offsets.size() / 4;
+            offset = offsets.size() < pageSize ? endOffset : offsets.topLong() + 1;
+        }
+    }
+
+    private void addEvent(RecordView event, byte[] name, long offset, HistoryReader reader) {
+        for (OpCursor op = event.rewindOps(); op.next(); ) {
+            if (op.getKind().hasField() && op.getField().contentEquals(name)) {
+                summary.addOp(op, offset, reader.getShardId(), reader.getPosition());
+            }
+        }
+    }
+
+    Value getEndValue() {
+        return summary.wasAbsent && summary.addCount + addCountChange == 0
+                ? Value.ABSENT
+                : new Value.Int(summary.lastValue + rise - fall);
+    }
+}

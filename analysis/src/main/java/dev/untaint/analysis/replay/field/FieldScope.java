@@ -1,0 +1,110 @@
+package dev.untaint.analysis.replay.field;
+
+import dev.untaint.analysis.replay.read.RecordReader;
+import dev.untaint.analysis.replay.read.RecordedValues;
+import dev.untaint.analysis.replay.read.ReplayContext;
+import dev.untaint.model.codec.ByteWriter;
+import dev.untaint.model.codec.Codec;
+import dev.untaint.model.repair.LegacyOperationFields;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.function.LongPredicate;
+
+/** What the fields of one partition share, and what they have found. One thread uses it at a time. */
+public final class FieldScope {
+    private record QueueEntry(long timestamp, FoldTask task) implements Comparable<QueueEntry> {
+        @Override
+        public int compareTo(QueueEntry other) {
+            return Long.compare(timestamp, other.timestamp);
+        }
+    }
+
+    private static final int MAX_INTERNED_NAMES = 1_024;
+    private static final int MAX_KEPT_BUFFER_BYTES = 64 << 10;
+
+    public final ReplayContext context;
+    public final RecordReader records;
+    public final RecordedValues values;
+    public final LegacyOperationFields legacyOperationFields = new LegacyOperationFields();
+    public final ArrayDeque<Suspect> suspects = new ArrayDeque<>();
+
+    /** The fields whose revision may be outdated. */
+    public final ArrayDeque<FieldState> changedFields = new ArrayDeque<>();
+
+    /** The fields that may need an executor. */
+    public final ArrayDeque<FieldState> unevaluatedFields = new ArrayDeque<>();
+
+    /** An estimate of the heap that the partition retains. */
+    public long byteCount;
+
+    /** One unit is about one record read. */
+    public long workCount;
+
+    public long maxSpeculatedTimestamp = Long.MAX_VALUE;
+
+    final LongPredicate isRemoved;
+
+    private final PriorityQueue<QueueEntry> queue = new PriorityQueue<>();
+    private final Map<String, String> names = new HashMap<>();
+    private ByteWriter buffer = new ByteWriter();
+
+    /** {@code isRemoved} tests a request id against the corrected history. */
+    public FieldScope(ReplayContext context, LongPredicate isRemoved) {
+        this.context = context;
+        this.isRemoved = isRemoved;
+        records = new RecordReader(context);
+        values = new RecordedValues(context, records);
+    }
+
+    /** Returns the timestamp of the first step that waits for a fold, or {@link Long#MAX_VALUE}. */
+    public long getFirstTimestamp() {
+        for (QueueEntry first; (first = queue.peek()) != null; queue.remove()) {
+            if (first.timestamp == first.task.queuedTimestamp) {
+                return first.timestamp;
+            }
+        }
+        return Long.MAX_VALUE;
+    }
+
+    /** Advances the first fold. Returns false if none waits at or before {@code maxTimestamp}. */
+    public boolean advanceFirst(long maxTimestamp) {
+        long timestamp = getFirstTimestamp();
+        if (timestamp > maxTimestamp || timestamp == Long.MAX_VALUE) {
+            return false;
+        }
+        FoldTask task = queue.remove().task;
+        task.queuedTimestamp = Long.MAX_VALUE;
+        workCount++;
+        task.advance(maxTimestamp);
+        return true;
+    }
+
+    /** Returns an equal string, which for a frequent field name or call path is a shared one. */
+    public String internName(String name) {
+        return names.size() < MAX_INTERNED_NAMES
+                ? names.computeIfAbsent(name, _ -> name)
+                : names.getOrDefault(name, name);
+    }
+
+    /** The result is valid until the next call. */
+    public <T> ByteWriter encodeTemporarily(Codec<T> codec, T value) {
+        ByteWriter writer = buffer;
+        writer.clear();
+        codec.write(writer, value);
+        buffer = writer.size() > MAX_KEPT_BUFFER_BYTES ? new ByteWriter() : writer;
+        return writer;
+    }
+
+    public <T> byte[] encode(Codec<T> codec, T value) {
+        return encodeTemporarily(codec, value).toByteArray();
+    }
+
+    void schedule(FoldTask task, long timestamp) {
+        if (timestamp < task.queuedTimestamp) {
+            task.queuedTimestamp = timestamp;
+            queue.add(new QueueEntry(timestamp, task));
+        }
+    }
+}

@@ -1,0 +1,12 @@
+package dev.untaint.analysis.replay.message;
+
+/** What the corrected history does with a child request. */
+public enum ChildStatus {
+    /** It is sent, and has an original or stays pending or held. */
+    SENT,
+    UNSENT,
+    /** It is a new child that is due before the cutover, and runs in the pass. */
+    DUE,
+    /** It is a new child that this repair holds. */
+    HELD
+}

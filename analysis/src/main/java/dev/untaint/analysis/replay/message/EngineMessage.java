@@ -1,0 +1,113 @@
+package dev.untaint.analysis.replay.message;
+
+import dev.untaint.model.codec.Codec;
+import dev.untaint.model.codec.Codecs;
+import dev.untaint.model.codec.Tag;
+import dev.untaint.model.repair.MemberBatch;
+import dev.untaint.model.replay.CallAddress;
+import dev.untaint.model.replay.HandlerVersion;
+import dev.untaint.model.replay.Removal;
+import dev.untaint.model.replay.StopReason;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Messages from one partition to another arrive once, and in order. Each replaces the earlier one about its
+ * subject.
+ */
+public sealed interface EngineMessage {
+    Codec<EngineMessage> CODEC = Codecs.get(EngineMessage.class);
+
+    /** A message for the partition of one call. */
+    sealed interface Addressed extends EngineMessage {
+        CallAddress to();
+    }
+
+    /** A message for every engine. */
+    sealed interface Broadcast extends EngineMessage {}
+
+    /** A change of what all engines know about a request. */
+    sealed interface RequestUpdate extends Broadcast {
+        long requestId();
+    }
+
+    @Tag(0)
+    record Bind(CallAddress to, CallOrigin origin, CallBinding binding) implements Addressed {}
+
+    @Tag(1)
+    record Report(CallAddress to, long calleeId, CallReport report) implements Addressed {}
+
+    /** A callee requests a {@link Bind}. */
+    @Tag(2)
+    record Register(CallAddress to, CallAddress callee) implements Addressed {}
+
+    /** {@code binding} is null if an operator has released the child under another id. */
+    @Tag(3)
+    record BindChild(
+            CallAddress to, CallOrigin origin, @Nullable SendBinding binding) implements Addressed {}
+
+    /** Whether this repair holds the request {@code requestId}, which its sender knows as {@code childId}. */
+    @Tag(4)
+    record ChildReport(CallAddress to, long childId, long requestId, boolean held) implements Addressed {}
+
+    /** The call must be evaluated. It has a record of {@code epoch} or later, or else may have a revision. */
+    @Tag(5)
+    record Load(CallAddress to, int epoch) implements Addressed {}
+
+    /**
+     * No record names a caller's key, so the group that has the caller's records turns this into a {@link
+     * Register}.
+     */
+    @Tag(6)
+    record FindCaller(CallAddress callee) implements Broadcast {}
+
+    /** The sender has further records, so a {@link FindCaller} may succeed now. */
+    @Tag(7)
+    record HistoryExtended() implements Broadcast {}
+
+    /**
+     * The receivers should not fold beyond {@code timestamp}. The sender has no work before {@code
+     * oldestTimestamp}.
+     */
+    @Tag(8)
+    record WindowLimit(long timestamp, long oldestTimestamp) implements Broadcast {}
+
+    /** See {@code RetentionCheck}. */
+    @Tag(9)
+    record StartTimes(MemberBatch batch) implements Broadcast {}
+
+    /** The pass has removed a request of the sender that stopped at {@code timestamp}, and none that stopped later. */
+    @Tag(14)
+    record LastStop(int pass, long timestamp) implements Broadcast {}
+
+    /** The request joins the removed ones. */
+    @Tag(10)
+    record Join(long requestId, Removal removal) implements RequestUpdate {}
+
+    /**
+     * Whether the corrected history has the child request.
+     *
+     * @param existed the history before this repair has the child, or its delivery, in a form that ends
+     */
+    @Tag(11)
+    record Sent(long requestId, long senderId, ChildStatus status, boolean existed) implements RequestUpdate {
+        public boolean isNew() {
+            return status == ChildStatus.DUE || status == ChildStatus.HELD;
+        }
+    }
+
+    /** One call has found a reason why its request cannot run again, or takes it back. */
+    @Tag(12)
+    record Obstacle(long requestId, StopReason reason, boolean present) implements RequestUpdate {}
+
+    /**
+     * No code reproduces a call, so it does not know its callees, and they must find it.
+     *
+     * @param stops the call must run again
+     */
+    @Tag(15)
+    record Unreproduced(long requestId, HandlerVersion handler, boolean stops) implements RequestUpdate {}
+
+    /** The sender of a child request must bind it. */
+    @Tag(13)
+    record LoadSender(long requestId) implements RequestUpdate {}
+}

@@ -1,0 +1,11 @@
+package dev.untaint.analysis.replay.message;
+
+import dev.untaint.model.replay.ChildBinding;
+
+/**
+ * What a sender does about one child request in the corrected history.
+ *
+ * @param childId what {@code send} returns, which is not the request's id after a release
+ * @param inputChanged the send is new, or had another input before the repair
+ */
+public record SendBinding(ChildBinding binding, long childId, boolean inputChanged) {}

@@ -1,0 +1,78 @@
+package dev.untaint.analysis.replay.read;
+
+import dev.untaint.analysis.history.Index;
+import dev.untaint.analysis.replay.access.StepAccesses;
+import dev.untaint.model.record.Value;
+import dev.untaint.model.step.Limits;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** All retained versions of all fields of a key, which a get_all needs to run again. Not thread-safe. */
+public final class KeyVersions {
+    private static final int FIELD_BYTES = 200;
+    private static final int VERSION_BYTES = 40;
+
+    /** Value i holds before offset i, and the last one after all. */
+    private record Versions(LongArrayList offsets, List<Value> values) {
+        Value getValueBefore(long offset) {
+            int index = Arrays.binarySearch(offsets.elements(), 0, offsets.size(), offset);
+            return values.get(index < 0 ? ~index : index);
+        }
+    }
+
+    private final KeyName key;
+    private final Map<String, Versions> versionsByField = new HashMap<>();
+    private long loadedOffset;
+    private long byteCount;
+
+    public KeyVersions(ReplayContext context, RecordReader records, KeyName key) {
+        this.key = key;
+        // The snapshot is read first, so that any write that it has is found afterwards.
+        Map<String, Value> latest = context.mayHaveExpired() ? context.expiredFields.listFields(key) : Map.of();
+        loadWrites(records, context.history.getEndOffset());
+        latest.forEach(this::getVersions);
+    }
+
+    /** Adds the writes before {@code endOffset} that it lacks. */
+    public void loadWrites(RecordReader records, long endOffset) {
+        if (endOffset <= loadedOffset) {
+            return;
+        }
+        records.reader.visitOffsets(Index.KEY, key.term(), true, loadedOffset, endOffset, offset -> {
+            LoadedRecord record = records.findRecord(key, offset);
+            (record == null ? StepAccesses.NONE : record.getAccesses()).fields().forEach((field, access) -> {
+                if (access.recordedBefore() != null && access.recordedAfter() != null) {
+                    Versions versions = getVersions(field, access.recordedBefore());
+                    versions.offsets.add(offset);
+                    versions.values.add(access.recordedAfter());
+                    byteCount += VERSION_BYTES + Limits.getValueBytes(access.recordedAfter());
+                }
+            });
+            records.checkSize(byteCount, "the versions of a key that a get_all reads");
+            return true;
+        });
+        loadedOffset = endOffset;
+    }
+
+    private Versions getVersions(String field, Value firstValue) {
+        return versionsByField.computeIfAbsent(field, _ -> {
+            byteCount += FIELD_BYTES + Limits.getValueBytes(firstValue);
+            return new Versions(new LongArrayList(1), new ArrayList<>(List.of(firstValue)));
+        });
+    }
+
+    public long getAllocatedBytes() {
+        return byteCount;
+    }
+
+    /** Returns a new map, which also has the absent fields that are written at some time. */
+    public Map<String, Value> getValuesBefore(long offset) {
+        Map<String, Value> values = HashMap.newHashMap(versionsByField.size());
+        versionsByField.forEach((field, versions) -> values.put(field, versions.getValueBefore(offset)));
+        return values;
+    }
+}

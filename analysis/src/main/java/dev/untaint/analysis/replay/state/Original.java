@@ -1,0 +1,180 @@
+package dev.untaint.analysis.replay.state;
+
+import dev.untaint.analysis.replay.read.LoadedRecord;
+import dev.untaint.analysis.replay.read.ReplayRefusedException;
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.id.Timestamps;
+import dev.untaint.model.record.Outcome;
+import dev.untaint.model.record.RecordedOutput;
+import dev.untaint.model.record.StepDetails;
+import dev.untaint.model.record.StreamRecord;
+import dev.untaint.model.record.Suspension;
+import dev.untaint.model.replay.ExecutedStep;
+import dev.untaint.model.replay.OutgoingCall;
+import dev.untaint.model.replay.StopReason;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A call's live execution, as far as its records show it. One thread uses it at a time. */
+public final class Original {
+    public final List<LoadedRecord> records;
+
+    /**
+     * Each has its replies, recorded ops and calls, but no observed values. An unfinished call has an empty
+     * last one.
+     */
+    public final List<ExecutedStep> steps;
+
+    /** False for a call that only a replay makes. */
+    public final boolean exists;
+
+    private final @Nullable LoadedRecord[] recordsByStep;
+    private final @Nullable Suspension[] ends;
+
+    /** By callee id. */
+    private final List<RecordedOutput> calleeReplies = new ArrayList<>(0);
+
+    private int openStepIndex = -1;
+    private boolean interrupted;
+
+    Original(String path, List<LoadedRecord> allRecords) {
+        records = omitRepeatedSteps(allRecords);
+        exists = path.isEmpty() ? !records.isEmpty() : path.indexOf('-') < 0;
+        int stepCount = records.isEmpty() ? (exists ? 1 : 0) : getStepIndex(records.getLast()) + (hasEnded() ? 1 : 2);
+        recordsByStep = new LoadedRecord[stepCount];
+        ends = new Suspension[stepCount];
+        int previousIndex = -1;
+        for (LoadedRecord record : records) {
+            int index = getStepIndex(record);
+            List<Suspension> suspensions = record.getStep().details().suspensions();
+            if (index <= previousIndex || suspensions.size() > index) {
+                throw new ReplayRefusedException("request "
+                        + Ids.formatRequestId(record.getStep().request().id()) + " has inconsistent records of step "
+                        + index + " of call '" + path + "'");
+            }
+            previousIndex = index;
+            recordsByStep[index] = record;
+            for (int count = 0; count < suspensions.size(); count++) {
+                ends[index - suspensions.size() + count] = suspensions.get(count);
+            }
+        }
+        steps = new ArrayList<>(stepCount);
+        while (steps.size() < stepCount) {
+            steps.add(createStep(steps.size()));
+        }
+    }
+
+    /** A keyed command records the reads of an aborted step outside its journal, and then runs the step again. */
+    private static List<LoadedRecord> omitRepeatedSteps(List<LoadedRecord> records) {
+        if (records.size() < 2) {
+            return records;
+        }
+        List<LoadedRecord> kept = new ArrayList<>(records);
+        kept.subList(0, records.size() - 1).removeIf(record -> {
+            StepDetails details = record.getStep().details();
+            return details.keyedRun() != null && details.resumePoint() == null && details.incomplete();
+        });
+        return kept;
+    }
+
+    static int getStepIndex(LoadedRecord record) {
+        return record.isStandalone() ? 0 : record.getStep().details().stepIndex();
+    }
+
+    private ExecutedStep createStep(int index) {
+        Suspension end = ends[index];
+        List<OutgoingCall> calls = List.of();
+        if (end == null && index + 1 < ends.length && openStepIndex < 0) {
+            openStepIndex = index;
+        } else if (end != null && end.kind() == Suspension.Kind.CALLS && openStepIndex < 0) {
+            calls = new ArrayList<>(end.replies().size());
+            for (RecordedOutput reply : end.replies()) {
+                calls.add(new OutgoingCall(calleeReplies.size(), null, false));
+                calleeReplies.add(reply);
+            }
+        }
+        Suspension start = index == 0 ? null : ends[index - 1];
+        List<RecordedOutput> replies = start == null ? List.of() : start.replies();
+        for (RecordedOutput reply : replies) {
+            interrupted |= isInterruption(reply);
+        }
+        LoadedRecord record = recordsByStep[index];
+        return new ExecutedStep(replies, record == null ? List.of() : record.ops, List.of(), 0, 0, calls);
+    }
+
+    /** Such a reply does not come from the callee. */
+    public static boolean isInterruption(@Nullable RecordedOutput reply) {
+        return reply != null && (reply.outcome().isInterruption() || reply.outcome() == Outcome.OVERLOADED);
+    }
+
+    public @Nullable LoadedRecord findRecord(int stepIndex) {
+        return stepIndex < recordsByStep.length ? recordsByStep[stepIndex] : null;
+    }
+
+    /** Returns 0 for the last step. */
+    public int getEndDigest(int stepIndex) {
+        Suspension end = ends[stepIndex];
+        return end == null ? 0 : end.digest();
+    }
+
+    public @Nullable RecordedOutput findReply(long calleeId) {
+        return calleeId >= 0 && calleeId < calleeReplies.size() ? calleeReplies.get((int) calleeId) : null;
+    }
+
+    /** Returns the first step whose calls are not recorded, or -1. Callees without a reply count as its calls. */
+    public int getOpenStepIndex() {
+        return openStepIndex;
+    }
+
+    public byte @Nullable [] findInput() {
+        StreamRecord.Step first = records.isEmpty() ? null : records.getFirst().getStep();
+        return first == null
+                ? null
+                : first.input() != null ? first.input() : first.details().calleeInput();
+    }
+
+    public @Nullable RecordedOutput findOutput() {
+        StepDetails last = records.isEmpty()
+                ? StepDetails.NONE
+                : records.getLast().getStep().details();
+        return last.callOutcome() == null || last.output() == null
+                ? null
+                : new RecordedOutput(last.callOutcome(), last.output());
+    }
+
+    public boolean hasEnded() {
+        return records.isEmpty()
+                || records.getLast().isStandalone()
+                || records.getLast().getStep().details().callOutcome() != null;
+    }
+
+    /** Returns whether no handler ran for the call, so that it counts exactly while its request does. */
+    public boolean lacksHandler() {
+        return !records.isEmpty() && records.getFirst().lacksHandler();
+    }
+
+    /** Returns why the records alone show that the request cannot run again, or null. */
+    public @Nullable StopReason findObstacle() {
+        if (records.isEmpty()) {
+            return null;
+        }
+        StreamRecord.Step last = records.getLast().getStep();
+        if (last.timestamp() == Timestamps.NONE) {
+            return StopReason.OLD_RECORD_FORMAT;
+        } else if (!hasEnded() && last.callPath().isEmpty()) {
+            return StopReason.STILL_RUNNING;
+        } else if (last.outcome() != null
+                && last.outcome() != Outcome.OK
+                && last.request().parentId() == Ids.NONE) {
+            return StopReason.REQUEST_FAILED;
+        } else if (records.stream().anyMatch(LoadedRecord::hasWithheldEmit)) {
+            return StopReason.WITHHELD_EMIT;
+        } else if (interrupted) {
+            return StopReason.CALL_INTERRUPTED;
+        }
+        return openStepIndex >= 0 || findInput() == null || last.details().incomplete()
+                ? StopReason.RECORD_INCOMPLETE
+                : null;
+    }
+}

@@ -1,0 +1,53 @@
+package dev.untaint.analysis.report.honest;
+
+import dev.untaint.analysis.report.block.PartOutput;
+import dev.untaint.analysis.report.block.ReportBlock;
+import dev.untaint.analysis.report.block.ReportRow;
+import dev.untaint.analysis.report.block.RowBlock;
+import dev.untaint.analysis.report.block.RowBlockWriter;
+import dev.untaint.analysis.report.scan.BudgetedIdSet;
+import dev.untaint.analysis.report.scan.ReportMemory;
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.replay.StopReason;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Completes the stopped requests of all groups with those whose root call no group has. */
+public final class StoppedList {
+    private StoppedList() {}
+
+    /** Returns {@code blocks} with further rows in place of the blocks that have only the ids of stopped requests. */
+    public static ReportBlock.Source addUndescribed(
+            ReportBlock.Source blocks, ReportRow.Encoder encoder, ReportMemory memory) {
+        return sink -> {
+            List<RowBlock> idBlocks = new ArrayList<>();
+            long[] idBytes = {0};
+            try (BudgetedIdSet listedIds = new BudgetedIdSet(memory);
+                    ReportMemory.Allocation allocation = memory.createAllocation()) {
+                blocks.forEachBlock(block -> {
+                    if (block instanceof RowBlock rows && rows.getKind() == RowBlock.Kind.UNDESCRIBED_STOPPED) {
+                        idBlocks.add(rows);
+                        idBytes[0] += (long) Long.BYTES * rows.requestIds().length;
+                        allocation.growTo(idBytes[0]);
+                        return;
+                    } else if (block instanceof RowBlock rows && rows.getKind() == RowBlock.Kind.STOPPED) {
+                        Arrays.stream(rows.requestIds()).forEach(listedIds::add);
+                    }
+                    sink.accept(block);
+                });
+                RowBlockWriter writer = new PartOutput(encoder, sink).createWriter();
+                for (RowBlock block : idBlocks) {
+                    StopReason reason = StopReason.valueOf(block.getLabel(0));
+                    Arrays.stream(block.requestIds())
+                            .filter(id -> !listedIds.contains(id))
+                            .forEach(id -> writer.addStopped(
+                                    RowBlock.Category.of(RowBlock.Kind.STOPPED, "", "", reason.name(), ""),
+                                    Ids.isDerived(id) ? 0 : Ids.getTimeMillis(id),
+                                    new ReportRow.Stopped(id, null, reason, 0, null)));
+                }
+                writer.flush();
+            }
+        };
+    }
+}

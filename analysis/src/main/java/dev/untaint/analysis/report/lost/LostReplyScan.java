@@ -1,0 +1,82 @@
+package dev.untaint.analysis.report.lost;
+
+import dev.untaint.analysis.history.History;
+import dev.untaint.analysis.history.Index;
+import dev.untaint.analysis.report.block.PartOutput;
+import dev.untaint.analysis.report.block.ReportRow;
+import dev.untaint.analysis.report.block.RowBlock.Category;
+import dev.untaint.analysis.report.block.RowBlock.Kind;
+import dev.untaint.analysis.report.block.RowBlockWriter;
+import dev.untaint.analysis.report.exposed.ExposedQueries;
+import dev.untaint.analysis.report.revision.RevisionScan;
+import dev.untaint.analysis.report.scan.ClosureScan;
+import dev.untaint.analysis.report.scan.GroupClosure;
+import dev.untaint.model.record.ByteSlice;
+import dev.untaint.model.record.StreamRecord;
+import dev.untaint.model.record.Terms;
+import dev.untaint.model.repair.Closure;
+
+/** One log group's two parts of a {@link LostReplyList}. Both identify a key by a hash. */
+public final class LostReplyScan {
+    private LostReplyScan() {}
+
+    /**
+     * Lists the replies that surviving requests have lost since the repair's first request.
+     *
+     * @param removed the members of {@code source} that its repair removes
+     */
+    public static void listReplies(GroupClosure source, Closure removed, PartOutput output) {
+        History history = source.history();
+        long fromOffset = history.findFirstOffset(ExposedQueries.getFirstCorruptionMillis(source.closure()));
+        RowBlockWriter writer = output.createWriter();
+        for (int epoch = 1; epoch <= removed.epoch(); epoch++) {
+            history.find(Index.REPAIR, Terms.ofRepair(epoch), fromOffset, history.getEndOffset(), stored -> {
+                if (stored.record() instanceof StreamRecord.ReplyLost lost
+                        && survives(source, removed, lost.request().id())) {
+                    writer.addRequest(
+                            Category.of(Kind.LOST_REPLY),
+                            hashKey(lost.service(), lost.key()),
+                            new ReportRow.LostReply(lost));
+                }
+                return true;
+            });
+        }
+        writer.flush();
+    }
+
+    /** The result is positive, like an id. */
+    private static long hashKey(String service, String key) {
+        return ByteSlice.computeHash(service.hashCode(), key) >>> 1 | 1;
+    }
+
+    private static boolean survives(GroupClosure source, Closure removed, long requestId) {
+        return !removed.contains(requestId)
+                && (source.closure().contains(requestId)
+                        || Closure.findRemoval(source.earlierClosures(), requestId) == null);
+    }
+
+    /** Lists the keys that may have had another value than in the repaired history. They may repeat. */
+    public static void listCorruptedKeys(ClosureScan scan, PartOutput output) {
+        Category category = Category.of(Kind.CORRUPTED_KEY);
+        if (scan.closure().engineRun() == null) {
+            scan.tasks().forEachMemberBatch(scan.closure(), members -> {
+                RowBlockWriter writer = output.createWriter();
+                scan.visitWritingSteps(
+                        members,
+                        (_, shard, step) -> writer.addRequestId(
+                                category, hashKey(shard.service(), step.getKey().toString())));
+                writer.flush();
+            });
+            return;
+        }
+        RevisionScan.visitKeys(scan, keys -> {
+            RowBlockWriter writer = output.createWriter();
+            keys.forEach(key -> key.forEachField(field -> {
+                if (field.dirtyPositions().length > 0) {
+                    writer.addRequestId(category, hashKey(key.getShard().service(), key.getKey()));
+                }
+            }));
+            writer.flush();
+        });
+    }
+}

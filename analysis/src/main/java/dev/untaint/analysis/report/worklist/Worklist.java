@@ -1,0 +1,181 @@
+package dev.untaint.analysis.report.worklist;
+
+import dev.untaint.analysis.report.block.ReportRow;
+import dev.untaint.analysis.report.scan.ReportMemory;
+import dev.untaint.analysis.report.worklist.EffectIdStorage.IdSet;
+import dev.untaint.model.record.ByteSlice;
+import dev.untaint.model.record.EffectStatus;
+import dev.untaint.model.record.WithheldKind;
+import dev.untaint.model.repair.SignOff;
+import dev.untaint.model.repair.SignOff.Category;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * The rows of a finished repair that need a person: the ids by category, and the {@link RowVersion} of each. It does
+ * not change once it is filled. The sign-offs are replicated state, and a {@link WorklistView} joins them.
+ */
+public final class Worklist {
+    /** The status of a withheld effect of an earlier worklist, whose request this repair has undone. */
+    public static final String UNDONE_STATUS = "undone_effect";
+
+    public static final String HELD_STATUS = ReportRow.Effect.formatStatus(EffectStatus.HELD);
+
+    /** The category of such a row has the receiving service, and the handler as its type. */
+    public static final String HELD_CHILD_STATUS = "held_child";
+
+    /** The repair itself lists all rows with these. */
+    private static final List<String> REPAIR_STATUSES = Stream.of(
+                    EffectStatus.IRREVERSIBLE,
+                    EffectStatus.UNKNOWN,
+                    EffectStatus.COMPENSATION_FAILED,
+                    EffectStatus.CHANGED,
+                    EffectStatus.HELD)
+            .map(ReportRow.Effect::formatStatus)
+            .toList();
+
+    /** Such an emit was not executed, and a person decides whether to execute it. */
+    private static final List<String> WITHHELD_STATUSES = Stream.of(WithheldKind.values())
+            .filter(WithheldKind::needsSignOff)
+            .map(ReportRow.Effect::formatStatus)
+            .toList();
+
+    public static final List<String> STATUSES = Stream.of(
+                    REPAIR_STATUSES,
+                    WITHHELD_STATUSES,
+                    List.of(UNDONE_STATUS, ReportRow.Pairing.RECONCILIATION_FAILED, HELD_CHILD_STATUS))
+            .flatMap(List::stream)
+            .toList();
+
+    private static final Comparator<Category> CATEGORY_ORDER = Comparator.comparing(Category::service)
+            .thenComparing(Category::type)
+            .thenComparing(Category::status);
+
+    private static final long EVENT_BYTES = 160;
+
+    /**
+     * The counts of one category. Rows can join one that {@code canGrow} after the repair is done.
+     *
+     * @param digest an unsigned 32-bit hash of its rows and their versions
+     */
+    public record CategoryCounts(
+            String service, String type, String status, int total, int open, boolean canGrow, long digest) {
+        public Category toCategory() {
+            return new Category(service, type, status);
+        }
+    }
+
+    public record Summary(long total, long open, List<CategoryCounts> categories) {}
+
+    /** The rows of one category. */
+    static final class Rows {
+        final IdSet ids;
+        final boolean canGrow;
+
+        /** A hash of {@link #ids} that ignores their order. */
+        long idDigest;
+
+        private Rows(IdSet ids, Category category) {
+            this.ids = ids;
+            canGrow = !REPAIR_STATUSES.contains(category.status());
+            idDigest = ByteSlice.computeHash(0, category.service() + "/" + category.type() + "/" + category.status());
+        }
+    }
+
+    final Map<Category, Rows> rowsByCategory = new TreeMap<>(CATEGORY_ORDER);
+
+    private final EffectIdStorage storage;
+    private final ReportMemory.Allocation allocation;
+    private final Long2ObjectOpenHashMap<RowVersion> versionsById = new Long2ObjectOpenHashMap<>();
+    private long eventCount;
+    private long truncatedLossMillis = -1;
+
+    public Worklist(ReportMemory memory) {
+        storage = new EffectIdStorage(memory);
+        allocation = memory.createAllocation();
+    }
+
+    /** Returns false if the status needs no person, or the row exists. */
+    public boolean addRow(Category category, long effectId) {
+        if (!STATUSES.contains(category.status())) {
+            return false;
+        }
+        Rows rows = rowsByCategory.computeIfAbsent(category, _ -> new Rows(storage.createSet(), category));
+        boolean isNew = rows.ids.add(effectId);
+        rows.idDigest += isNew ? HashCommon.murmurHash3(effectId) : 0;
+        return isNew;
+    }
+
+    /**
+     * {@code event} must follow the listing of the effect. The order of the calls does not matter, nor do repetitions.
+     */
+    public void addEvent(long effectId, RowEvent event) {
+        List<RowEvent> events =
+                versionsById.getOrDefault(effectId, RowVersion.INITIAL).events();
+        if (!events.contains(event)) {
+            allocation.growTo(EVENT_BYTES * ++eventCount);
+            versionsById.put(
+                    effectId,
+                    RowVersion.create(Stream.concat(events.stream(), Stream.of(event))
+                            .sorted(RowEvent.ORDER)
+                            .toList()));
+        }
+    }
+
+    /** A group whose last accepted loss was at {@code lossMillis} may have dropped rows when their records expired. */
+    public void markTruncated(long lossMillis) {
+        truncatedLossMillis = Math.max(truncatedLossMillis, lossMillis);
+    }
+
+    /** An effect has a second row only if a reconciler has failed for it after its repair. */
+    public List<Category> listCategories(long effectId) {
+        return rowsByCategory.entrySet().stream()
+                .filter(entry -> entry.getValue().ids.contains(effectId))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    public RowVersion getVersion(long effectId, Category category) {
+        RowVersion version = versionsById.getOrDefault(effectId, RowVersion.INITIAL);
+        // No later repair makes a missing booking. A withheld emit that is repeated is again as it was listed.
+        return category.status().equals(ReportRow.Pairing.RECONCILIATION_FAILED)
+                        || (WITHHELD_STATUSES.contains(category.status())
+                                && version.isRepeated()
+                                && !version.isAmbiguous())
+                ? new RowVersion(RowVersion.INITIAL_NUMBER, RowVersion.State.ACTIVE, version.events())
+                : version;
+    }
+
+    /** Returns an unsigned 32-bit hash of the row's version, which is 0 only for the initial one. */
+    public long getDigest(long effectId, Category category) {
+        long number = getVersion(effectId, category).number();
+        return number == RowVersion.INITIAL_NUMBER
+                ? 0
+                : Integer.toUnsignedLong((int) HashCommon.murmurHash3(effectId ^ number) | 1);
+    }
+
+    public WorklistView createView(List<SignOff> signOffs) {
+        return new WorklistView(this, signOffs);
+    }
+
+    /** Returns whether rows may have been dropped, and no accepted loss has added any since {@code timeMillis}. */
+    boolean isOnlyTruncatedSince(long timeMillis) {
+        return truncatedLossMillis >= 0 && truncatedLossMillis < timeMillis;
+    }
+
+    Rows getRows(Category category) {
+        return Objects.requireNonNull(rowsByCategory.get(category));
+    }
+
+    /** Returns the rows of {@code category} that have events. */
+    LongStream streamChangedIds(Category category) {
+        return versionsById.keySet().longStream().filter(getRows(category).ids::contains);
+    }
+}

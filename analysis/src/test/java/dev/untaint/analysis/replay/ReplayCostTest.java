@@ -1,0 +1,154 @@
+package dev.untaint.analysis.replay;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.untaint.model.record.Value;
+import dev.untaint.model.repair.RepairKind;
+import dev.untaint.model.replay.StepOrder;
+import dev.untaint.model.spill.MemoryBudget;
+import dev.untaint.model.spill.SpillFile;
+import dev.untaint.model.step.CallTarget;
+import dev.untaint.model.step.StepResult;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The engine's tasks, rollbacks and memory. */
+class ReplayCostTest extends ReplayEngineTestBase {
+    @Test
+    void spillsCallsThatExceedTheMemoryBudget() {
+        int requestCount = 6_000;
+        define("echo", step -> {
+            addRate(step);
+            return new StepResult.Return(new byte[3_000]);
+        });
+        IntStream.range(0, requestCount).forEach(_ -> run("ada", "echo"));
+        long[] spilledBytes = {0};
+        budget = new MemoryBudget(20 << 20, () -> new SpillFile() {
+            @Override
+            public ByteBuffer allocate(int byteCount) {
+                spilledBytes[0] += byteCount;
+                return ByteBuffer.allocate(byteCount);
+            }
+
+            @Override
+            public void delete() {}
+        });
+
+        replay();
+
+        assertEquals(new Value.Int(80L * requestCount), getValue("balance"));
+        assertTrue(spilledBytes[0] > 4 << 20, () -> spilledBytes[0] + " bytes");
+    }
+
+    @Test
+    void replaysChainInFewTasks() {
+        int linkCount = 5_000;
+        defineLink();
+        IntStream.range(0, linkCount).forEach(_ -> run("ada", "link"));
+        TestRepair repair = replay();
+
+        assertEquals(new Value.Int(80 + linkCount), getValue("rate"));
+        assertEquals(linkCount, repair.getExecutionCount());
+        assertTrue(repair.taskCount < 30, () -> repair.taskCount + " tasks");
+    }
+
+    @Test
+    void replaysChainOfCalleesInFewTasks() {
+        int linkCount = 2_000;
+        defineLink();
+        define("order", _ -> call("s0", "k", "link"), _ -> DONE);
+        for (int index = 0; index < linkCount; index++) {
+            cluster.startRequest("ada", createTarget("s1", "order" + index, "order"));
+            cluster.drain();
+        }
+        TestRepair repair = replay();
+
+        assertEquals(new Value.Int(80 + linkCount), getValue("rate"));
+        assertTrue(
+                repair.getExecutionCount() < 3L * linkCount && repair.taskCount < 200,
+                () -> repair.getExecutionCount() + " executions in " + repair.taskCount + " tasks");
+    }
+
+    @Test
+    void replaysLoopOfNewCallsInFewTasksAndRetractsGuessedCalls() {
+        int callCount = 1_000;
+        define("credit", step -> {
+            step.add("balance", 1);
+            return step.atLeast("balance", callCount) ? new StepResult.Return(new byte[] {1}) : DONE;
+        });
+        cluster.code.handlers.put("batch", _ -> step -> {
+            boolean isDone = step.getCallOutputs().isEmpty()
+                    ? getNumber(step, "rate") == 99
+                    : step.getCallOutputs().getFirst().body().length > 0;
+            return isDone ? DONE : call("s0", "k", "credit");
+        });
+        run("ada", "batch");
+        TestRepair repair = replay();
+
+        assertEquals(new Value.Int(callCount), getValue("balance"));
+        assertTrue(repair.taskCount < 100, () -> repair.taskCount + " tasks");
+    }
+
+    @Test
+    void boundsRollbacksInChainWhoseLinksSpanCalls() {
+        int linkCount = 1_000;
+        cluster.code.handlers.put("store", invocation -> step -> {
+            step.put(
+                    "count", new Value.Int(getNumber(step, "count") + invocation.input()[0]));
+            step.put("rate", new Value.Int(invocation.input()[0]));
+            return DONE;
+        });
+        define(
+                "order",
+                _ -> call("s0", "k", "query"),
+                step -> new StepResult.Call(List.of(new CallTarget("s0", "k", "store", false, new byte[] {
+                    (byte) (step.getCallOutputs().getFirst().body()[0] + 1)
+                }))),
+                _ -> DONE);
+        for (int index = 0; index < linkCount; index++) {
+            cluster.startRequest("ada", createTarget("s1", "order" + index, "order"));
+            cluster.drain();
+        }
+        TestRepair repair = replay();
+
+        assertEquals(new Value.Int((byte) (80 + linkCount)), getValue("rate"));
+        // Each link needs three executions. Without a bound on rollbacks, there are 500,000.
+        assertTrue(repair.getExecutionCount() < 6L * linkCount, () -> repair.getExecutionCount() + " executions");
+    }
+
+    @Test
+    void rerunsNoRequestThatOnlyAddsToChangedCounter() {
+        define("pay", ReplayEngineTest::addRate);
+        define("tip", step -> {
+            step.add("balance", step.atLeast("balance", 1_000_000) ? 0 : 1);
+            return DONE;
+        });
+        run("ada", "pay");
+        IntStream.range(0, 1_000).forEach(_ -> run("bob", "tip"));
+        budget = new MemoryBudget(100_000);
+
+        assertEquals(1, replay().getExecutionCount());
+        assertEquals(new Value.Int(1_080), getValue("balance"));
+    }
+
+    @Test
+    void refusesBeyondTheMemoryBudget() {
+        defineLink();
+        IntStream.range(0, 1_000).forEach(_ -> run("ada", "link"));
+        budget = new MemoryBudget(100_000);
+        TestRepair repair = createRepair(cluster, RepairKind.REPLAY);
+        repair.runRound(StepOrder.MAX);
+
+        assertTrue(repair.refusal.contains("memory budget") && repair.refusal.contains("more heap"), repair.refusal);
+    }
+
+    private void defineLink() {
+        define("link", step -> {
+            step.put("rate", new Value.Int(getNumber(step, "rate") + 1));
+            return DONE;
+        });
+    }
+}

@@ -1,0 +1,205 @@
+package dev.untaint.control.coordinator;
+
+import dev.untaint.model.placement.Assignment;
+import dev.untaint.model.placement.Member;
+import dev.untaint.model.placement.MemberReport;
+import dev.untaint.model.placement.ShardReport;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+
+/** Computes the next assignments of one service's shards. An instance serves one round of planning. */
+final class PlacementPlanner {
+    /** Below this mean rate of calls per shard, all shards weigh the same. */
+    private static final double MIN_CALLS_PER_SECOND = 50;
+    /** A move must bring the load of the busier of two members or hosts below this fraction. */
+    private static final double REQUIRED_LOAD_RATIO = 0.8;
+
+    private static final long START_TIMEOUT_MILLIS = 30_000;
+
+    private final MemberMonitor monitor;
+    private final Map<Integer, Member> members = new TreeMap<>();
+    private final List<Assignment> assignments;
+    private final IntPredicate tryStartCopy;
+
+    /** {@code tryStartCopy} returns whether one more process may start to fetch the stream of a shard id. */
+    PlacementPlanner(
+            MemberMonitor monitor, List<Member> members, List<Assignment> assignments, IntPredicate tryStartCopy) {
+        this.monitor = monitor;
+        members.forEach(member -> this.members.put(member.nodeId(), member));
+        this.assignments = new ArrayList<>(assignments);
+        this.tryStartCopy = tryStartCopy;
+    }
+
+    List<Assignment> getAssignments() {
+        return assignments;
+    }
+
+    /** Replaces the targets and standbys that are down, draining or have a failing store, and adds missing standbys. */
+    void replaceUnusableMembers() {
+        for (int index = 0; index < assignments.size(); index++) {
+            assignments.set(index, selectStandby(selectTarget(assignments.get(index))));
+        }
+    }
+
+    private Assignment selectTarget(Assignment assignment) {
+        int targetId = assignment.targetId();
+        if (!members.containsKey(targetId)
+                || (isUsable(targetId)
+                        && monitor.getHealth(targetId).compareTo(MemberMonitor.Health.DOWN) < 0
+                        && !monitor.hasLostAllCopies(assignment))) {
+            return assignment;
+        }
+        for (int nodeId : new int[] {assignment.ownerId(), assignment.standbyId()}) {
+            if (isEligible(nodeId)) {
+                return assignment.withTarget(nodeId);
+            }
+        }
+        return streamEligibleIds()
+                .min(Comparator.comparingLong(this::countCopies))
+                .filter(_ -> tryStartCopy.test(assignment.shardId()))
+                .map(assignment::withTarget)
+                .orElse(assignment);
+    }
+
+    private Assignment selectStandby(Assignment assignment) {
+        int ownerId = assignment.ownerId();
+        int standbyId = assignment.standbyId();
+        boolean usable = isUsable(standbyId) && monitor.getHealth(standbyId) != MemberMonitor.Health.LOST;
+        if ((usable && countSharedDomains(ownerId, standbyId) == 0) || assignment.isMoving() || !isEligible(ownerId)) {
+            return assignment;
+        }
+        return streamEligibleIds()
+                .filter(nodeId -> nodeId != ownerId
+                        && (!usable || countSharedDomains(ownerId, nodeId) < countSharedDomains(ownerId, standbyId)))
+                .filter(nodeId -> hasCopy(nodeId, assignment) || !isAwaitingMembers(ownerId))
+                .min(Comparator.<Integer>comparingInt(nodeId -> countSharedDomains(ownerId, nodeId))
+                        .thenComparing(nodeId -> !hasCopy(nodeId, assignment))
+                        .thenComparingLong(this::countCopies)
+                        .thenComparing(nodeId -> nodeId < ownerId))
+                .filter(_ -> tryStartCopy.test(assignment.shardId()))
+                .map(assignment::withStandby)
+                .orElse(isActive(standbyId) ? assignment : assignment.withStandby(Member.NONE));
+    }
+
+    /**
+     * Starts the one move that evens out the load best, unless one is in progress. Returns whether it has started one.
+     *
+     * @param isStable whether a node id has run for long enough to get a shard
+     * @param callsByHost the calls per second of all services on each host; a move updates it
+     */
+    boolean startBalancingMove(IntPredicate isStable, Map<String, Long> callsByHost) {
+        if (assignments.stream().anyMatch(assignment -> assignment.isMoving() && isEligible(assignment.ownerId()))) {
+            return false;
+        }
+        record Candidate(Assignment next, boolean toHome, double gain) {}
+        double meanCalls = assignments.stream()
+                .mapToLong(monitor::getCallsPerSecond)
+                .average()
+                .orElse(0);
+        ToDoubleFunction<Assignment> getWeight = assignment ->
+                meanCalls < MIN_CALLS_PER_SECOND ? 1 : 0.25 + monitor.getCallsPerSecond(assignment) / meanCalls;
+        Map<Integer, Double> weights = new HashMap<>();
+        assignments.forEach(
+                assignment -> weights.merge(assignment.targetId(), getWeight.applyAsDouble(assignment), Double::sum));
+        List<Integer> targetIds = streamEligibleIds().filter(isStable::test).toList();
+        List<Candidate> candidates = new ArrayList<>();
+        for (Assignment assignment : assignments) {
+            if (!isEligible(assignment.ownerId())) {
+                continue;
+            }
+            double weight = getWeight.applyAsDouble(assignment);
+            double sourceWeight = weights.getOrDefault(assignment.ownerId(), 0.0);
+            for (int targetId : targetIds) {
+                double targetWeight = weights.getOrDefault(targetId, 0.0);
+                double maxWeight = Math.max(sourceWeight - weight, targetWeight + weight);
+                if (maxWeight < REQUIRED_LOAD_RATIO * sourceWeight
+                        || (targetWeight == 0
+                                && (sourceWeight > weight || relievesHost(assignment, targetId, callsByHost)))) {
+                    candidates.add(new Candidate(
+                            assignment.withTarget(targetId),
+                            targetId == assignment.shardId(),
+                            sourceWeight - maxWeight));
+                }
+            }
+        }
+        if (candidates.isEmpty()) {
+            return false;
+        }
+        Assignment next = Collections.max(
+                        candidates, Comparator.comparing(Candidate::toHome).thenComparingDouble(Candidate::gain))
+                .next;
+        if (!tryStartCopy.test(next.shardId())) {
+            return false;
+        }
+        assignments.replaceAll(assignment -> assignment.shardId() == next.shardId() ? next : assignment);
+        callsByHost.merge(getHost(next.ownerId()), -monitor.getCallsPerSecond(next), Long::sum);
+        callsByHost.merge(getHost(next.targetId()), monitor.getCallsPerSecond(next), Long::sum);
+        return true;
+    }
+
+    private boolean relievesHost(Assignment assignment, int targetId, Map<String, Long> callsByHost) {
+        long calls = monitor.getCallsPerSecond(assignment);
+        return calls >= MIN_CALLS_PER_SECOND
+                && callsByHost.getOrDefault(getHost(targetId), 0L) + calls
+                        < REQUIRED_LOAD_RATIO * callsByHost.getOrDefault(getHost(assignment.ownerId()), 0L);
+    }
+
+    private Stream<Integer> streamEligibleIds() {
+        return members.keySet().stream().filter(this::isEligible);
+    }
+
+    private boolean isEligible(int nodeId) {
+        return isUsable(nodeId) && monitor.getHealth(nodeId) == MemberMonitor.Health.LIVE;
+    }
+
+    private boolean isUsable(int nodeId) {
+        MemberReport report = monitor.findReport(nodeId);
+        return isActive(nodeId) && (report == null || report.shards().stream().noneMatch(ShardReport::storeFailing));
+    }
+
+    private boolean isActive(int nodeId) {
+        Member member = members.get(nodeId);
+        return member != null && member.state() == Member.State.ACTIVE;
+    }
+
+    /** Returns 2 for members on one host, 1 for others in one zone, and else 0. */
+    private int countSharedDomains(int nodeId, int otherNodeId) {
+        Member member = members.get(nodeId);
+        Member other = members.get(otherNodeId);
+        if (member == null || other == null) {
+            return 0;
+        } else if (member.host().equals(other.host())) {
+            return 2;
+        }
+        return member.failureDomain().equals(other.failureDomain()) ? 1 : 0;
+    }
+
+    private String getHost(int nodeId) {
+        Member member = members.get(nodeId);
+        return member == null ? "" : member.host();
+    }
+
+    private long countCopies(int nodeId) {
+        return assignments.stream()
+                .filter(assignment -> assignment.hasNode(nodeId))
+                .count();
+    }
+
+    private boolean hasCopy(int nodeId, Assignment assignment) {
+        return monitor.findShardReport(nodeId, assignment.shardId()) != null;
+    }
+
+    /** At a service's first start, the members that come first would otherwise get all standbys. */
+    private boolean isAwaitingMembers(int ownerId) {
+        return monitor.getLiveMillis(ownerId) < START_TIMEOUT_MILLIS
+                && assignments.stream().anyMatch(assignment -> !members.containsKey(assignment.shardId()));
+    }
+}

@@ -1,0 +1,397 @@
+package dev.untaint.control.coordinator;
+
+import dev.untaint.model.id.Stamp;
+import dev.untaint.model.repair.TraceCounts;
+import dev.untaint.model.replay.PassDecision;
+import dev.untaint.protocol.message.ControlMessage;
+import dev.untaint.protocol.message.ControlMessage.RunPhase;
+import dev.untaint.protocol.message.ControlMessage.RunReport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The coordinator's side of one run. It is not durable: an attempt without a commit record is aborted.
+ *
+ * <pre>
+ * TRACE -> STAGE -> FENCE -> PREPARE -> (commit record)
+ *            ^--------+---------+       (timeout)
+ * </pre>
+ *
+ * <p>A replay's attempt starts with a DRAIN before its FENCE.
+ */
+final class RunControl {
+    private static final Logger LOG = LoggerFactory.getLogger(RunControl.class);
+    private static final long PLAN_REFRESH_MILLIS = 2_000;
+
+    /** The fenced round takes about as long as the round before it. */
+    private static final long SHORT_ROUND_MILLIS = 50;
+
+    /** Rounds that have stopped getting a quarter shorter are accepted up to this length. */
+    private static final long ACCEPTABLE_ROUND_MILLIS = 250;
+
+    /**
+     * Rounds never get short while shards keep failing, since each waits for a lease. Once the rounds after the first
+     * have taken this long, the fence waits for such shards instead.
+     */
+    private static final long MAX_CONVERGENCE_MILLIS = 8_000;
+
+    private static final long FIRST_ATTEMPT_TIMEOUT_MILLIS = 500;
+
+    /** Longer than a group takes to close an unresponsive shard and to await its lease, so a repair cannot starve. */
+    private static final long MAX_ATTEMPT_TIMEOUT_MILLIS = 16_000;
+
+    /**
+     * A node that sends nothing for this long has probably failed. Its lease or election is then awaited outside the
+     * fence. Each such abort raises the timeout by a quarter, so that slow nodes cannot starve the repair.
+     */
+    private static final long FIRST_RESPONSE_TIMEOUT_MILLIS = 200;
+
+    /** A drain ends after this part of the attempt's timeout, since a request can run for any time. */
+    private static final double DRAIN_TIMEOUT_FRACTION = 0.4;
+
+    private static final long MAX_DRAIN_MILLIS = 1_000;
+
+    /** How often an attempt is given up for one with a longer drain, rather than abort a request. */
+    private static final int MAX_DRAIN_RETRIES = 2;
+
+    private final LongSupplier clusterMillis;
+    private final @Nullable ReplayControl replay;
+    private final Stamp id;
+    private final ControlMessage.RunSetup setup;
+    private final GroupReports groups;
+    private RunPhase phase;
+    private @Nullable Stamp attempt;
+    private long round = 1;
+    private long completeRound;
+    private long cutoverTimestamp;
+    private boolean drainComplete;
+    private int drainRetryCount;
+    private long roundStartMillis;
+    private long completeRoundStartMillis = Long.MIN_VALUE;
+
+    /** A reader waits for a complete round that has started after this time. */
+    private long requestedMillis = Long.MIN_VALUE;
+
+    private long refreshMillis = PLAN_REFRESH_MILLIS;
+    private long previousRoundMillis = Long.MAX_VALUE;
+    private long convergenceMillis;
+    private long attemptTimeoutMillis = FIRST_ATTEMPT_TIMEOUT_MILLIS;
+    private long responseTimeoutMillis = FIRST_RESPONSE_TIMEOUT_MILLIS;
+    private @Nullable TraceCounts completeCounts;
+    private boolean countedAfterApply;
+    private List<String> lastAbortCauses = List.of();
+
+    RunControl(
+            Stamp id,
+            ControlMessage.RunSetup setup,
+            GroupReports groups,
+            boolean applying,
+            long nowMillis,
+            LongSupplier clusterMillis) {
+        this.clusterMillis = clusterMillis;
+        this.replay = setup.engine() == null ? null : new ReplayControl(setup.epoch() - 1, clusterMillis.getAsLong());
+        this.phase = applying ? RunPhase.TRACE_AND_STAGE : RunPhase.TRACE;
+        this.id = id;
+        this.setup = setup;
+        this.groups = groups;
+        this.roundStartMillis = nowMillis;
+    }
+
+    ControlMessage.RunSetup getSetup() {
+        return setup;
+    }
+
+    /** Sets the least time between the starts of two rounds of a run that only traces. */
+    void setRefreshMillis(long refreshMillis) {
+        this.refreshMillis = refreshMillis;
+    }
+
+    RunPhase getPhase() {
+        return phase;
+    }
+
+    /** Returns the counts of the last complete round, or null if there is none. */
+    @Nullable TraceCounts getCompleteCounts() {
+        return completeCounts;
+    }
+
+    /** Returns 0 if the run has no member. */
+    long getOldestMemberMillis() {
+        return streamReports()
+                .mapToLong(RunReport::oldestMemberMillis)
+                .filter(millis -> millis != Long.MAX_VALUE)
+                .min()
+                .orElse(0);
+    }
+
+    /** Returns whether a round is complete that started after {@code timeMillis}, and has one started if not. */
+    boolean requestRoundAfter(long timeMillis) {
+        requestedMillis = Math.max(requestedMillis, timeMillis);
+        return completeRoundStartMillis > timeMillis;
+    }
+
+    /** Returns whether the last complete round began after the apply. The counts of a plan's round can be stale. */
+    boolean isCountedAfterApply() {
+        return countedAfterApply;
+    }
+
+    /** Until the fence, a replay counts the children of running requests as unsent, although most will be kept. */
+    long countCertainMembers(TraceCounts counts) {
+        return counts.taintedRequests()
+                - (counts.replay() == null || phase == RunPhase.PREPARE
+                        ? 0
+                        : counts.replay().unsentChildren());
+    }
+
+    TraceCounts getCounts() {
+        return streamReports().map(RunReport::counts).reduce(TraceCounts.ZERO, TraceCounts::merge);
+    }
+
+    /** The refusal of a group that has settled a round is provisional: it counts once that round is complete. */
+    String getRefusal() {
+        boolean isRoundComplete = isRoundComplete();
+        return streamReports()
+                .filter(report -> isRoundComplete || report.settledRound() == 0)
+                .map(RunReport::refusal)
+                .filter(refusal -> !refusal.isEmpty())
+                .findFirst()
+                .orElse("");
+    }
+
+    /** Returns the attempt if every group is prepared for it. */
+    @Nullable Stamp findPreparedAttempt() {
+        return phase == RunPhase.PREPARE && groups.allMatch(report -> Objects.equals(attempt, report.prepared()))
+                ? attempt
+                : null;
+    }
+
+    /** Takes the next step that the reports allow. Only an {@code applying} run goes beyond tracing. */
+    void advance(boolean applying, long nowMillis, Supplier<Stamp> createStamp) {
+        long elapsedMillis = nowMillis - roundStartMillis;
+        if (attempt != null
+                && (elapsedMillis > attemptTimeoutMillis
+                        || Math.min(elapsedMillis, getUnresponsiveMillis()) > responseTimeoutMillis)) {
+            lastAbortCauses = describeWaits();
+            LOG.warn(
+                    "Repair {}: {} aborted after {} ms, waiting for {}",
+                    setup.repairId(),
+                    phase,
+                    elapsedMillis,
+                    lastAbortCauses);
+            if (elapsedMillis > attemptTimeoutMillis) {
+                doubleAttemptTimeout();
+            } else {
+                responseTimeoutMillis += responseTimeoutMillis / 4;
+            }
+            startRound(RunPhase.STAGE, null, nowMillis);
+            return;
+        }
+        if (replay != null && advanceReplay(replay, nowMillis)) {
+            return;
+        }
+        if (phase == RunPhase.PREPARE || !isRoundComplete() || !getRefusal().isEmpty()) {
+            return;
+        }
+        completeCounts = getCounts();
+        completeRoundStartMillis = roundStartMillis;
+        completeRound = round;
+        countedAfterApply = phase != RunPhase.TRACE;
+        if (applying) {
+            LOG.info(
+                    "Repair {}: round {} ({}) took {} ms, {}",
+                    setup.repairId(),
+                    round,
+                    phase,
+                    elapsedMillis,
+                    completeCounts);
+        }
+        if (replay != null && phase == RunPhase.TRACE_AND_STAGE) {
+            // The first staging round can then already count as slow.
+            previousRoundMillis = elapsedMillis;
+        }
+        if (phase == RunPhase.FENCE) {
+            phase = RunPhase.PREPARE;
+            cutoverTimestamp = replay != null
+                    ? replay.getCutTimestamp()
+                    : ReplayControl.findLaterTimestamp(
+                            clusterMillis.getAsLong(), streamReports().toList());
+        } else if (phase == RunPhase.STAGE) {
+            finishStagingRound(nowMillis, createStamp);
+        } else if (applying || elapsedMillis >= refreshMillis || roundStartMillis <= requestedMillis) {
+            startRound(applying ? RunPhase.STAGE : RunPhase.TRACE, null, nowMillis);
+        }
+    }
+
+    private void finishStagingRound(long nowMillis, Supplier<Stamp> createStamp) {
+        long elapsedMillis = nowMillis - roundStartMillis;
+        boolean isShorter = elapsedMillis < previousRoundMillis / 4 * 3;
+        boolean isShort = elapsedMillis <= (isShorter ? SHORT_ROUND_MILLIS : ACCEPTABLE_ROUND_MILLIS);
+        boolean mayGetShorter = true;
+        if (replay != null && !ReplayControl.hasShardFailed(streamReports().toList())) {
+            mayGetShorter = replay.tryConverge(elapsedMillis, !isShort && !isShorter);
+        } else if (previousRoundMillis != Long.MAX_VALUE) {
+            convergenceMillis += elapsedMillis;
+        }
+        previousRoundMillis = elapsedMillis;
+        if (isShort || !mayGetShorter || convergenceMillis >= MAX_CONVERGENCE_MILLIS) {
+            boolean drains = setup.engine() != null && setup.engine().kind().replays();
+            startRound(drains ? RunPhase.DRAIN : RunPhase.FENCE, createStamp.get(), nowMillis);
+        } else {
+            startRound(RunPhase.STAGE, null, nowMillis);
+        }
+    }
+
+    /** Ends a drain or a pass, if that is due. Returns whether no further step is possible now. */
+    private boolean advanceReplay(ReplayControl control, long nowMillis) {
+        List<RunReport> reports = streamReports().toList();
+        if (phase == RunPhase.STAGE && !ReplayControl.hasShardFailed(reports)) {
+            control.throttleIfOverdue(nowMillis - roundStartMillis, previousRoundMillis);
+        }
+        if (phase == RunPhase.DRAIN) {
+            drainComplete = reports.stream().allMatch(report -> report.settledRound() == round);
+            if (drainComplete
+                    || nowMillis - roundStartMillis
+                            >= Math.min((long) (DRAIN_TIMEOUT_FRACTION * attemptTimeoutMillis), MAX_DRAIN_MILLIS)) {
+                LOG.info(
+                        "Repair {}: round {} ({}) took {} ms",
+                        setup.repairId(),
+                        round,
+                        phase,
+                        nowMillis - roundStartMillis);
+                startRound(RunPhase.FENCE, attempt, nowMillis);
+            }
+            return true;
+        }
+        if (phase != RunPhase.PREPARE
+                && reports.size() == setup.leaders().size()
+                && control.isQuiescent(reports, round)) {
+            if (attempt != null && control.tryMoveCutToCutover(clusterMillis.getAsLong(), reports, round)) {
+                return true;
+            }
+            if (attempt != null
+                    && !drainComplete
+                    && drainRetryCount < MAX_DRAIN_RETRIES
+                    && control.stopsRunningRequest(reports)) {
+                LOG.info(
+                        "Repair {}: {} aborted, because a tainted request has outlasted the drain",
+                        setup.repairId(),
+                        phase);
+                drainRetryCount++;
+                doubleAttemptTimeout();
+                startRound(RunPhase.STAGE, null, nowMillis);
+                return true;
+            }
+            PassDecision decision = control.findNextDecision(reports, attempt != null);
+            if (decision != null) {
+                control.setDecision(decision);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void doubleAttemptTimeout() {
+        attemptTimeoutMillis = Math.min(2 * attemptTimeoutMillis, MAX_ATTEMPT_TIMEOUT_MILLIS);
+    }
+
+    private long getUnresponsiveMillis() {
+        return streamReports()
+                .mapToLong(RunReport::unresponsiveMillis)
+                .reduce(groups.getMaxReportAgeMillis(), Math::max);
+    }
+
+    private void startRound(RunPhase nextPhase, @Nullable Stamp nextAttempt, long nowMillis) {
+        phase = nextPhase;
+        attempt = nextAttempt;
+        round++;
+        roundStartMillis = nowMillis;
+        if (replay != null && nextAttempt == null) {
+            replay.moveCut(clusterMillis.getAsLong(), streamReports().toList());
+        }
+    }
+
+    /**
+     * Each report is a consistent state of its group, and its counts only grow. So if all agree on how many batches
+     * each tracer has found, none is in transit or untraced.
+     */
+    private boolean isRoundComplete() {
+        List<RunReport> reports = streamReports().toList();
+        return reports.size() == setup.leaders().size()
+                && reports.stream()
+                        .allMatch(report -> report.settledRound() == round
+                                && report.batchCounts()
+                                        .equals(reports.getFirst().batchCounts()))
+                && (replay == null
+                        || (phase != RunPhase.DRAIN
+                                && replay.isQuiescent(reports, round)
+                                && replay.findNextDecision(reports, attempt != null) == null));
+    }
+
+    ControlMessage.RunDirective createDirective(int group) {
+        return new ControlMessage.RunDirective(
+                id,
+                findReport(group) == null ? setup : null,
+                round,
+                phase,
+                attempt,
+                phase == RunPhase.PREPARE ? cutoverTimestamp : 0,
+                replay == null ? null : replay.createDirective(completeRound));
+    }
+
+    /** Returns a value that changes with each step that the groups must hear of at once. */
+    List<Object> getVersion() {
+        return List.of(
+                id, round, phase, Optional.ofNullable(replay).map(control -> control.createDirective(completeRound)));
+    }
+
+    /** Returns a number that changes with progress. Rounds that only lead to another abort are none. */
+    long getProgress() {
+        return lastAbortCauses.isEmpty()
+                ? round
+                        + streamReports()
+                                .mapToLong(report -> report.activity().progress())
+                                .sum()
+                : 0;
+    }
+
+    List<String> describeWaits() {
+        List<String> names = new ArrayList<>(groups.describeSilentGroups());
+        streamReports().forEach(report -> names.addAll(report.activity().waitingFor()));
+        if (names.isEmpty()) {
+            names.addAll(lastAbortCauses);
+        }
+        return names.isEmpty() ? groups.describeGroups(this::isLagging) : names;
+    }
+
+    private boolean isLagging(int group) {
+        RunReport report = findReport(group);
+        boolean allSettled =
+                streamReports().filter(other -> other.settledRound() == round).count()
+                        == setup.leaders().size();
+        return allSettled || report == null || report.settledRound() != round;
+    }
+
+    private @Nullable RunReport findReport(int group) {
+        ControlMessage.GroupReport report = groups.findReport(group);
+        return report == null
+                ? null
+                : report.runs().stream()
+                        .filter(run -> run.id().equals(id))
+                        .findFirst()
+                        .orElse(null);
+    }
+
+    private Stream<RunReport> streamReports() {
+        return groups.streamReports()
+                .flatMap(report -> report.runs().stream())
+                .filter(run -> run.id().equals(id));
+    }
+}

@@ -1,0 +1,135 @@
+package dev.untaint.control.group;
+
+import dev.untaint.analysis.replay.job.PeerBatch;
+import dev.untaint.model.id.Stamp;
+import dev.untaint.protocol.environment.LogNodeContext;
+import dev.untaint.protocol.message.ControlMessage;
+import dev.untaint.protocol.message.ControlMessage.ReplayBatch;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Carries the batches between the replay engines of one run: each exactly once, and those of one sender in order. It
+ * ends with the run, which ends with any of its leaders. Owner thread only.
+ */
+final class BatchExchange {
+    private static final int WINDOW_BATCHES = 32;
+
+    /** An acknowledgement of each batch would double the messages of a chain. */
+    private static final long ACK_DELAY_MILLIS = 20;
+
+    /** The engine pauses while this much is unacknowledged. A receiver acknowledges even then, so none deadlocks. */
+    private static final long MAX_BUFFERED_BYTES = 64 << 20;
+
+    private static final class Peer {
+        final int nodeId;
+        final SendWindow window = new SendWindow(WINDOW_BATCHES);
+        final List<ReplayBatch> unacknowledged = new ArrayList<>();
+
+        /** The received batches that the engine has not taken, by index. */
+        final Map<Long, ReplayBatch> received = new HashMap<>();
+
+        long receivedCount;
+        long takenCount;
+        long ackDueMillis = Long.MAX_VALUE;
+        int unacknowledgedCount;
+
+        Peer(int nodeId) {
+            this.nodeId = nodeId;
+        }
+
+        long getSentCount() {
+            return window.getAcknowledgedCount() + unacknowledged.size();
+        }
+    }
+
+    private final LogNodeContext node;
+    private final Stamp runId;
+
+    /** By group. The entry of the own group stays empty. */
+    private final List<Peer> peers;
+
+    private long bufferedBytes;
+
+    BatchExchange(LogNodeContext node, Stamp runId, List<ControlMessage.Leader> leaders) {
+        this.node = node;
+        this.runId = runId;
+        peers = leaders.stream().map(leader -> new Peer(leader.nodeId())).toList();
+    }
+
+    /** Adds a batch that the engine has created in {@code round}, after the decision with {@code decisionSequence}. */
+    void addBatch(PeerBatch batch, long round, int decisionSequence) {
+        Peer peer = peers.get(batch.group());
+        peer.unacknowledged.add(new ReplayBatch(runId, peer.getSentCount(), round, decisionSequence, batch.content()));
+        bufferedBytes += batch.content().length;
+    }
+
+    boolean isFull() {
+        return bufferedBytes >= MAX_BUFFERED_BYTES;
+    }
+
+    /** Returns the next batches, but none from a later round or decision than the receiving engine has. */
+    List<PeerBatch> takeBatches(long round, int decisionSequence) {
+        List<PeerBatch> batches = new ArrayList<>();
+        for (int group = 0; group < peers.size(); group++) {
+            Peer peer = peers.get(group);
+            for (ReplayBatch batch = peer.received.get(peer.takenCount);
+                    batch != null && batch.round() <= round && batch.decisionSequence() <= decisionSequence;
+                    batch = peer.received.get(peer.takenCount)) {
+                peer.received.remove(peer.takenCount++);
+                batches.add(new PeerBatch(group, batch.content()));
+            }
+        }
+        return batches;
+    }
+
+    /** By group. */
+    long[] listSentCounts() {
+        return peers.stream().mapToLong(Peer::getSentCount).toArray();
+    }
+
+    /** By group. */
+    long[] listTakenCounts() {
+        return peers.stream().mapToLong(peer -> peer.takenCount).toArray();
+    }
+
+    void onMessage(int group, ControlMessage.ExchangeMessage message) {
+        Peer peer = peers.get(group);
+        if (message instanceof ReplayBatch batch) {
+            if (batch.index() >= peer.receivedCount) {
+                peer.received.put(batch.index(), batch);
+            }
+            while (peer.received.containsKey(peer.receivedCount)) {
+                peer.receivedCount++;
+            }
+            peer.unacknowledgedCount++;
+            peer.ackDueMillis = Math.min(peer.ackDueMillis, node.getMonotonicMillis() + ACK_DELAY_MILLIS);
+        } else if (message instanceof ControlMessage.MembersAck acknowledgement) {
+            long before = peer.window.getAcknowledgedCount();
+            peer.window.acknowledge(acknowledgement.batchCount(), node.getMonotonicMillis());
+            List<ReplayBatch> acknowledged =
+                    peer.unacknowledged.subList(0, (int) (peer.window.getAcknowledgedCount() - before));
+            acknowledged.forEach(batch -> bufferedBytes -= batch.content().length);
+            acknowledged.clear();
+        }
+    }
+
+    /** Sends all that is new or due again. */
+    void sendMessages() {
+        long nowMillis = node.getMonotonicMillis();
+        for (Peer peer : peers) {
+            peer.window.sendItems(
+                    peer.getSentCount(),
+                    nowMillis,
+                    index -> node.send(
+                            peer.nodeId, peer.unacknowledged.get((int) (index - peer.window.getAcknowledgedCount()))));
+            if (nowMillis >= peer.ackDueMillis || peer.unacknowledgedCount >= WINDOW_BATCHES / 2) {
+                peer.ackDueMillis = Long.MAX_VALUE;
+                peer.unacknowledgedCount = 0;
+                node.send(peer.nodeId, new ControlMessage.MembersAck(runId, Math.toIntExact(peer.receivedCount)));
+            }
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package dev.untaint.control.group;
+
+import dev.untaint.model.repair.WorkShare;
+
+/** Keeps the background calls of one {@link RunDriver} within a {@link WorkShare}. Owner thread only. */
+final class CallPacer {
+    private final GroupTerm term;
+    private long callStartMillis;
+    private long callEndMillis;
+    private boolean timerPending;
+
+    CallPacer(GroupTerm term) {
+        this.term = term;
+    }
+
+    void onCallStarted() {
+        callStartMillis = term.node.getMonotonicMillis();
+    }
+
+    /** Returns the duration of the call. */
+    long onCallEnded() {
+        callEndMillis = term.node.getMonotonicMillis();
+        return callEndMillis - callStartMillis;
+    }
+
+    long getMillisSinceCall() {
+        return term.node.getMonotonicMillis() - callEndMillis;
+    }
+
+    /** Returns whether the next call must wait. A reconciliation then follows the end of the pause. */
+    boolean isPausing(WorkShare share) {
+        long pauseMillis = share.getPauseMillis(callEndMillis - callStartMillis);
+        long remainingMillis = callEndMillis + pauseMillis - term.node.getMonotonicMillis();
+        if (pauseMillis == 0 || remainingMillis <= 0) {
+            return false;
+        }
+        if (!timerPending) {
+            timerPending = true;
+            term.node.environment().clock().schedule(remainingMillis, () -> {
+                timerPending = false;
+                term.loop.requestRun();
+            });
+        }
+        return true;
+    }
+}

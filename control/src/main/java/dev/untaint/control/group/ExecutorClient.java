@@ -1,0 +1,115 @@
+package dev.untaint.control.group;
+
+import dev.untaint.analysis.replay.job.ExecutorPayload;
+import dev.untaint.model.id.Stamp;
+import dev.untaint.model.repair.WorkShare;
+import dev.untaint.protocol.message.StreamMessage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Has the tasks of one replay engine executed by the owners of their shards, each until it has a result. A task may
+ * take any time, so a late one is not sent again unless its shard says that it lacks it. Owner thread only.
+ */
+final class ExecutorClient {
+    private static final int MAX_SENT_TASKS = 16;
+    private static final long MAX_SENT_BYTES = 8 << 20;
+    private static final long POLL_MILLIS = 200;
+
+    private record SentTask(ExecutorPayload task, long sentMillis) {}
+
+    /** The tasks of one shard. The engine bounds their number. */
+    private static final class Queue {
+        final ArrayDeque<ExecutorPayload> unsent = new ArrayDeque<>();
+        final Map<Long, SentTask> sent = new LinkedHashMap<>();
+        long sentBytes;
+        long pollDueMillis;
+        long lastTaskMillis;
+        long lastResultMillis;
+    }
+
+    private final GroupTerm term;
+    private final Stamp runId;
+    private final Map<Integer, Queue> queues = new TreeMap<>();
+    private List<ExecutorPayload> results = new ArrayList<>();
+    private long timerMillis = Long.MIN_VALUE;
+
+    ExecutorClient(GroupTerm term, Stamp runId) {
+        this.term = term;
+        this.runId = runId;
+    }
+
+    void addTask(ExecutorPayload task) {
+        queues.computeIfAbsent(task.shardId(), _ -> new Queue()).unsent.add(task);
+    }
+
+    boolean hasSentTasks(int shardId) {
+        Queue queue = queues.get(shardId);
+        return queue != null && !queue.sent.isEmpty();
+    }
+
+    List<ExecutorPayload> takeResults() {
+        List<ExecutorPayload> taken = results;
+        results = new ArrayList<>();
+        return taken;
+    }
+
+    void onResult(int shardId, StreamMessage.TaskResult result) {
+        Queue queue = queues.get(shardId);
+        SentTask ended = queue == null ? null : queue.sent.remove(result.taskId());
+        if (queue != null && ended != null) {
+            queue.sentBytes -= ended.task.content().length;
+            queue.lastResultMillis = term.node.getMonotonicMillis();
+            queue.lastTaskMillis = queue.lastResultMillis - ended.sentMillis;
+            results.add(new ExecutorPayload(shardId, result.taskId(), result.content()));
+        }
+    }
+
+    void onMissingTasks(int shardId, long[] taskIds) {
+        Queue queue = queues.get(shardId);
+        for (long taskId : taskIds) {
+            SentTask missing = queue == null ? null : queue.sent.remove(taskId);
+            if (queue != null && missing != null) {
+                queue.sentBytes -= missing.task.content().length;
+                queue.unsent.addFirst(missing.task);
+            }
+        }
+    }
+
+    /** Executors share their processes with live calls, so each shard pauses after a task to keep {@code share}. */
+    void sendMessages(WorkShare share) {
+        long nowMillis = term.node.getMonotonicMillis();
+        queues.forEach((shardId, queue) -> {
+            if (queue.sent.isEmpty()) {
+                queue.pollDueMillis = nowMillis + POLL_MILLIS;
+            } else if (nowMillis >= queue.pollDueMillis) {
+                queue.pollDueMillis = nowMillis + POLL_MILLIS;
+                term.node.send(
+                        shardId,
+                        new StreamMessage.PollTasks(
+                                runId,
+                                queue.sent.keySet().stream().mapToLong(id -> id).toArray()));
+            }
+            long pauseMillis = share.getPauseMillis(queue.lastTaskMillis);
+            if (pauseMillis == 0 || nowMillis >= queue.lastResultMillis + pauseMillis) {
+                sendTasks(shardId, queue, nowMillis);
+            } else if (!queue.unsent.isEmpty() && nowMillis >= timerMillis) {
+                timerMillis = queue.lastResultMillis + pauseMillis;
+                term.node.environment().clock().schedule(timerMillis - nowMillis, term.loop::requestRun);
+            }
+        });
+    }
+
+    private void sendTasks(int shardId, Queue queue, long nowMillis) {
+        while (!queue.unsent.isEmpty() && queue.sent.size() < MAX_SENT_TASKS && queue.sentBytes < MAX_SENT_BYTES) {
+            ExecutorPayload task = queue.unsent.removeFirst();
+            queue.sent.put(task.taskId(), new SentTask(task, nowMillis));
+            queue.sentBytes += task.content().length;
+            term.node.send(shardId, new StreamMessage.RunTask(runId, task.taskId(), task.content()));
+        }
+    }
+}

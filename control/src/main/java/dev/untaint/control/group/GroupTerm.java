@@ -1,0 +1,112 @@
+package dev.untaint.control.group;
+
+import dev.untaint.model.id.Stamp;
+import dev.untaint.model.id.Timestamps;
+import dev.untaint.protocol.environment.CorruptHistoryException;
+import dev.untaint.protocol.environment.LogNodeContext;
+import dev.untaint.protocol.environment.ReconcileLoop;
+import dev.untaint.protocol.environment.ReplicatedLog;
+import dev.untaint.protocol.environment.UnreadableHistoryException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** What the parts of a group's leader share during one term. It runs on the owner thread. */
+final class GroupTerm {
+    final LogNodeContext node;
+    final GroupState state;
+    final ReplicatedLog log;
+    final long number;
+    final ReconcileLoop loop;
+
+    /** The drivers that have a reservation of the memory budget. */
+    final List<RunDriver> tracerDrivers = new ArrayList<>();
+
+    /** One entry for each unapplied proposal. The log applies them in order. */
+    private final ArrayDeque<Runnable> continuations = new ArrayDeque<>();
+
+    private final long startMillis;
+    private long stampCount;
+    private long latestRequestMillis;
+
+    GroupTerm(LogNodeContext node, GroupState state, ReplicatedLog log, long number, Runnable reconcile) {
+        this.node = node;
+        this.state = state;
+        this.log = log;
+        this.number = number;
+        startMillis = node.getMonotonicMillis();
+        this.loop = new ReconcileLoop(node.environment().clock(), reconcile);
+    }
+
+    /** Runs {@code onApplied} right after {@code command} is applied, unless the term ends first. */
+    void propose(GroupCommand command, Runnable onApplied) {
+        continuations.add(onApplied);
+        log.propose(number, GroupCommand.CODEC.encode(command));
+    }
+
+    void onApplied() {
+        continuations.remove().run();
+    }
+
+    void releaseTracers(Predicate<RunDriver> isDropped) {
+        tracerDrivers.stream().filter(isDropped).forEach(RunDriver::releaseMemory);
+        tracerDrivers.removeIf(isDropped);
+    }
+
+    void recordRequestTime(long timeMillis) {
+        latestRequestMillis = Math.max(latestRequestMillis, timeMillis);
+    }
+
+    /** See {@link LogGroup#getLatestRequestMillis}. The appends of earlier terms are bounded by the clock skew. */
+    long getLatestRequestMillis() {
+        long remainingMillis = startMillis + Timestamps.MAX_SKEW_MILLIS - node.getMonotonicMillis();
+        OptionalLong nowMillis = node.clusterClock().findMillis();
+        return nowMillis.isEmpty()
+                ? Long.MAX_VALUE
+                : Math.max(latestRequestMillis, nowMillis.getAsLong() + remainingMillis);
+    }
+
+    Stamp createStamp() {
+        return new Stamp(number, ++stampCount);
+    }
+
+    /** Reads the history on another thread. No callback runs after the term has ended, or the disk has failed. */
+    <T> void submitRead(Supplier<T> task, Consumer<T> onSuccess, Consumer<RuntimeException> onFailure) {
+        node.environment()
+                .background()
+                .submit(
+                        task,
+                        result -> {
+                            if (!loop.isStopped()) {
+                                onSuccess.accept(result);
+                            }
+                        },
+                        error -> {
+                            if (loop.isStopped()) {
+                                return;
+                            }
+                            if (error instanceof CorruptHistoryException) {
+                                log.reportCorruption(error.toString());
+                            } else if (!(error instanceof UnreadableHistoryException)) {
+                                onFailure.accept(error);
+                            }
+                        });
+    }
+
+    /** Runs {@code task} on another thread, even if the term ends. */
+    void runInBackground(Runnable task) {
+        submitRead(
+                () -> {
+                    task.run();
+                    return task;
+                },
+                _ -> {},
+                error -> {
+                    throw error;
+                });
+    }
+}

@@ -1,0 +1,228 @@
+package dev.untaint.control.group;
+
+import dev.untaint.analysis.replay.job.EncodedRevision;
+import dev.untaint.analysis.replay.job.ExecutorPayload;
+import dev.untaint.analysis.replay.job.PeerBatch;
+import dev.untaint.analysis.replay.job.ReplayInput;
+import dev.untaint.analysis.replay.job.ReplayOutput;
+import dev.untaint.analysis.trace.closure.TraceJob;
+import dev.untaint.model.id.Stamp;
+import dev.untaint.model.repair.MemberBatch;
+import dev.untaint.model.repair.WorkShare;
+import dev.untaint.model.replay.PassDecision;
+import dev.untaint.model.spill.MemoryBudget;
+import dev.untaint.model.topology.ShardInfo;
+import dev.untaint.protocol.message.ControlMessage.RunSetup;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Runs one replay engine on background threads, one bounded call at a time, and moves its batches, tasks and revisions.
+ * Once the engine's revisions are durable, {@link RevisionFeeds} turns them into feeds.
+ */
+final class ReplayDriver implements RunDriver {
+    /** What the engine works on. {@code round} is 0, and {@code endOffset} negative, before the first round. */
+    record Window(long round, long endOffset, long cutTimestamp, PassDecision decision) {
+        static final Window NONE = new Window(0, -1, 0, PassDecision.NONE);
+    }
+
+    final BatchExchange exchange;
+    final RevisionSender revisions;
+    final ExecutorClient executors;
+    private final GroupTerm term;
+    private final MemoryBudget.Reservation memory;
+    private final ReplayWorker worker;
+    private final RevisionFeeds feeds;
+    private final CallPacer pacer;
+    private final Consumer<MemberBatch> onMemberChange;
+    private final List<Integer> shardIds;
+
+    private final LongArrayList markedIds = new LongArrayList();
+    private ReplayOutput output = ReplayOutput.NONE;
+    private Window window = Window.NONE;
+    private Window processedWindow = Window.NONE;
+    private WorkShare lastShare = WorkShare.FULL;
+    private String failure = "";
+    private long callCount;
+    private long callMillis;
+    private boolean running;
+    private boolean hasNewChildren;
+    private boolean released;
+
+    ReplayDriver(
+            GroupTerm term,
+            Stamp runId,
+            RunSetup setup,
+            TraceJob job,
+            KeyThrottles throttles,
+            Consumer<MemberBatch> onMemberChange) {
+        this.term = term;
+        this.onMemberChange = onMemberChange;
+        memory = term.node.tracerBudget().createReservation();
+        term.tracerDrivers.add(this);
+        worker = new ReplayWorker(term, runId, setup, job, memory);
+        exchange = new BatchExchange(term.node, runId, setup.leaders());
+        revisions = new RevisionSender(term, runId);
+        feeds = new RevisionFeeds(term, setup.epoch(), runId, revisions::getDurableChunkCount, throttles);
+        pacer = new CallPacer(term);
+        executors = new ExecutorClient(term, runId);
+        GroupLayout layout = term.state.getLayout();
+        // A containment commits nothing, and has no report.
+        shardIds = setup.scope() != null
+                ? List.of()
+                : layout.getTopology().getShards().stream()
+                        .map(ShardInfo::id)
+                        .filter(layout::holdsStream)
+                        .toList();
+    }
+
+    @Override
+    public int getEpoch() {
+        return feeds.getEpoch();
+    }
+
+    @Override
+    public long getCallCount() {
+        return callCount + feeds.getCallCount();
+    }
+
+    /** Returns the total duration of the engine's calls. */
+    long getCallMillis() {
+        return callMillis;
+    }
+
+    @Override
+    public String getRefusal() {
+        return failure.isEmpty() ? feeds.getRefusal() : failure;
+    }
+
+    /** Stops the engine for good. */
+    void refuse(String reason) {
+        failure = reason;
+        releaseMemory();
+        term.loop.requestRun();
+    }
+
+    @Override
+    public boolean hasBeenStoppedFor(long durationMillis) {
+        return feeds.hasBeenStoppedFor(durationMillis);
+    }
+
+    @Override
+    public void releaseMemory() {
+        memory.close();
+        if (!released) {
+            released = true;
+            term.runInBackground(worker::close);
+        }
+    }
+
+    ReplayOutput getOutput() {
+        return output;
+    }
+
+    WorkShare getShare() {
+        return lastShare;
+    }
+
+    Window getWindow() {
+        return window;
+    }
+
+    void setWindow(Window next) {
+        window = next;
+    }
+
+    void addMarkedRequests(MemberBatch batch) {
+        markedIds.addElements(markedIds.size(), batch.ids());
+    }
+
+    boolean canLookUpMembers() {
+        return !running && !released;
+    }
+
+    boolean isMember(long requestId) {
+        return worker.isMember(requestId);
+    }
+
+    /** Returns whether the engine has processed the window and every batch that it has taken. */
+    boolean isIdle() {
+        return !running && !released && markedIds.isEmpty() && output.idle() && window.equals(processedWindow);
+    }
+
+    boolean hasNewChildren() {
+        return hasNewChildren;
+    }
+
+    boolean hasUnsentRevisions() {
+        return !shardIds.isEmpty() && !output.unsentShards().isEmpty();
+    }
+
+    @Override
+    public void advance(Collection<ShardSession> sessions, boolean closureFinal, WorkShare share) {
+        lastShare = share;
+        feeds.advance(sessions, closureFinal, share);
+        executors.sendMessages(share);
+        if (!closureFinal
+                && !running
+                && !released
+                && window.round > 0
+                && !exchange.isFull()
+                && !pacer.isPausing(share)) {
+            startCallIfNeeded();
+        }
+    }
+
+    private void startCallIfNeeded() {
+        List<PeerBatch> batches = exchange.takeBatches(window.round, window.decision.sequence());
+        List<ExecutorPayload> results = executors.takeResults();
+        if (batches.isEmpty()
+                && results.isEmpty()
+                && markedIds.isEmpty()
+                && !output.runnable()
+                && window.equals(processedWindow)
+                && (!hasUnsentRevisions() || output.unsentShards().stream().noneMatch(revisions::hasCapacity))) {
+            return;
+        }
+        Window started = window;
+        var input = new ReplayInput(
+                started.endOffset,
+                started.cutTimestamp,
+                started.decision,
+                List.copyOf(markedIds),
+                batches,
+                results,
+                shardIds.stream().filter(revisions::hasCapacity).toList());
+
+        markedIds.clear();
+        running = true;
+        pacer.onCallStarted();
+        term.submitRead(() -> worker.advance(input), result -> onResult(started, result), error -> {
+            refuse("the replay engine of log group " + term.node.getGroup() + " failed: " + error);
+            throw error;
+        });
+    }
+
+    private void onResult(Window processed, ReplayWorker.Result result) {
+        running = false;
+        callMillis += pacer.onCallEnded();
+        callCount++;
+        if (released) {
+            return;
+        }
+        processedWindow = processed;
+        output = result.output();
+        if (!output.refusal().isEmpty()) {
+            refuse(output.refusal());
+            return;
+        }
+        output.batches().forEach(batch -> exchange.addBatch(batch, processed.round, processed.decision.sequence()));
+        result.revisionChunks().forEach(chunk -> revisions.addChunk(chunk.shardId(), chunk.items()));
+        hasNewChildren |= output.revisions().stream().anyMatch(EncodedRevision::hasNewChild);
+        output.tasks().forEach(executors::addTask);
+        output.memberChanges().forEach(onMemberChange);
+        term.loop.requestRun();
+    }
+}

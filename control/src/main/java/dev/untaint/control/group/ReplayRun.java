@@ -1,0 +1,273 @@
+package dev.untaint.control.group;
+
+import dev.untaint.analysis.history.StreamState;
+import dev.untaint.analysis.replay.job.ReplayOutput;
+import dev.untaint.analysis.trace.closure.TraceOutput;
+import dev.untaint.model.repair.Closure;
+import dev.untaint.model.repair.EngineRun;
+import dev.untaint.model.repair.EngineSetup;
+import dev.untaint.model.repair.MemberBatch;
+import dev.untaint.model.replay.PassDecision;
+import dev.untaint.protocol.message.ControlMessage;
+import dev.untaint.protocol.message.ControlMessage.BatchCount;
+import dev.untaint.protocol.message.ControlMessage.RunDirective;
+import dev.untaint.protocol.message.ControlMessage.RunPhase;
+import dev.untaint.protocol.message.ControlMessage.RunSetup;
+import dev.untaint.protocol.message.StreamMessage;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link TraceRun} that the replay engine computes. Its results can shrink, so no later run continues it.
+ *
+ * <p>A round starts when every shard has made the round's cut, or reached the fence. The coordinator decides its passes
+ * whenever all engines are idle. It is settled once the engine's revisions are durable too. A draining round only lets
+ * the engine catch up, and is settled when the shards' requests have ended.
+ */
+final class ReplayRun extends TraceRun {
+    private final EngineSetup engineSetup;
+    private final long targetRepairId;
+    private final ReplayDriver driver;
+    private final Collection<ShardSession> shards;
+    private final KeyThrottles throttles = new KeyThrottles();
+    private final List<MemberBatch> members = new ArrayList<>();
+    private @Nullable Closure completeClosure;
+    private long roundOwnerDigest;
+    private long loggedCallCount;
+    private long loggedCallMillis;
+
+    ReplayRun(
+            GroupTerm term,
+            RunDirective directive,
+            RunSetup setup,
+            long coveredFromMillis,
+            Collection<ShardSession> shards) {
+        super(term, directive, setup);
+        this.shards = shards;
+        engineSetup = Objects.requireNonNull(setup.engine());
+        driver = new ReplayDriver(
+                term,
+                directive.id(),
+                setup,
+                createJob(term.state.getClosures(), coveredFromMillis),
+                throttles,
+                batch -> {
+                    addMemberChange(batch);
+                    batch.applyTo(members);
+                });
+        int targetEpoch = engineSetup.targetEpoch();
+        targetRepairId = targetEpoch == 0
+                ? 0
+                : term.state.getCommitsAfter(targetEpoch - 1).getFirst().repairId();
+        if (targetEpoch != 0 && term.state.findCommitted(targetEpoch) == null) {
+            driver.refuse("repair " + targetRepairId + " is past retention");
+        }
+    }
+
+    @Override
+    boolean tryContinue(RunDirective next, RunSetup nextSetup, long nextLayoutSequence) {
+        return false;
+    }
+
+    @Override
+    void addMarkedRequests(List<MemberBatch> batches) {
+        batches.forEach(driver::addMarkedRequests);
+    }
+
+    @Override
+    RunDriver getDriver() {
+        return driver;
+    }
+
+    @Override
+    TraceOutput getOutput() {
+        ReplayOutput output = driver.getOutput();
+
+        return new TraceOutput(
+                List.of(),
+                List.of(),
+                List.of(),
+                output.idle(),
+                output.unsentShards(),
+                output.shardsWithWork(),
+                List.of(),
+                output.firstOffset(),
+                output.bases(),
+                output.counts(),
+                output.refusal(),
+                output.provisionalRefusal());
+    }
+
+    @Override
+    long getEndOffset() {
+        return Math.max(0, driver.getWindow().endOffset());
+    }
+
+    @Override
+    boolean canLookUpMembers() {
+        return driver.canLookUpMembers();
+    }
+
+    @Override
+    boolean isMember(long requestId) {
+        return driver.isMember(requestId);
+    }
+
+    @Override
+    void setDirective(RunDirective next) {
+        long completeRound = Objects.requireNonNull(next.engine()).completeRound();
+        if (completeRound > getEngineDirective().completeRound()
+                && completeRound == driver.getWindow().round()) {
+            completeClosure = createClosure(members, term.state.getHistory().getEndOffset());
+        }
+        super.setDirective(next);
+    }
+
+    @Override
+    List<BatchCount> listBatchCounts() {
+        return List.of();
+    }
+
+    @Override
+    Object drainTimes() {
+        String times = (driver.getCallCount() - loggedCallCount) + " calls of the replay engine "
+                + (driver.getCallMillis() - loggedCallMillis);
+        loggedCallCount = driver.getCallCount();
+        loggedCallMillis = driver.getCallMillis();
+        return times;
+    }
+
+    @Override
+    boolean isSettled() {
+        return isDraining() || (driver.isIdle() && !driver.hasUnsentRevisions());
+    }
+
+    @Override
+    void onExchangeMessage(int group, ControlMessage.ExchangeMessage message) {
+        driver.exchange.onMessage(group, message);
+        term.loop.requestRun();
+    }
+
+    @Override
+    void onShardMessage(int shardId, StreamMessage.RunMessage message) {
+        switch (message) {
+            case StreamMessage.RevisionAck acknowledgement -> driver.revisions.onAck(shardId, acknowledgement);
+            case StreamMessage.TaskResult result -> driver.executors.onResult(shardId, result);
+            case StreamMessage.MissingTasks missing -> driver.executors.onMissingTasks(shardId, missing.taskIds());
+        }
+        term.loop.requestRun();
+    }
+
+    /** Returns {@code other} with what this run needs of the shard. */
+    StreamMessage.ReplayDirective extendDirective(int shardId, StreamMessage.ReplayDirective other) {
+        return new StreamMessage.ReplayDirective(
+                Math.max(other.cutTimestamp(), getEngineDirective().cutTimestamp()),
+                isDraining() ? getDirective().attempt() : other.drain(),
+                isStaging() ? throttles.listThrottles(shardId, term.node.getMonotonicMillis()) : other.throttles());
+    }
+
+    @Override
+    boolean isReadyForRound(ShardSession session) {
+        return getDirective().attempt() == null
+                ? session.hasCut(getEngineDirective().cutTimestamp())
+                : isDraining() || super.isReadyForRound(session);
+    }
+
+    @Override
+    boolean awaitsShard(ShardSession session) {
+        if (isDraining()) {
+            return !session.isDrained(Objects.requireNonNull(getDirective().attempt()));
+        }
+        return isRoundStarted()
+                ? !session.hasCut(getEngineDirective().cutTimestamp())
+                        || !driver.revisions.isDurable(session.getId())
+                        || driver.executors.hasSentTasks(session.getId())
+                : !isReadyForRound(session);
+    }
+
+    @Override
+    void reconcile(Collection<ShardSession> sessions) {
+        ReplayDriver.Window window = driver.getWindow();
+        PassDecision decision = getEngineDirective().decision();
+        long cutTimestamp = getEngineDirective().cutTimestamp();
+        if (!isRoundStarted() && tryStartRound(sessions)) {
+            roundOwnerDigest = digestOwners();
+            throttles.startRound(driver.getShare(), term.node.getMonotonicMillis());
+            driver.setWindow(new ReplayDriver.Window(
+                    getDirective().round(), term.state.getHistory().getEndOffset(), cutTimestamp, decision));
+        } else {
+            // A fenced round raises the cut to the cutover's timestamp, which all shards must observe before the
+            // commit.
+            boolean takesCut = isRoundStarted() && sessions.stream().allMatch(session -> session.hasCut(cutTimestamp));
+            driver.setWindow(new ReplayDriver.Window(
+                    window.round(), window.endOffset(), takesCut ? cutTimestamp : window.cutTimestamp(), decision));
+        }
+        if (isRoundStarted()) {
+            throttles.setLevel(getEngineDirective().throttleLevel());
+        }
+        throttles.recordProgress(driver.getCallCount(), term.node.getMonotonicMillis());
+        driver.exchange.sendMessages();
+        driver.revisions.sendChunks();
+        saveMemberChanges(memberChanges.size());
+    }
+
+    @Override
+    Closure createClosure(List<MemberBatch> batches) {
+        return createClosure(batches, Long.MAX_VALUE);
+    }
+
+    /** Returns the result of the last complete round, since that of a pass in progress is no history at all. */
+    @Override
+    Closure createPlanClosure() {
+        return completeClosure != null
+                ? completeClosure
+                : createClosure(members, term.state.getHistory().getEndOffset());
+    }
+
+    private Closure createClosure(List<MemberBatch> batches, long revisionEndOffset) {
+        long idLimitMillis = term.state.getStreams().stream()
+                .mapToLong(StreamState::idLimitMillis)
+                .max()
+                .orElse(0);
+        return super.createClosure(batches)
+                .withEngineRun(new EngineRun(
+                        getFirstRunId(),
+                        engineSetup.kind(),
+                        targetRepairId,
+                        idLimitMillis,
+                        revisionEndOffset,
+                        driver.hasNewChildren()));
+    }
+
+    @Override
+    ControlMessage.EngineReport createEngineReport() {
+        return new ControlMessage.EngineReport(
+                driver.isIdle() ? driver.getWindow().round() : 0,
+                driver.getWindow().decision().sequence(),
+                driver.getWindow().cutTimestamp(),
+                driver.exchange.listSentCounts(),
+                driver.exchange.listTakenCounts(),
+                driver.getOutput().pass(),
+                roundOwnerDigest != digestOwners());
+    }
+
+    /** Returns a number that changes when a shard fails or gets another owner. */
+    private long digestOwners() {
+        long digest = 0;
+        for (ShardSession session : shards) {
+            digest += 2 * session.getStream().getState().writerEpoch() + (session.isDown() ? 1 : 0);
+        }
+        return digest;
+    }
+
+    private boolean isDraining() {
+        return getDirective().phase() == RunPhase.DRAIN;
+    }
+
+    private ControlMessage.EngineDirective getEngineDirective() {
+        return Objects.requireNonNull(getDirective().engine());
+    }
+}

@@ -1,0 +1,134 @@
+package dev.untaint.control.group;
+
+import dev.untaint.analysis.history.History;
+import dev.untaint.analysis.history.Index;
+import dev.untaint.model.record.StreamRecord;
+import dev.untaint.model.record.Terms;
+import dev.untaint.model.record.WithheldKind;
+import dev.untaint.model.repair.Closure;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/**
+ * Copies of the records that worklists are made from, which a group saves before they expire. It knows no sign-offs,
+ * so it keeps all of them, up to {@link #MAX_BYTES}, and then drops the oldest. Immutable.
+ *
+ * @param entries in offset order
+ * @param incompleteEpoch the worklists up to this epoch may lack records
+ */
+public record RetainedWorklists(List<Entry> entries, int incompleteEpoch) {
+    static final RetainedWorklists EMPTY = new RetainedWorklists(List.of(), 0);
+    static final long MAX_BYTES = 16 << 20;
+    private static final long ENTRY_OVERHEAD_BYTES = 128;
+
+    /**
+     * One record.
+     *
+     * @param lastEpoch that of the last worklist that may list it
+     * @param timeMillis unused, and 0 except in data of earlier releases
+     * @param undoingRepairId 0 until a closure has expired that has the request of a withheld effect
+     */
+    public record Entry(
+            long offset, int epoch, int lastEpoch, int shardId, byte[] record, long timeMillis, long undoingRepairId) {
+        public StreamRecord decodeRecord() {
+            return StreamRecord.CODEC.decode(record);
+        }
+
+        private Entry withUndoingRepair(long repairId) {
+            return new Entry(offset, epoch, lastEpoch, shardId, record, timeMillis, repairId);
+        }
+
+        private long getBytes() {
+            return ENTRY_OVERHEAD_BYTES + record.length;
+        }
+    }
+
+    /** Returns what must be added to this before the offsets of a range expire. It reads the history. */
+    static RetainedWorklists collectRecords(History history, int lastEpoch, long fromOffset, long toOffset) {
+        Collector collector = new Collector(0);
+        for (int epoch = 1; epoch <= lastEpoch; epoch++) {
+            history.find(Index.REPAIR, Terms.ofRepair(epoch), fromOffset, toOffset, stored -> {
+                if (stored.record() instanceof StreamRecord.RepairRecord record && isNeeded(record)) {
+                    collector.add(new Entry(
+                            stored.offset(),
+                            record.epoch(),
+                            record instanceof StreamRecord.Withheld ? lastEpoch : record.epoch(),
+                            stored.shardId(),
+                            StreamRecord.CODEC.encode(record),
+                            0,
+                            0));
+                }
+                return true;
+            });
+        }
+        return collector.finish();
+    }
+
+    private static boolean isNeeded(StreamRecord record) {
+        return switch (record) {
+            case StreamRecord.IrreversibleEffects _, StreamRecord.EffectReleased _, StreamRecord.EmitReleased _ -> true;
+            case StreamRecord.EffectsPaired paired ->
+                paired.pairings().stream()
+                        .anyMatch(pairing ->
+                                pairing.isReported() || pairing.source().isLate());
+            case StreamRecord.EffectResolved resolved -> !resolved.status().isReversed();
+            case StreamRecord.Withheld withheld ->
+                withheld.kind().needsSignOff() || withheld.kind() == WithheldKind.UNCHANGED_EFFECT;
+            default -> false;
+        };
+    }
+
+    /** A new leader collects a range again, so the offsets that this has already are ignored. */
+    RetainedWorklists addRecords(RetainedWorklists added) {
+        Collector collector = new Collector(Math.max(incompleteEpoch, added.incompleteEpoch));
+        long lastOffset = entries.isEmpty() ? -1 : entries.getLast().offset;
+        entries.forEach(collector::add);
+        added.entries.stream().filter(entry -> entry.offset > lastOffset).forEach(collector::add);
+        return collector.finish();
+    }
+
+    /** Notes which withheld effects {@code closure} has undone, before that expires. */
+    RetainedWorklists markUndone(Closure closure) {
+        return new RetainedWorklists(
+                entries.stream()
+                        .map(entry -> entry.epoch < closure.epoch()
+                                        && entry.decodeRecord() instanceof StreamRecord.Withheld withheld
+                                        && closure.contains(withheld.requestId())
+                                ? entry.withUndoingRepair(closure.repairId())
+                                : entry)
+                        .toList(),
+                incompleteEpoch);
+    }
+
+    RetainedWorklists markIncomplete(int epoch) {
+        return new RetainedWorklists(entries, Math.max(incompleteEpoch, epoch));
+    }
+
+    /** Keeps the newest entries that fit. */
+    private static final class Collector {
+        private static final Comparator<Entry> ORDER = Comparator.comparingLong(Entry::offset);
+
+        private final PriorityQueue<Entry> entries = new PriorityQueue<>(ORDER);
+        private long byteCount;
+        private int incompleteEpoch;
+
+        Collector(int incompleteEpoch) {
+            this.incompleteEpoch = incompleteEpoch;
+        }
+
+        void add(Entry entry) {
+            entries.add(entry);
+            byteCount += entry.getBytes();
+            while (byteCount > MAX_BYTES) {
+                Entry oldest = entries.remove();
+                byteCount -= oldest.getBytes();
+                incompleteEpoch = Math.max(incompleteEpoch, oldest.lastEpoch);
+            }
+        }
+
+        RetainedWorklists finish() {
+            return new RetainedWorklists(entries.stream().sorted(ORDER).toList(), incompleteEpoch);
+        }
+    }
+}

@@ -1,5 +1,0 @@
-/** Pairs the emits of a corrected history with the effects that a shard's store knows. Nothing here changes state. */
-@NullMarked
-package dev.untaint.core.effect;
-
-import org.jspecify.annotations.NullMarked;

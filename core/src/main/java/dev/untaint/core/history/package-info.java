@@ -1,5 +1,0 @@
-/** The history of a log group: its records and their indexes. */
-@NullMarked
-package dev.untaint.core.history;
-
-import org.jspecify.annotations.NullMarked;

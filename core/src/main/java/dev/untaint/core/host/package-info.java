@@ -1,5 +1,0 @@
-/** Runs the shards of one process, and routes their messages to the processes that host the receivers. */
-@NullMarked
-package dev.untaint.core.host;
-
-import org.jspecify.annotations.NullMarked;

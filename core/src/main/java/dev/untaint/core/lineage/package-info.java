@@ -1,5 +1,0 @@
-/** Values that identify a point in a history, even among copies of that history that have diverged. */
-@NullMarked
-package dev.untaint.core.lineage;
-
-import org.jspecify.annotations.NullMarked;

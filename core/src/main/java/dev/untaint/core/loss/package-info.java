@@ -1,5 +1,0 @@
-/** Stops a replicated log that lacks what another node has seen of it, until an operator accepts the loss. */
-@NullMarked
-package dev.untaint.core.loss;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,6 +1,0 @@
-package dev.untaint.core.message;
-
-/**
- * A message from or to a shard, whichever process hosts it. Outside a {@link Routed}, each shard is on its home node.
- */
-public sealed interface ShardMessage extends Message permits StreamMessage, CallMessage, InspectionMessage {}

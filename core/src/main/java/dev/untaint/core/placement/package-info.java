@@ -1,5 +1,0 @@
-/** Which processes a cluster has, and which of them host each shard. */
-@NullMarked
-package dev.untaint.core.placement;
-
-import org.jspecify.annotations.NullMarked;

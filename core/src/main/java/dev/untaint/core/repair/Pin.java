@@ -1,4 +1,0 @@
-package dev.untaint.core.repair;
-
-/** A field that keeps its original writes in every repair, on all keys of a service. */
-public record Pin(String service, String field) {}

@@ -1,5 +1,0 @@
-/** The values that describe a repair: selectors, closures and compensations. */
-@NullMarked
-package dev.untaint.core.repair;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Runs a service's handlers and operations for a replay engine, on the service's own process. */
-@NullMarked
-package dev.untaint.core.replay.executor;
-
-import org.jspecify.annotations.NullMarked;

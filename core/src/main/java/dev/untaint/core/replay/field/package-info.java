@@ -1,5 +1,0 @@
-/** The values of fields in the corrected history, as an overlay on the recorded ones. */
-@NullMarked
-package dev.untaint.core.replay.field;
-
-import org.jspecify.annotations.NullMarked;

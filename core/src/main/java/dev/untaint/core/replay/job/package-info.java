@@ -1,5 +1,0 @@
-/** What a replay engine gets from its log group, and returns to it. */
-@NullMarked
-package dev.untaint.core.replay.job;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The messages among the key partitions of all groups' replay engines. */
-@NullMarked
-package dev.untaint.core.replay.message;
-
-import org.jspecify.annotations.NullMarked;

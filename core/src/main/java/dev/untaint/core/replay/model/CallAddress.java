@@ -1,4 +1,0 @@
-package dev.untaint.core.replay.model;
-
-/** Identifies a call, and the key on which it runs. */
-public record CallAddress(String service, String key, long requestId, String path) {}

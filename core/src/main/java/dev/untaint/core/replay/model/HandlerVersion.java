@@ -1,4 +1,0 @@
-package dev.untaint.core.replay.model;
-
-/** A handler as it was deployed. {@code version} is that of its service, or empty if that is not known. */
-public record HandlerVersion(String service, String handler, String version) {}

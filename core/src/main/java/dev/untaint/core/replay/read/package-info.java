@@ -1,5 +1,0 @@
-/** Reads the originals, the recorded values and the results of earlier repairs from a history. */
-@NullMarked
-package dev.untaint.core.replay.read;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** What every replay engine knows about the requests of all groups. */
-@NullMarked
-package dev.untaint.core.replay.request;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The requests of a replay engine to the executors of services, and their responses. */
-@NullMarked
-package dev.untaint.core.replay.task;
-
-import org.jspecify.annotations.NullMarked;

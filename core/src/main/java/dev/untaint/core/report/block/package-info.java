@@ -1,5 +1,0 @@
-/** The rows of a report, and the blocks in which the log groups send their parts. */
-@NullMarked
-package dev.untaint.core.report.block;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The fields that a repair changes, the members' effects, and the rules that the result breaks. */
-@NullMarked
-package dev.untaint.core.report.change;
-
-import org.jspecify.annotations.NullMarked;

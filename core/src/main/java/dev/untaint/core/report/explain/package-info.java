@@ -1,5 +1,0 @@
-/** Why a repair concerns a request or a field. */
-@NullMarked
-package dev.untaint.core.report.explain;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The queries that were served a corrupted value. */
-@NullMarked
-package dev.untaint.core.report.exposed;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The requests whose callee may have failed because of a corrupted value, without leaving a record. */
-@NullMarked
-package dev.untaint.core.report.lost;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The members of a closure: their list, and their counts by handler and time. */
-@NullMarked
-package dev.untaint.core.report.member;
-
-import org.jspecify.annotations.NullMarked;

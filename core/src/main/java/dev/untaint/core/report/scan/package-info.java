@@ -1,5 +1,0 @@
-/** What one log group's part of a report reads, and the threads and the memory that it may use. */
-@NullMarked
-package dev.untaint.core.report.scan;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Admits the calls on a shard, runs their steps, and records them. */
-@NullMarked
-package dev.untaint.core.shard.call;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** The cache of a shard's keys. */
-@NullMarked
-package dev.untaint.core.shard.key;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** A shard's stream, its lease, and the store that caches it. */
-@NullMarked
-package dev.untaint.core.shard.stream;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** What a handler's step does to a key, without a stream, a lease or an outbox. */
-@NullMarked
-package dev.untaint.core.step;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** A shard's store: its interface, its layout, and how the records of a stream change it. */
-@NullMarked
-package dev.untaint.core.store;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Primitive collections for millions of request ids, names and rows. */
-@NullMarked
-package dev.untaint.core.trace.collection;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Builds the feeds that carry compensations and effects to the shards. */
-@NullMarked
-package dev.untaint.core.trace.feed;
-
-import org.jspecify.annotations.NullMarked;

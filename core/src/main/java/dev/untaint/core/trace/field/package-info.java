@@ -1,5 +1,0 @@
-/** The tainted fields: schedules their folds, and keeps their compensations. */
-@NullMarked
-package dev.untaint.core.trace.field;
-
-import org.jspecify.annotations.NullMarked;

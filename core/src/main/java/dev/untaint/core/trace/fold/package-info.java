@@ -1,5 +1,0 @@
-/** The fold: it computes the clean value of one field from its events, and reads no history. */
-@NullMarked
-package dev.untaint.core.trace.fold;
-
-import org.jspecify.annotations.NullMarked;

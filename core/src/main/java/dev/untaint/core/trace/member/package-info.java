@@ -1,5 +1,0 @@
-/** Finds the marked requests, and reads the steps of members from the history. */
-@NullMarked
-package dev.untaint.core.trace.member;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Reads the events of a field from the history. */
-@NullMarked
-package dev.untaint.core.trace.read;
-
-import org.jspecify.annotations.NullMarked;

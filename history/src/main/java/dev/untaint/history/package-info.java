@@ -1,5 +1,0 @@
-/** The history store of a log node: immutable, memory-mapped files of records and inverted indexes. */
-@NullMarked
-package dev.untaint.history;
-
-import org.jspecify.annotations.NullMarked;

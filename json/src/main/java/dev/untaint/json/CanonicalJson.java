@@ -1,0 +1,175 @@
+package dev.untaint.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.untaint.api.HandlerFailedException;
+import dev.untaint.api.Utf8;
+import dev.untaint.json.CanonicalReader.Source;
+import dev.untaint.json.CanonicalWriter.Changes;
+import dev.untaint.model.record.JsonMarker;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+
+/**
+ * Encodes field values and operations' arguments, so that their bytes depend only on the values of an object's fields.
+ * Members are sorted by name, and null and primitive zero are omitted. An instance remembers the source of each object
+ * that it has decoded, and writes an unchanged one back verbatim. Confined to one call or one operation.
+ */
+public final class CanonicalJson {
+    /** A decoded value, with the members that a write over it must keep. */
+    public static final class Decoded {
+        private final @Nullable Object value;
+        private final List<Source> partialSources;
+        private final Supplier<Set<String>> droppedNames;
+
+        private Decoded(@Nullable Object value, List<Source> partialSources, Supplier<Set<String>> droppedNames) {
+            this.value = value;
+            this.partialSources = partialSources;
+            this.droppedNames = droppedNames;
+        }
+
+        public @Nullable Object getValue() {
+            return value;
+        }
+
+        /** Returns the stored members that this version lacks. */
+        public Set<String> listUnknownNames() {
+            Set<String> names = new TreeSet<>(droppedNames.get());
+            partialSources.forEach(
+                    source -> names.addAll(source.unknownMembers().keySet()));
+            return names;
+        }
+    }
+
+    /**
+     * An encoded value.
+     *
+     * @param lostNames the unknown members of the replaced value that {@code json} may lack; it must then not be stored
+     * @param changedEntries the schema entries that the write has used
+     */
+    public record Encoded(byte[] json, Set<String> lostNames, Set<Long> changedEntries) {
+        /** Returns false if the version of {@code type} with {@code recordedSchema} could have written other bytes. */
+        public boolean matchesSchema(Class<?> type, List<Long> recordedSchema) {
+            return StoredSchema.encodesEqually(type, recordedSchema, changedEntries);
+        }
+    }
+
+    private static final Pattern UNPAIRED_SURROGATE = Pattern.compile("\\p{Cs}");
+
+    private final IdentityHashMap<Object, Source> sources = new IdentityHashMap<>(2);
+
+    /** Also reads earlier releases' JSON. Throws {@link JacksonException} or {@link UnstorableValueException}. */
+    public Decoded decode(byte[] json, Class<?> type) {
+        return decode(json, type, sources);
+    }
+
+    private static Decoded decode(byte[] json, Class<?> type, @Nullable Map<Object, Source> sources) {
+        if (!JsonMarker.isMarked(json)) {
+            // An unknown member has the accessors' mapping, so canonical JSON cannot keep it.
+            boolean isScalar = StoredKind.classifyClass(type) == StoredKind.SCALAR;
+            return new Decoded(
+                    JsonCodec.decode(json, type),
+                    List.of(),
+                    () -> isScalar ? Set.of() : LegacyJson.listDroppedNames(json, type));
+        }
+        String text = JsonCodec.decodeText(json);
+        try (JsonParser parser = JsonCodec.MAPPER.createParser(text.toCharArray())) {
+            parser.nextToken();
+            var reader = new CanonicalReader(sources, text, parser);
+            Object value = reader.readValue(StoredType.describeRoot(type));
+            Set<String> droppedNames = reader.droppedNames;
+            return new Decoded(value, reader.partialSources, () -> droppedNames);
+        }
+    }
+
+    /**
+     * Encodes {@code value} for a new write. It throws {@link HandlerFailedException} unless the JSON reads back with
+     * the same field values.
+     *
+     * @param replaced what this instance has decoded from the same field, or null for a blind write
+     */
+    public Encoded encodeVerified(Object value, Class<?> type, @Nullable Decoded replaced) {
+        boolean canLoseMembers = replaced != null && !replaced.partialSources.isEmpty();
+        return encode(value, type, replaced, canLoseMembers ? new Changes() : null, true);
+    }
+
+    /** Encodes the result of a repeated operation, which no check may refuse. Only this has changed entries. */
+    public Encoded encodeRepeated(Object value, Class<?> type, @Nullable Decoded replaced) {
+        return encode(value, type, replaced, new Changes(), false);
+    }
+
+    private Encoded encode(
+            Object value, Class<?> type, @Nullable Decoded replaced, @Nullable Changes changes, boolean verifies) {
+        Source root = replaced == null ? null : sources.get(replaced.value);
+        boolean inheritsRoot =
+                root != null && root.type() == value.getClass() && sources.putIfAbsent(value, root) == null;
+        try {
+            StoredType storedType = StoredType.describeRoot(type);
+            var writer = new CanonicalWriter(sources, changes, verifies);
+            String text = writer.writeRoot(value, storedType);
+            byte[] json = encodeText(text, storedType);
+            if (verifies && !readsBack(value, storedType, json, writer.differsFromFields() ? null : text)) {
+                throw new UnstorableValueException("a constructor or a container changes it");
+            }
+            return new Encoded(
+                    json,
+                    replaced == null ? Set.of() : listLostNames(replaced, changes),
+                    changes == null ? Set.of() : changes.changedEntries);
+        } catch (JacksonException e) {
+            throw StoredJson.createFailure(type, JsonFailures.describeWithoutValue(e));
+        } catch (UnstorableValueException e) {
+            throw StoredJson.createFailure(type, String.valueOf(e.getMessage()));
+        } finally {
+            if (inheritsRoot) {
+                sources.remove(value);
+            }
+        }
+    }
+
+    /** {@code fieldsJson} is what {@link #writeFields} returns for {@code value}, if that is known. */
+    private static boolean readsBack(Object value, StoredType type, byte[] json, @Nullable String fieldsJson) {
+        if (type.kind == StoredKind.OBJECT && !type.isPolymorphic && type.getStoredClass().isFlat) {
+            return type.getStoredClass().isReconstructible(value);
+        }
+        return writeFields(decode(json, type.rawClass, null).value, type)
+                .equals(fieldsJson == null ? writeFields(value, type) : fieldsJson);
+    }
+
+    /** An object that disappears while another of its class is constructed may have been copied. */
+    private static Set<String> listLostNames(Decoded replaced, @Nullable Changes changes) {
+        if (changes == null) {
+            return replaced.droppedNames.get();
+        }
+        Set<String> names = new TreeSet<>(replaced.droppedNames.get());
+        for (Source source : replaced.partialSources) {
+            if (changes.constructedClasses.contains(source.type())
+                    && !changes.writtenSources.contains(source.storedJson().toString())) {
+                names.addAll(source.unknownMembers().keySet());
+            }
+        }
+        return names;
+    }
+
+    private static String writeFields(@Nullable Object value, StoredType type) {
+        return new CanonicalWriter(Map.of(), null, false).writeRoot(value, type);
+    }
+
+    /** A scalar type has the same JSON in all releases, and so no marker. UTF-8 has no unpaired surrogates. */
+    private static byte[] encodeText(String json, StoredType type) {
+        String escaped = Utf8.findUnpairedSurrogate(json, 0) < 0
+                ? json
+                : UNPAIRED_SURROGATE
+                        .matcher(json)
+                        .replaceAll(match ->
+                                "\\\\u%04X".formatted((int) match.group().charAt(0)));
+        return (type.kind == StoredKind.SCALAR ? escaped : escaped + JsonMarker.SUFFIX).getBytes(UTF_8);
+    }
+}

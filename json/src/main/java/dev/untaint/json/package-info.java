@@ -1,0 +1,5 @@
+/** The JSON of inputs, outputs, payloads and fields. */
+@NullMarked
+package dev.untaint.json;
+
+import org.jspecify.annotations.NullMarked;

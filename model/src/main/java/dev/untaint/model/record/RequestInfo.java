@@ -1,0 +1,63 @@
+package dev.untaint.model.record;
+
+import dev.untaint.model.id.Ids;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What every call and step of a request carries.
+ *
+ * @param parentId the sender of a child request, or {@link Ids#NONE}
+ * @param rerun present for a resubmitted request and its descendants, and on the step that sends one
+ */
+public record RequestInfo(
+        long id,
+        long parentId,
+        String principal,
+        TraceId traceId,
+        @Nullable Rerun rerun) {
+    /** The principal of reconcilers and of their descendants. No client may have it. */
+    public static final String RECONCILER_PRINCIPAL = "untaint:reconciler";
+
+    public RequestInfo(long id, long parentId, String principal, TraceId traceId) {
+        this(id, parentId, principal, traceId, null);
+    }
+
+    /** Returns whether this is the one step of a reconciler, which nothing marks. */
+    public boolean isReconciler() {
+        return parentId == Ids.NONE && principal.equals(RECONCILER_PRINCIPAL);
+    }
+
+    /** Returns false for the descendants and the sender of a resubmitted request, too. */
+    public boolean isResubmitted() {
+        return rerun != null && rerun.requestId() == id && !rerun.isRedelivery();
+    }
+
+    /** Returns {@link #rerun}, unless that only names the id under which a replay has sent this request. */
+    public @Nullable Rerun findResubmission() {
+        return rerun == null || rerun.isRedelivery() ? null : rerun;
+    }
+
+    /** Returns the id that handlers see. For a child request, that is what {@code send} has returned. */
+    public long getSentId() {
+        return rerun != null && rerun.isRedelivery() ? rerun.firstOriginalId() : id;
+    }
+
+    /** Returns the id under which a repair has held this request, or {@link #id} if it is not a released child. */
+    public long getHeldId() {
+        return rerun != null && rerun.isRedelivery() ? rerun.originalId() : id;
+    }
+
+    /** Returns the child request {@code childId} that this one sends. */
+    public RequestInfo createChild(long childId) {
+        return new RequestInfo(childId, id, principal, traceId, rerun == null ? null : rerun.createChild(childId));
+    }
+
+    /**
+     * Returns the undone requests whose work this one repeats. A new descendant without a certain counterpart
+     * stands for each of the original's descendants that it may repeat.
+     */
+    public List<Long> listReplacedIds() {
+        return rerun == null || rerun.isRedelivery() ? List.of() : rerun.listReplacedIds(id);
+    }
+}

@@ -1,0 +1,90 @@
+package dev.untaint.model.repair;
+
+import dev.untaint.model.repair.Finding.Kind;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * What an operator must permit before a repair commits, if its counts at the cutover require it. The order of the
+ * constants is part of the stored format.
+ */
+public enum Confirmation {
+    KEEP_PINNED_WRITES("pinned fields would keep %d writes of marked requests"),
+    ALLOW_COMPENSATIONS("%d effects, or those of shards that are down, would be compensated"
+            + " while an emit of their type is held or changed," + " or a child request is held"),
+    ALLOW_MOVED_REQUESTS("%d requests would move to other keys"),
+    ALLOW_HISTORY_GAPS("%d shards may have lost records of the repair's requests in an accepted loss, so the repair"
+            + " may miss tainted requests, such as the children of a lost step"),
+    ALLOW_LEGACY_OPERATIONS("%d fields would repeat operations on JSON that an earlier release has recorded. If their"
+            + " types have changed since, a set can get another order, and readers of equal values can be undone");
+
+    private static final int MAX_DESCRIBED_FIELDS = 10;
+
+    private final String descriptionFormat;
+
+    Confirmation(String descriptionFormat) {
+        this.descriptionFormat = descriptionFormat;
+    }
+
+    public static List<Confirmation> listRequired(TraceCounts counts) {
+        return listMissing(counts, List.of());
+    }
+
+    /** Returns those that {@code counts} require, and that are not among {@code given}. */
+    public static List<Confirmation> listMissing(TraceCounts counts, Collection<Confirmation> given) {
+        return Arrays.stream(values())
+                .filter(confirmation -> !given.contains(confirmation) && confirmation.countCases(counts) > 0)
+                .toList();
+    }
+
+    /** Returns the name of the admin API's parameter. */
+    public String getApiName() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    public String describeCases(TraceCounts counts) {
+        String description = String.format(Locale.ROOT, descriptionFormat, countCases(counts));
+        return this == ALLOW_LEGACY_OPERATIONS ? description + " (" + describeFields(counts) + ")" : description;
+    }
+
+    public long countCases(TraceCounts counts) {
+        return switch (this) {
+            case KEEP_PINNED_WRITES -> counts.countFindings(Kind.MARKED_PINNED_WRITES);
+            case ALLOW_HISTORY_GAPS -> counts.countFindings(Kind.HISTORY_GAPS);
+            case ALLOW_COMPENSATIONS -> countAmbiguousCompensations(counts);
+            case ALLOW_LEGACY_OPERATIONS -> counts.countFindings(Kind.LEGACY_OPERATIONS);
+            case ALLOW_MOVED_REQUESTS -> counts.countFindings(Kind.MOVED_REQUESTS);
+        };
+    }
+
+    private static String describeFields(TraceCounts counts) {
+        List<Finding> findings = counts.findings().stream()
+                .filter(finding -> finding.kind() == Kind.LEGACY_OPERATIONS)
+                .toList();
+        List<String> fields = findings.stream()
+                .filter(finding -> !finding.subject().isEmpty())
+                .limit(MAX_DESCRIBED_FIELDS)
+                .map(finding -> finding.subject() + ": " + finding.count())
+                .toList();
+        return String.join(", ", fields) + (fields.size() < findings.size() ? ", and others" : "");
+    }
+
+    private static long countAmbiguousCompensations(TraceCounts counts) {
+        boolean holdsChildren = counts.countFindings(Kind.HELD_CHILDREN) > 0;
+        boolean holdsAny = holdsChildren
+                || counts.countFindings(Kind.HELD_EFFECTS) > 0
+                || counts.countFindings(Kind.CHANGED_EFFECTS) > 0;
+        // What a replay holds or changes on a shard that is down is not known either.
+        boolean mayHold = holdsAny || (counts.replay() != null && counts.effects() > 0);
+        return (mayHold ? counts.countFindings(Kind.OFFLINE_SHARDS) : 0)
+                + counts.findings().stream()
+                        .filter(finding -> finding.kind() == Kind.COMPENSATED_EFFECTS)
+                        .filter(finding -> holdsChildren
+                                || counts.countFindings(Kind.HELD_EFFECTS, finding.subject()) > 0
+                                || counts.countFindings(Kind.CHANGED_EFFECTS, finding.subject()) > 0)
+                        .mapToLong(Finding::count)
+                        .sum();
+    }
+}

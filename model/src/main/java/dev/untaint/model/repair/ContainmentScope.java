@@ -1,0 +1,102 @@
+package dev.untaint.model.repair;
+
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.record.RequestInfo;
+import dev.untaint.model.record.Rerun;
+import dev.untaint.model.selector.Selector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Decides which requests a run marks for one or more containments.
+ *
+ * @param excludedIds sorted; the requests that committed repairs have excluded as honest
+ * @param expiredBeforeMillis the time from which no record of any group had expired at the start of the run
+ * @param lossMillis the time of the last accepted loss of any group, or 0
+ */
+public record ContainmentScope(
+        List<Containment> containments,
+        long[] excludedIds,
+        long retentionMillis,
+        long expiredBeforeMillis,
+        long lossMillis) {
+    /** History keeps expiring between the creation of a containment and its arrival at a log group. */
+    private static final long MAX_EXPIRY_MARGIN_MILLIS = 60_000;
+
+    /**
+     * Returns the sets that each need a run: each containment alone, and all together. An {@code at_least} can depend
+     * on the writes of two principals, and on neither alone.
+     */
+    public static List<List<Containment>> listTracedSets(Policy policy) {
+        List<List<Containment>> sets = new ArrayList<>();
+        policy.containments().forEach(containment -> sets.add(List.of(containment)));
+        if (sets.size() > 1) {
+            sets.add(policy.containments());
+        }
+        return sets;
+    }
+
+    /** Returns a selector with the time range in which the run searches. The scope replaces its other components. */
+    public Selector createSelector() {
+        long fromMillis = containments.stream()
+                .mapToLong(entry -> entry.getSearchStartMillis(retentionMillis))
+                .min()
+                .orElseThrow();
+        return new Selector(containments.getFirst().principal(), fromMillis, Long.MAX_VALUE, null, null);
+    }
+
+    public List<String> listPrincipals() {
+        return containments.stream().map(Containment::principal).toList();
+    }
+
+    public boolean marks(RequestInfo request) {
+        for (Containment containment : containments) {
+            if (containment.covers(request)) {
+                Rerun rerun = request.rerun();
+                return !isExcluded(request.id())
+                        && (rerun == null || !isExcluded(rerun.requestId()))
+                        && !isExcluded(Containment.getOriginalId(request))
+                        && !followsSender(containment, request.parentId());
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether a contained principal's own request may have expired, so that no run can prove it clean. */
+    public boolean mayMiss(long requestId) {
+        return !isExcluded(requestId)
+                && containments.stream().anyMatch(containment -> mayHaveExpired(containment, requestId));
+    }
+
+    /** Returns whether an accepted loss may include a record that tainted the request, so no run can prove it clean. */
+    public boolean mayHaveLostTaint(long requestId) {
+        return Ids.getTimeMillis(requestId) < lossMillis
+                && containments.stream().anyMatch(containment -> containment.mayPrecedeLoss(lossMillis));
+    }
+
+    /**
+     * A record names only the parent, so the later descendants of an excluded request cannot be recognized. Instead no
+     * child of a retained request is marked: it joins the closure if its sender does.
+     */
+    private boolean followsSender(Containment containment, long senderId) {
+        return senderId != Ids.NONE
+                && excludedIds.length > 0
+                && (isExcluded(senderId)
+                        || (Ids.getTimeMillis(senderId) >= containment.fromMillis()
+                                && !mayHaveExpired(containment, senderId)));
+    }
+
+    private boolean mayHaveExpired(Containment containment, long requestId) {
+        long retainedMillis = containment.getRetentionMillis(retentionMillis);
+        long marginMillis = Math.min(retainedMillis / 2, MAX_EXPIRY_MARGIN_MILLIS);
+        long requestMillis = Ids.getTimeMillis(requestId);
+        // The retention may have been lower before the containment was created.
+        return requestMillis < containment.createdMillis() - retainedMillis + marginMillis
+                || requestMillis < Math.min(expiredBeforeMillis, containment.createdMillis());
+    }
+
+    private boolean isExcluded(long requestId) {
+        return Arrays.binarySearch(excludedIds, requestId) >= 0;
+    }
+}

@@ -1,0 +1,32 @@
+package dev.untaint.model.repair;
+
+import dev.untaint.model.codec.Evolvable;
+import dev.untaint.model.id.Stamp;
+
+/**
+ * The run of the replay engine that computed a {@link Closure}.
+ *
+ * @param id the revisions with this run id are the repair's result, and those of its other runs are void
+ * @param targetRepairId the repair that is resubmitted or reverted, else 0
+ * @param idLimitMillis no request that a stream of this group had created at the commit has a later id
+ * @param revisionEndOffset a plan's later revisions belong to an incomplete round; else {@link Long#MAX_VALUE}
+ * @param hasNewChildren this group may have revisions of child requests without an original
+ */
+@Evolvable
+public record EngineRun(
+        Stamp id,
+        RepairKind kind,
+        long targetRepairId,
+        long idLimitMillis,
+        long revisionEndOffset,
+
+        boolean hasNewChildren) {
+    /** Returns the value for a group that has lost a part of its history, so that the run's revisions do not fit it. */
+    public EngineRun withoutRevisions() {
+        return new EngineRun(Stamp.ZERO, kind, targetRepairId, idLimitMillis, revisionEndOffset, false);
+    }
+
+    public boolean hasRevisions() {
+        return !id.equals(Stamp.ZERO);
+    }
+}

@@ -1,0 +1,22 @@
+package dev.untaint.model.repair;
+
+import java.util.List;
+
+/**
+ * What a run needs if the replay engine computes it, and not the tracer.
+ *
+ * @param targetEpoch the epoch of the repair that is resubmitted or reverted, else 0
+ * @param revertedRepairIds the repairs that this one or an earlier one reverts. A request that the selector of any
+ *     other committed repair matches is never restored.
+ * @param resubmittedRepairIds the repairs whose members an earlier release has run again under new ids
+ */
+public record EngineSetup(
+        RepairKind kind, int targetEpoch, List<Long> revertedRepairIds, List<Long> resubmittedRepairIds) {
+    /** Creates the setup for a cluster without a resubmission of an earlier release. */
+    public EngineSetup(RepairKind kind, int targetEpoch, List<Long> revertedRepairIds) {
+        this(kind, targetEpoch, revertedRepairIds, List.of());
+    }
+
+    /** The refusal with which a tracer hands its run over to the engine. */
+    public static final String NEEDED_TEXT = "the closure reaches into the corrected history of a replay";
+}

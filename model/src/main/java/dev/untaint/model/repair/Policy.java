@@ -1,0 +1,44 @@
+package dev.untaint.model.repair;
+
+import dev.untaint.model.codec.Since;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What administrators have ordered of all shards, apart from repairs. The metadata group decides it, and each log group
+ * saves it in its own log, so it stays in force without the coordinator.
+ *
+ * @param version increases with each change
+ * @param resubmission the one that is running
+ */
+public record Policy(
+        long version,
+        List<Containment> containments,
+        @Nullable ResubmissionOrder resubmission) {
+    public static final Policy EMPTY = new Policy(0, List.of(), null);
+
+    /**
+     * Resubmits the repair of {@code epoch}.
+     *
+     * @param requestsPerSecond per shard; 0 pauses
+     * @param retryFailed the repair marked failed resubmitted requests by id only to undo their steps, so they run too
+     * @param retryRepairIds the other repairs whose last resubmission had {@code retryFailed}. A request that one of
+     *     them marked may be a member of this repair, if this one undid it first.
+     * @param firstStartMillis no resubmission of the repair started before this time; 0 if it is unknown
+     */
+    public record ResubmissionOrder(
+            int epoch,
+            int requestsPerSecond,
+            boolean retryFailed,
+            @Since(5) List<Long> retryRepairIds,
+            @Since(8) long firstStartMillis) {}
+
+    public @Nullable Containment findContainment(String principal) {
+        for (int index = 0; index < containments.size(); index++) {
+            if (containments.get(index).principal().equals(principal)) {
+                return containments.get(index);
+            }
+        }
+        return null;
+    }
+}

@@ -1,0 +1,43 @@
+package dev.untaint.model.replay;
+
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.id.Timestamps;
+import dev.untaint.model.record.RequestInfo;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The send of a child request in a corrected history.
+ *
+ * @param input null if the child is not sent
+ * @param start no step of the child precedes it
+ * @param due null if the send has no delay
+ */
+public record ChildBinding(
+        CallAddress sender,
+        byte @Nullable [] input,
+        StepOrder start,
+        @Nullable StepOrder due) {
+    public static ChildBinding createUnsent(CallAddress sender) {
+        return new ChildBinding(sender, null, StepOrder.MIN, null);
+    }
+
+    /** Returns the order at which the child runs if it has no original. */
+    public StepOrder getDueOrder() {
+        return due == null ? start : due;
+    }
+
+    public long getDueMillis() {
+        return Timestamps.getTimeMillis(getDueOrder().timestamp());
+    }
+
+    /** A derived id has no time, so a selector's time range applies to that of the send. */
+    public RequestInfo toSelectable(RequestInfo child) {
+        return Ids.isDerived(child.id()) && input != null
+                ? new RequestInfo(
+                        Ids.create(Timestamps.getTimeMillis(start.timestamp()), 0, true, 0),
+                        child.parentId(),
+                        child.principal(),
+                        child.traceId())
+                : child;
+    }
+}

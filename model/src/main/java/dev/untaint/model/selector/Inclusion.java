@@ -1,0 +1,38 @@
+package dev.untaint.model.selector;
+
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.record.RequestInfo;
+import dev.untaint.model.record.TraceId;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * The commands that a {@link Selector} marks whatever its other components say. Both lists are sorted.
+ *
+ * @param toMillis inclusive; the creation of the repair, after which no command is marked
+ */
+public record Inclusion(long[] requestIds, List<TraceId> traceIds, long toMillis) {
+    /** A trace is included from {@code fromMillis} on. */
+    boolean matches(RequestInfo request, long fromMillis) {
+        return namesId(request.id())
+                || request.listReplacedIds().stream().anyMatch(this::namesId)
+                || matchesTrace(request, fromMillis);
+    }
+
+    boolean matchesTrace(RequestInfo request, long fromMillis) {
+        return Collections.binarySearch(traceIds, request.traceId()) >= 0
+                && !Selector.isRerunSender(request)
+                && (isInRange(request.id(), fromMillis)
+                        || request.listReplacedIds().stream().anyMatch(id -> isInRange(id, fromMillis)));
+    }
+
+    boolean namesId(long requestId) {
+        return Arrays.binarySearch(requestIds, requestId) >= 0 && (Ids.isDerived(requestId) || isInRange(requestId, 0));
+    }
+
+    private boolean isInRange(long requestId, long fromMillis) {
+        long timeMillis = Ids.getTimeMillis(requestId);
+        return timeMillis >= fromMillis && timeMillis <= toMillis;
+    }
+}

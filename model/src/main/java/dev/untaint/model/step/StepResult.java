@@ -1,0 +1,51 @@
+package dev.untaint.model.step;
+
+import dev.untaint.model.record.Outcome;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** How a step ends. */
+public sealed interface StepResult {
+    /** The call ends with {@code output}. */
+    record Return(byte[] output) implements StepResult {}
+
+    /** The call fails. The step's writes, sends and emits are discarded. */
+    record Fail(Outcome outcome, String message) implements StepResult {}
+
+    /** This process or version cannot run the step. A resumable call is tried again later. */
+    record Defer(String reason) implements StepResult {
+        /** The handler has got an {@link OutOfMemoryError}, which other code of the process may have caused. */
+        public static final Defer OUT_OF_MEMORY = new Defer("the process ran out of memory in a step");
+    }
+
+    /** The calls run in parallel, and the next step starts when all have ended. */
+    record Call(List<CallTarget> targets) implements StepResult {}
+
+    record Sleep(long millis) implements StepResult {}
+
+    /**
+     * Once all that the call has seen is durable, the shard runs {@code start} on the owner thread. The next step
+     * starts when the host passes an event to its argument there, which it must do in a bounded time. The event is
+     * recorded. A step that runs again gets the recorded one, and {@code start} does not run.
+     *
+     * <p>An event with {@link Outcome#UNAVAILABLE} is an outage: it is not recorded if the next step fails with that.
+     */
+    record Await(Consumer<Consumer<CallOutput>> start, boolean opensExchange) implements StepResult {
+        /**
+         * The event of a wait that {@code opensExchange} during a handover, in which {@code start} has not run. The
+         * handler must sleep, which lasts until the handover ends, and then wait again.
+         */
+        public static final CallOutput DEFERRED = CallOutput.createFailure(Outcome.OVERLOADED, "the key is moving");
+
+        /** The event of a resumed call whose earlier attempt has not recorded one. */
+        public static final CallOutput LOST = CallOutput.createFailure(
+                Outcome.OUTCOME_UNKNOWN, "a failure has interrupted an HTTP call, which is not sent again");
+
+        public Await(Consumer<Consumer<CallOutput>> start) {
+            this(start, false);
+        }
+    }
+
+    /** See {@link StepContext#needsConfirmations}. */
+    record AwaitConfirmations() implements StepResult {}
+}

@@ -1,0 +1,17 @@
+package dev.untaint.protocol.environment;
+
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+
+/** Runs slow work off the owner thread. */
+public interface Background {
+    /** Runs {@code task} on another thread, then one of the two callbacks on the owner thread. */
+    <T> void submit(Supplier<T> task, Consumer<T> onSuccess, Consumer<RuntimeException> onFailure);
+
+    /** Returns how many tasks can run at the same time. */
+    int getParallelism();
+
+    /** Runs {@code task} for each index below {@code count}, and waits for all. Only a submitted task may call. */
+    void runParallel(int count, IntConsumer task);
+}

@@ -1,0 +1,207 @@
+package dev.untaint.shard.host;
+
+import dev.untaint.model.id.NodeIds;
+import dev.untaint.model.placement.Member;
+import dev.untaint.model.placement.PlacementTable;
+import dev.untaint.model.topology.ShardInfo;
+import dev.untaint.model.topology.Topology;
+import dev.untaint.protocol.environment.Network;
+import dev.untaint.protocol.message.CallMessage;
+import dev.untaint.protocol.message.PlacementMessage;
+import dev.untaint.protocol.message.Routed;
+import dev.untaint.protocol.message.ShardMessage;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Sends the messages of a process's shards to the processes that host the receivers. It runs on the owner thread.
+ *
+ * <p>A shard's route leads to the process with the highest known writer epoch, which every message of a shard and the
+ * placement table carry. A wrong route costs only time, since a process refuses calls for a shard that it does not
+ * serve. A probe goes to every process that may have taken the shard, so routes also heal without the metadata group.
+ */
+final class ShardRouter {
+    /** A shard counts as unresponsive if nothing has arrived from it for this many ticks after a request. */
+    private static final int UNRESPONSIVE_TICKS = 3;
+
+    /** After probes without any message from the owner for this many ticks, a process that refuses one is told so. */
+    private static final int UNREACHABLE_TICKS = 60;
+
+    /** Probes with longer gaps between them belong to different outages. */
+    private static final int MAX_PROBE_GAP_TICKS = 40;
+
+    /** What the router reports about other shards. */
+    interface Listener {
+        void onOwnerChanged(int shardId, int previousNodeId);
+
+        void onUnresponsive(int shardId);
+    }
+
+    private static final class Route {
+        final int shardId;
+        int nodeId;
+        long writerEpoch;
+        /** 0 unless a request is unanswered. */
+        int waitTickCount;
+
+        /** 0 unless the owner has sent nothing since a probe. */
+        long firstProbeTick;
+
+        long lastProbeTick;
+        int siblingIndex;
+        boolean watched;
+        boolean unresponsive;
+
+        Route(int shardId) {
+            this.shardId = shardId;
+            nodeId = shardId;
+        }
+    }
+
+    private final int nodeId;
+    private final Network network;
+    private final PlacementTable table;
+    private final Supplier<Topology> topology;
+    private final Listener listener;
+    private final Int2ObjectOpenHashMap<Route> routes = new Int2ObjectOpenHashMap<>();
+    private final List<Route> watchedRoutes = new ArrayList<>();
+    private long tick = 1;
+
+    ShardRouter(int nodeId, Network network, PlacementTable table, Supplier<Topology> topology, Listener listener) {
+        this.topology = topology;
+        this.nodeId = nodeId;
+        this.network = network;
+        this.table = table;
+        this.listener = listener;
+    }
+
+    void send(int senderId, long writerEpoch, int receiverId, ShardMessage message) {
+        if (NodeIds.isLogNode(receiverId) && senderId == nodeId) {
+            network.send(receiverId, message);
+            return;
+        }
+        Routed routed = new Routed(senderId, receiverId, writerEpoch, message);
+        if (!NodeIds.isShard(receiverId)) {
+            network.send(NodeIds.isForwarder(receiverId) ? NodeIds.getForwardingNode(receiverId) : receiverId, routed);
+            return;
+        }
+        Route route = getRoute(receiverId);
+        network.send(route.nodeId, routed);
+        if (message instanceof CallMessage.Probe) {
+            if (route.firstProbeTick == 0 || tick - route.lastProbeTick > MAX_PROBE_GAP_TICKS) {
+                route.firstProbeTick = tick;
+            }
+            route.lastProbeTick = tick;
+            IntStream.concat(
+                            table.getAssignment(receiverId).streamNodeIds(),
+                            IntStream.of(receiverId, selectSiblingId(route)))
+                    .distinct()
+                    .filter(otherId -> otherId != route.nodeId)
+                    .forEach(otherId -> network.send(otherId, routed));
+        } else if (route.waitTickCount == 0 && message instanceof CallMessage.Request) {
+            route.waitTickCount = 1;
+            if (!route.watched) {
+                route.watched = true;
+                watchedRoutes.add(route);
+            }
+        }
+    }
+
+    /** Without a known owner, the home processes of the service take turns. With one, returns the shard's own. */
+    private int selectSiblingId(Route route) {
+        ShardInfo shard = topology.get().findShard(route.shardId);
+        if (shard == null || table.getAssignment(route.shardId).ownerId() != Member.NONE) {
+            return route.shardId;
+        }
+        List<ShardInfo> siblings = topology.get().getShards().stream()
+                .filter(other -> other.service().equals(shard.service()))
+                .toList();
+        route.siblingIndex = (route.siblingIndex + 1) % siblings.size();
+        return siblings.get(route.siblingIndex).id();
+    }
+
+    /** Call it for each message of a shard, before delivering it. */
+    void onMessage(int senderNodeId, Routed message) {
+        Route route = getRoute(message.senderId());
+        // Only a process with a lease answers a probe, so even a route with an invalid epoch heals.
+        if (message.writerEpoch() > route.writerEpoch
+                || (route.unresponsive && message.body() instanceof CallMessage.ProbeReply)) {
+            changeRoute(route, senderNodeId, message.writerEpoch());
+        }
+        if (senderNodeId == route.nodeId) {
+            route.waitTickCount = 0;
+            route.unresponsive = message.body() instanceof CallMessage.Refused;
+            route.firstProbeTick = 0;
+        } else if (message.body() instanceof CallMessage.Refused && isUnreachable(route.shardId)) {
+            // The refusal proves that messages reach this process, so the fault is not its own.
+            network.send(senderNodeId, new PlacementMessage.OwnerUnreachable(route.shardId));
+        }
+    }
+
+    void setOwner(int shardId, int ownerNodeId, long writerEpoch) {
+        if ((ownerNodeId != shardId || routes.containsKey(shardId)) && writerEpoch > getRoute(shardId).writerEpoch) {
+            changeRoute(getRoute(shardId), ownerNodeId, writerEpoch);
+        }
+    }
+
+    /** Returns whether the owner of {@code shardId} has sent nothing during seconds of probes, nor since. */
+    boolean isUnreachable(int shardId) {
+        Route route = routes.get(shardId);
+        return route != null
+                && route.firstProbeTick != 0
+                && route.lastProbeTick - route.firstProbeTick >= UNREACHABLE_TICKS;
+    }
+
+    /** Probes no other process, so this does not count as a caller that is cut off. */
+    void probeOwner(int shardId) {
+        network.send(getNodeId(shardId), new Routed(NodeIds.ofForwarder(nodeId), shardId, 0, new CallMessage.Probe()));
+    }
+
+    int getNodeId(int shardId) {
+        return getRoute(shardId).nodeId;
+    }
+
+    int[] listShardIds(int hostNodeId) {
+        return routes.values().stream()
+                .filter(route -> route.nodeId == hostNodeId)
+                .mapToInt(route -> route.shardId)
+                .toArray();
+    }
+
+    void onTick() {
+        tick++;
+        for (Route route : List.copyOf(watchedRoutes)) {
+            if (route.waitTickCount > 0 && route.waitTickCount++ == UNRESPONSIVE_TICKS) {
+                route.waitTickCount = 0;
+                route.unresponsive = true;
+                send(NodeIds.ofForwarder(nodeId), 0, route.shardId, new CallMessage.Probe());
+                listener.onUnresponsive(route.shardId);
+            }
+            route.watched = route.waitTickCount > 0;
+        }
+        watchedRoutes.removeIf(route -> !route.watched);
+    }
+
+    private void changeRoute(Route route, int ownerNodeId, long writerEpoch) {
+        int previousNodeId = route.nodeId;
+        route.nodeId = ownerNodeId;
+        route.writerEpoch = writerEpoch;
+        route.unresponsive = false;
+        route.firstProbeTick = 0;
+        if (previousNodeId != ownerNodeId) {
+            listener.onOwnerChanged(route.shardId, previousNodeId);
+        }
+    }
+
+    private Route getRoute(int shardId) {
+        Route route = routes.get(shardId);
+        if (route == null) {
+            route = new Route(shardId);
+            routes.put(shardId, route);
+        }
+        return route;
+    }
+}

@@ -1,0 +1,96 @@
+package dev.untaint.shard.repair;
+
+import dev.untaint.model.record.StreamRecord;
+import dev.untaint.model.store.PairingLayout;
+import dev.untaint.model.store.Table;
+import dev.untaint.shard.stream.SessionScope;
+import dev.untaint.shard.stream.ShardContext;
+import dev.untaint.shard.stream.TableScan;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deletes the entries of {@link PairingLayout} whose repairs have left the history, so that no later repair can change
+ * their emits. Held and changed emits stay. It reads a page per tick. Owner thread only.
+ */
+final class PairingExpiry {
+    private static final List<Table> TABLES =
+            List.of(Table.PAIRED_EMIT, Table.IRREVERSIBLE_BATCH, Table.PAIRED_EFFECT, Table.EFFECT_STATUS);
+
+    private static final class Page {
+        final List<byte[]> expiredKeys = new ArrayList<>();
+        int entryCount;
+        long byteCount;
+
+        /** Null in the table's last page. */
+        byte @Nullable [] nextKey;
+    }
+
+    private final RepairFollower repair;
+    private final SessionScope session;
+    private final ShardContext context;
+
+    /** That of the current or the last scan. */
+    private int scanEpoch;
+
+    private int tableIndex = TABLES.size();
+    private byte @Nullable [] firstKey;
+    private boolean reading;
+
+    PairingExpiry(RepairFollower repair) {
+        this.repair = repair;
+        session = repair.session;
+        context = repair.context;
+    }
+
+    /** The group has no closure up to {@code expiredEpoch}. */
+    void onTick(long nowMillis, int expiredEpoch) {
+        if (tableIndex == TABLES.size() && expiredEpoch > scanEpoch) {
+            scanEpoch = expiredEpoch;
+            tableIndex = 0;
+        }
+        if (reading || tableIndex == TABLES.size() || !canDelete(nowMillis)) {
+            return;
+        }
+        reading = true;
+        long recordCount = repair.pairings.getRecordCount();
+        repair.pairings.awaitStore(() -> session.storeWriter.submit(this::scanPage, session.guard(page -> {
+            reading = false;
+            // A later pairing may have replaced an entry of the page.
+            if (recordCount == repair.pairings.getRecordCount() && canDelete(context.getMonotonicMillis())) {
+                deleteEntries(page);
+            }
+        })));
+    }
+
+    private boolean canDelete(long nowMillis) {
+        return session.isDispatching(nowMillis) && session.isRepairFinished() && !repair.isHoldingCommands();
+    }
+
+    private void deleteEntries(Page page) {
+        if (!page.expiredKeys.isEmpty()) {
+            session.stream.append(new StreamRecord.EntriesDeleted(page.expiredKeys, 0));
+        }
+        firstKey = page.nextKey;
+        tableIndex += firstKey == null ? 1 : 0;
+    }
+
+    /** Runs on a background thread, while the owner thread changes no field. */
+    private Page scanPage() {
+        Table table = TABLES.get(tableIndex);
+        Page page = new Page();
+        context.store.scanFrom(table.getPrefix(), firstKey == null ? table.getPrefix() : firstKey, (key, value) -> {
+            if (page.entryCount++ >= TableScan.PAGE_ENTRIES || page.byteCount >= TableScan.PAGE_BYTES) {
+                page.nextKey = key;
+                return false;
+            }
+            page.byteCount += value.length;
+            if (PairingLayout.isExpired(table, key, value, scanEpoch)) {
+                page.expiredKeys.add(key);
+            }
+            return true;
+        });
+        return page;
+    }
+}

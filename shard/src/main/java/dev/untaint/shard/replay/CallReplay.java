@@ -1,0 +1,156 @@
+package dev.untaint.shard.replay;
+
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.id.Timestamps;
+import dev.untaint.model.record.Op;
+import dev.untaint.model.record.Outcome;
+import dev.untaint.model.record.RecordedOutput;
+import dev.untaint.model.replay.CallExecution;
+import dev.untaint.model.replay.ExecutedStep;
+import dev.untaint.model.replay.OriginalOutline;
+import dev.untaint.model.replay.StopReason;
+import dev.untaint.model.step.HandlerCode;
+import dev.untaint.model.step.HandlerInfo;
+import dev.untaint.model.step.OpComparison;
+import dev.untaint.protocol.task.ItemResult;
+import dev.untaint.protocol.task.TaskItem;
+import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one call up to three times: on its record, on the predictions, and on those again if it has taken a path that
+ * the record does not cover. A difference between runs that saw the same shows that the code is not deterministic.
+ * It uses the first version of the handler that reproduces the record, and tries the one that ran first.
+ */
+final class CallReplay implements ItemRun {
+    private static final OriginalOutline NO_CALLS = new OriginalOutline(List.of(), new long[0]);
+
+    private final ExecutorContext context;
+    private final TaskItem.RunCall call;
+    private final CarriedWrites carried;
+    private final String originalVersion;
+
+    /** The versions that have yet to run on the record, the next one first. */
+    private final List<HandlerCode> versions;
+
+    private final @Nullable String handlerError;
+
+    /** Why the first version has not reproduced the original. */
+    private @Nullable StopReason firstStopReason;
+
+    private @Nullable OriginalRun original;
+    private @Nullable CorrectedRun rerun;
+    private @Nullable CorrectedRun repetition;
+
+    CallReplay(ExecutorContext context, TaskItem.RunCall call, CarriedWrites carried) {
+        this.context = context;
+        this.call = call;
+        this.carried = carried;
+        originalVersion = context.getVersionAt().apply(getFirstTimestamp(call));
+        versions = context.listVersions(call.handler());
+        versions.sort(Comparator.comparing(version -> !version.getVersion().equals(originalVersion)));
+        HandlerInfo info = versions.isEmpty() ? null : versions.getFirst().findHandler(call.handler());
+        handlerError = HandlerInfo.findError(
+                info, call.service(), call.handler(), call.queryExpected() || (info != null && info.query()));
+    }
+
+    private static long getFirstTimestamp(TaskItem.RunCall call) {
+        if (call.original() == null) {
+            return Objects.requireNonNull(call.rerun()).startTimestamp();
+        }
+        List<TaskItem.OriginalStep> steps = call.original().steps();
+        for (TaskItem.OriginalStep step : steps) {
+            if (step.timestamp() != Timestamps.NONE) {
+                return step.timestamp();
+            }
+        }
+        return Timestamps.createFirst(steps.getFirst().timeMillis() + 1);
+    }
+
+    @Override
+    public @Nullable CodeRun createNextRun() {
+        if (handlerError != null || (original != null && !original.unknownReads.isEmpty())) {
+            return null;
+        } else if (call.original() != null && (original == null || original.stopReason != null)) {
+            firstStopReason = firstStopReason == null && original != null ? original.stopReason : firstStopReason;
+            if (versions.isEmpty()) {
+                return null;
+            }
+            original = new OriginalRun(context, call, versions.removeFirst(), call.original(), originalVersion);
+            return original;
+        }
+        TaskItem.Predictions predictions = call.rerun();
+        HandlerCode version = original == null ? versions.getFirst() : original.version;
+        if (predictions == null) {
+            return null;
+        } else if (rerun == null) {
+            rerun = new CorrectedRun(context, call, version, original, predictions, carried);
+            return rerun;
+        } else if (repetition == null
+                && rerun.stopReason == null
+                && (original == null || !hasSamePath(original, rerun))) {
+            repetition = new CorrectedRun(context, call, version, original, predictions, carried);
+            return repetition;
+        }
+        return null;
+    }
+
+    @Override
+    public ItemResult getResult() {
+        if (handlerError != null) {
+            return createRejection(handlerError);
+        } else if (original != null && !original.unknownReads.isEmpty()) {
+            return new ItemResult.ValuesNeeded(List.copyOf(original.unknownReads));
+        } else if (original != null && original.stopReason != null) {
+            return new ItemResult.NotReplayable(Objects.requireNonNull(firstStopReason), originalVersion);
+        } else if (rerun != null && repetition != null && !isSameRun(rerun, repetition)) {
+            return new ItemResult.NotReplayable(StopReason.NOT_REPRODUCIBLE, originalVersion);
+        }
+        return new ItemResult.CallRun(
+                original == null ? NO_CALLS : original.createOutline(), rerun == null ? null : rerun.finish());
+    }
+
+    /** A call for a missing handler fails without a record. In a child request, it would wait for a deployment. */
+    private ItemResult createRejection(String error) {
+        var output = new RecordedOutput(Outcome.INVALID_REQUEST, error.getBytes(StandardCharsets.UTF_8));
+        TaskItem.RecordedCall recorded = call.original();
+        if (call.request().parentId() != Ids.NONE
+                || (recorded != null && (recorded.outcome() != null || !recorded.matchesReply(output)))) {
+            return new ItemResult.NotReplayable(StopReason.NOT_REPRODUCIBLE, originalVersion);
+        }
+        return new ItemResult.CallRun(
+                NO_CALLS,
+                call.rerun() == null
+                        ? null
+                        : new CallExecution(call.rerun().input(), List.of(ExecutedStep.EMPTY), output, null));
+    }
+
+    private static boolean hasSamePath(HandlerRun left, HandlerRun right) {
+        return left.output != null
+                && right.output != null
+                && left.output.outcome() == right.output.outcome()
+                && OpComparison.matchAll(
+                        left.steps,
+                        right.steps,
+                        (first, second) -> OpComparison.matchAll(first.ops(), second.ops(), CallReplay::hasSameSubject)
+                                && OpComparison.matchAll(
+                                        first.calls(),
+                                        second.calls(),
+                                        (one, other) -> one.calleeId() == other.calleeId()));
+    }
+
+    private static boolean hasSameSubject(Op left, Op right) {
+        return left.getClass() == right.getClass()
+                && (!(left instanceof Op.FieldOp op) || op.field().equals(((Op.FieldOp) right).field()));
+    }
+
+    private static boolean isSameRun(HandlerRun left, HandlerRun right) {
+        return OpComparison.matchAll(left.steps, right.steps, ExecutedStep::isEquivalent)
+                && (left.output == null
+                        ? right.output == null
+                        : right.output != null && OpComparison.isSameOutput(left.output, right.output));
+    }
+}

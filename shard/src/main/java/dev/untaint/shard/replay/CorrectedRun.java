@@ -1,0 +1,195 @@
+package dev.untaint.shard.replay;
+
+import dev.untaint.model.id.Timestamps;
+import dev.untaint.model.record.Op;
+import dev.untaint.model.record.RecordedOutput;
+import dev.untaint.model.record.Value;
+import dev.untaint.model.repair.FeedItem.OperationCall;
+import dev.untaint.model.replay.CallExecution;
+import dev.untaint.model.replay.ExecutedStep;
+import dev.untaint.model.replay.Observations;
+import dev.untaint.model.replay.OutgoingCall;
+import dev.untaint.model.replay.StopReason;
+import dev.untaint.model.step.CallTarget;
+import dev.untaint.model.step.Digests;
+import dev.untaint.model.step.HandlerCode;
+import dev.untaint.model.step.KeyView;
+import dev.untaint.model.step.OpComparison;
+import dev.untaint.model.step.StepExecutor;
+import dev.untaint.model.step.StepResult;
+import dev.untaint.protocol.task.TaskItem;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a handler on the engine's predictions. It ends at the first call whose reply nothing predicts. */
+final class CorrectedRun extends HandlerRun {
+    private final @Nullable OriginalRun original;
+    private final TaskItem.Predictions predictions;
+    private final Correspondence correspondence;
+    private final RecordedEncodings encodings;
+    private final PredictedKey key;
+    private final Map<Long, TaskItem.PredictedReply> repliesByCallee = new HashMap<>();
+    private final ReplyGuesser replyGuesser = new ReplyGuesser();
+    private long timestamp;
+    private long callCount;
+
+    CorrectedRun(
+            ExecutorContext context,
+            TaskItem.RunCall call,
+            HandlerCode version,
+            @Nullable OriginalRun original,
+            TaskItem.Predictions predictions,
+            CarriedWrites carried) {
+        super(
+                context,
+                call,
+                version,
+                predictions.input() != null
+                        ? predictions.input()
+                        : Objects.requireNonNull(original).recorded.input());
+        this.original = original;
+        this.predictions = predictions;
+        correspondence = new Correspondence(call, original);
+        encodings = original == null ? new RecordedEncodings() : original.encodings;
+        key = new PredictedKey(call.key(), predictions.values(), carried);
+        predictions.replies().forEach(reply -> repliesByCallee.put(reply.calleeId(), reply));
+        timestamp = predictions.startTimestamp();
+    }
+
+    /** Returns the result, and passes its writes on to the task's later calls. */
+    CallExecution finish() {
+        key.publishWrites();
+        return new CallExecution(
+                predictions.input(), steps, output == null ? null : encodings.restoreOutput(output), stopReason);
+    }
+
+    private TaskItem.@Nullable OriginalStep findTimedOriginal() {
+        int index = steps.size();
+        return original != null
+                        && (original.timedSteps.get(index)
+                                || (index == 0 && call.path().isEmpty()))
+                ? original.recorded.steps().get(index)
+                : null;
+    }
+
+    @Override
+    KeyView openStep() {
+        TaskItem.OriginalStep timed = findTimedOriginal();
+        timestamp = Math.max(timestamp, timed == null ? 0 : timed.timestamp());
+        key.openStep(steps.size(), timestamp, timed);
+        return key;
+    }
+
+    @Override
+    long getTimeMillis() {
+        TaskItem.OriginalStep timed = findTimedOriginal();
+        if (timed != null) {
+            return timed.timeMillis();
+        }
+        long[] known = predictions.timestamps();
+        return Timestamps.getTimeMillis(steps.size() < known.length ? known[steps.size()] : timestamp);
+    }
+
+    /** Like a repair that does not run the handler, it keeps the format of a result that has no schema. */
+    @Override
+    @Nullable Value repeatOperation(Op.Apply recorded, Value current, Value argument) {
+        if (current.equals(recorded.before()) && argument.equals(recorded.argument())) {
+            return recorded.after();
+        } else if (!recorded.schema().isEmpty()) {
+            return null;
+        }
+        var changed = new Op.Apply(
+                recorded.field(),
+                current,
+                recorded.operation(),
+                argument,
+                recorded.after(),
+                recorded.usesStoredOrder());
+        return OperationCall.createRepetition(changed).applyTo(context.code(), current);
+    }
+
+    @Override
+    public long createId() {
+        throw new UnsupportedOperationException("a rerun's ids depend on the send or emit");
+    }
+
+    @Override
+    public long createChildId(String service, String childKey, String handler, long delayMillis) {
+        return correspondence.takeChildId(service, childKey, handler, delayMillis);
+    }
+
+    @Override
+    public long createEffectId(String type) {
+        return correspondence.takeEffectId(type);
+    }
+
+    @Override
+    void closeStep(StepExecutor ended, List<Op> ops, @Nullable StepResult result) {
+        long derivedTimeMillis = ended.hasReadTime() && findTimedOriginal() == null ? getTimeMillis() : 0;
+        List<OutgoingCall> calls = new ArrayList<>();
+        List<Op> restoredOps = encodings.restoreOps(ops);
+        steps.add(Observations.createStep(replies, restoredOps, key, derivedTimeMillis, calls));
+        key.closeStep(restoredOps);
+        replies = new ArrayList<>();
+        if (output != null || stopReason != null) {
+            return;
+        }
+        if (result instanceof StepResult.Call(List<CallTarget> targets)) {
+            callCount += targets.size();
+            long startedCount = callCount;
+            targets.forEach(target -> calls.add(startCall(target, startedCount)));
+            suspended = replies.size() < targets.size();
+        } else if (result instanceof StepResult.Await) {
+            repeatExchange(result);
+        }
+    }
+
+    /** Adds the predicted reply, if there is one. */
+    private OutgoingCall startCall(CallTarget target, long startedCount) {
+        long calleeId = correspondence.takeCalleeId(target);
+        RecordedOutput reply = null;
+        boolean isSame = false;
+        boolean wasRejected = false;
+        if (original != null && calleeId >= 0) {
+            OutgoingCall before = original.calls.get((int) calleeId);
+            reply = original.calleeReplies.get((int) calleeId);
+            isSame = Arrays.equals(Objects.requireNonNull(before.target()).input(), target.input());
+            wasRejected = before.rejected();
+        }
+        RecordedOutput rejection = wasRejected ? reply : isSame ? null : findRejection(target, startedCount);
+        TaskItem.PredictedReply predicted = repliesByCallee.get(calleeId);
+        if (rejection == null && calleeId < 0) {
+            predicted = replyGuesser.chooseReply(target, predicted);
+        }
+        if (rejection != null) {
+            reply = rejection;
+        } else if (predicted != null) {
+            reply = predicted.output() == null ? reply : predicted.output();
+            timestamp = Math.max(timestamp, predicted.endTimestamp());
+            callCount += predicted.callCount();
+        }
+        if (reply != null) {
+            replies.add(reply);
+        }
+        return new OutgoingCall(calleeId, isSame ? null : target, rejection != null);
+    }
+
+    /** The HTTP request is not recorded, so its response holds only for a call that has seen nothing else so far. */
+    private void repeatExchange(StepResult result) {
+        int count = steps.size();
+        if (original != null
+                && count < original.steps.size()
+                && original.recorded.steps().get(count - 1).endDigest() == Digests.digestResult(result)
+                && predictions.input() == null
+                && OpComparison.matchAll(steps, original.steps.subList(0, count), ExecutedStep::isEquivalent)) {
+            replies = original.recorded.steps().get(count).replies();
+        } else {
+            stopReason = StopReason.HTTP_CALL;
+        }
+    }
+}

@@ -1,0 +1,225 @@
+package dev.untaint.shard.replay;
+
+import dev.untaint.model.id.Timestamps;
+import dev.untaint.model.record.Op;
+import dev.untaint.model.record.Outcome;
+import dev.untaint.model.record.RecordedOutput;
+import dev.untaint.model.record.Value;
+import dev.untaint.model.replay.Observations;
+import dev.untaint.model.replay.OriginalOutline;
+import dev.untaint.model.replay.OutgoingCall;
+import dev.untaint.model.replay.StopReason;
+import dev.untaint.model.step.CallTarget;
+import dev.untaint.model.step.Digests;
+import dev.untaint.model.step.HandlerCode;
+import dev.untaint.model.step.KeyView;
+import dev.untaint.model.step.Limits;
+import dev.untaint.model.step.OpComparison;
+import dev.untaint.model.step.RecordedStep;
+import dev.untaint.model.step.StepExecutor;
+import dev.untaint.model.step.StepResult;
+import dev.untaint.protocol.task.TaskItem;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a handler on what its original saw. It stops unless the handler repeats the original's writes, calls,
+ * sends, emits and output. If it has other reads, the result holds only once it has got their values.
+ */
+final class OriginalRun extends HandlerRun {
+    /** The key of a step that may have failed on the number of its fields, and has therefore observed all of them. */
+    private record WholeKey(KeyView key) implements KeyView {
+        @Override
+        public Value getValue(String field) {
+            return key.getValue(field);
+        }
+
+        @Override
+        public long getVersion(String field) {
+            return key.getVersion(field);
+        }
+
+        @Override
+        public NavigableMap<String, Value> getAll(Limits limits) {
+            return key.getAll(limits);
+        }
+
+        @Override
+        public int countFields(long limit) {
+            return key.getAll(Limits.DEFAULTS).size();
+        }
+
+        @Override
+        public Op.@Nullable Write findRecordedWrite(String field, List<Op> previousOps) {
+            return key.findRecordedWrite(field, previousOps);
+        }
+    }
+
+    final TaskItem.RecordedCall recorded;
+
+    /** By callee id. */
+    final List<OutgoingCall> calls = new ArrayList<>();
+
+    final List<RecordedOutput> calleeReplies = new ArrayList<>();
+    final BitSet timedSteps = new BitSet();
+    final RecordedEncodings encodings = new RecordedEncodings();
+
+    /** The reads that have got a guess. */
+    final Set<TaskItem.FurtherRead> unknownReads = new LinkedHashSet<>();
+
+    private final Set<TaskItem.FurtherRead> knownReads;
+
+    /** A callee without a record that does anything has lost its record, unless another version has run it. */
+    private final boolean mustBeEmpty;
+
+    private RecordedStep view = new RecordedStep(List.of(), List.of());
+
+    OriginalRun(
+            ExecutorContext context,
+            TaskItem.RunCall call,
+            HandlerCode version,
+            TaskItem.RecordedCall recorded,
+            String originalVersion) {
+        super(context, call, version, recorded.input());
+        this.recorded = recorded;
+        knownReads = Set.copyOf(recorded.furtherReads());
+        mustBeEmpty = recorded.outcome() == null && version.getVersion().equals(originalVersion);
+    }
+
+    OriginalOutline createOutline() {
+        long[] indexes = new long[timedSteps.cardinality()];
+        for (int count = 0, index = -1; count < indexes.length; count++) {
+            index = timedSteps.nextSetBit(index + 1);
+            indexes[count] = index;
+        }
+        return new OriginalOutline(calls, indexes);
+    }
+
+    private TaskItem.OriginalStep getRecord() {
+        return recorded.steps().get(steps.size());
+    }
+
+    @Override
+    KeyView openStep() {
+        view = new RecordedStep(getRecord().ops(), getRecord().observedFields());
+        return recorded.outcome() == Outcome.INVALID_REQUEST
+                        && getRecord().ops().contains(new Op.GetAll())
+                ? new WholeKey(view)
+                : view;
+    }
+
+    @Override
+    long getTimeMillis() {
+        return getRecord().timeMillis();
+    }
+
+    /** The comparison of the ops covers the argument. */
+    @Override
+    Value repeatOperation(Op.Apply recordedOp, Value current, Value argument) {
+        return recordedOp.after();
+    }
+
+    @Override
+    public long createId() {
+        return view.takeId();
+    }
+
+    @Override
+    void closeStep(StepExecutor ended, List<Op> ops, @Nullable StepResult result) {
+        TaskItem.OriginalStep record = getRecord();
+        boolean hasRecord = record.timestamp() != Timestamps.NONE;
+        if (mustBeEmpty && (!ops.isEmpty() || ended.hasReadTime())) {
+            stopReason = StopReason.RECORD_INCOMPLETE;
+            return;
+        }
+        addUnknownReads(record.ops(), ops);
+        if (stopReason != null || result == null) {
+            return;
+        } else if (ended.hasUsedRandom() && recorded.randomSeed() == 0) {
+            // A run with another seed may repeat the record by chance, and still differ in a rerun.
+            stopReason = StopReason.SEED_MISSING;
+            return;
+        } else if (!encodings.matchOps(record.ops(), ops) || !hasRecordedEnd(result)) {
+            stopReason = mustBeEmpty ? StopReason.RECORD_INCOMPLETE : StopReason.NOT_REPRODUCIBLE;
+            return;
+        } else if (output != null && !recorded.matchesReply(output)) {
+            stopReason = StopReason.NOT_REPRODUCIBLE;
+            return;
+        }
+        timedSteps.set(
+                steps.size(),
+                hasRecord
+                        && (ended.hasReadTime()
+                                || !ended.getOps().isEmpty()
+                                || !record.ops().isEmpty()));
+        List<RecordedOutput> nextReplies = output != null
+                ? List.of()
+                : recorded.steps().get(steps.size() + 1).replies();
+        List<OutgoingCall> stepCalls = new ArrayList<>();
+        if (output == null && result instanceof StepResult.Call(List<CallTarget> targets)) {
+            for (CallTarget target : targets) {
+                RecordedOutput reply = nextReplies.get(stepCalls.size());
+                boolean rejected = reply.outcome() == Outcome.INVALID_REQUEST && findRejection(target, 0) != null;
+                stepCalls.add(new OutgoingCall(calls.size(), null, rejected));
+                calls.add(new OutgoingCall(calls.size(), target, rejected));
+                calleeReplies.add(reply);
+            }
+        }
+        steps.add(Observations.createStep(replies, encodings.restoreOps(ops), view, 0, stepCalls));
+        replies = nextReplies;
+    }
+
+    private void addUnknownReads(List<Op> recordedOps, List<Op> ops) {
+        int index = steps.size();
+        if (OpComparison.areSameActions(recordedOps, ops)
+                || recordedOps.contains(new Op.GetAll())
+                || knownReads.contains(new TaskItem.FurtherRead(index, null))) {
+            return;
+        }
+        Set<Op> recordedChecks = new HashSet<>();
+        Set<String> recordedFields = new HashSet<>();
+        for (Op op : recordedOps) {
+            // The engine may have passed any value with the results of a field's at_leasts.
+            if (op instanceof Op.AtLeast) {
+                recordedChecks.add(op);
+            } else if (op instanceof Op.FieldOp used) {
+                recordedFields.add(used.field());
+            }
+        }
+        for (Op op : ops) {
+            if (op instanceof Op.GetAll) {
+                unknownReads.add(new TaskItem.FurtherRead(index, null));
+            } else if (op instanceof Op.FieldOp read
+                    && !(op instanceof Op.Write)
+                    && !recordedFields.contains(read.field())
+                    && !recordedChecks.contains(op)
+                    && !knownReads.contains(new TaskItem.FurtherRead(index, read.field()))) {
+                unknownReads.add(new TaskItem.FurtherRead(index, read.field()));
+            }
+        }
+    }
+
+    private boolean hasRecordedEnd(StepResult result) {
+        if (steps.size() + 1 < recorded.steps().size()) {
+            return output == null
+                    && Digests.matchesResult(result, getRecord().endDigest())
+                    && (!(result instanceof StepResult.Call(List<CallTarget> targets))
+                            || targets.size()
+                                    == recorded.steps()
+                                            .get(steps.size() + 1)
+                                            .replies()
+                                            .size());
+        }
+        return output != null
+                && (recorded.outcome() == null || recorded.outcome() == output.outcome())
+                && (recorded.output() == null
+                        || output.outcome() != Outcome.OK
+                        || encodings.matchOutput(recorded.output(), output.body()));
+    }
+}

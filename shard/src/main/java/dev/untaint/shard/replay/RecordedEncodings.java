@@ -1,0 +1,116 @@
+package dev.untaint.shard.replay;
+
+import dev.untaint.model.record.Op;
+import dev.untaint.model.record.Outcome;
+import dev.untaint.model.record.RecordedOutput;
+import dev.untaint.model.record.Value;
+import dev.untaint.model.step.DefaultMembers;
+import dev.untaint.model.step.OpComparison;
+import dev.untaint.model.step.RecordedStep;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Compares what a version of a handler produces with one call's records. A member that a type has gained since, and
+ * that has its default value, is no difference. Where a rerun produces such bytes again, it gets the recorded ones, so
+ * that no reader, effect or report sees a change. Not thread-safe.
+ */
+final class RecordedEncodings {
+    /** Only the order of the writes to one field, and that of the sends and emits, can be observed. */
+    private static final Comparator<Op> BY_FIELD = Comparator.comparing(
+            op -> op instanceof Op.Write write ? write.field() : null, Comparator.nullsLast(Comparator.naturalOrder()));
+
+    private record Encoding(Class<?> kind, String name, Value actual) {}
+
+    private final Map<Encoding, byte[]> recordedBytes = new HashMap<>();
+
+    /** Returns whether the steps have the same writes, sends and emits. */
+    boolean matchOps(List<Op> recordedOps, List<Op> actualOps) {
+        return OpComparison.matchAll(listOutputs(recordedOps), listOutputs(actualOps), this::matchOp);
+    }
+
+    private static List<Op> listOutputs(List<Op> ops) {
+        return ops.stream()
+                .filter(op -> op instanceof Op.Write || op instanceof Op.Send || op instanceof Op.Emit)
+                .sorted(BY_FIELD)
+                .toList();
+    }
+
+    private boolean matchOp(Op recorded, Op actual) {
+        if (OpComparison.isSameAction(recorded, actual)) {
+            return true;
+        } else if (!RecordedStep.isEquivalent(recorded, actual)) {
+            return false;
+        }
+        switch (actual) {
+            case Op.Put put ->
+                recordedBytes.put(
+                        new Encoding(Op.Put.class, put.field(), put.after()),
+                        ((Value.Bytes) ((Op.Put) recorded).after()).value());
+            case Op.Send send -> recordedBytes.put(describeInput(send), ((Op.Send) recorded).input());
+            case Op.Emit emit -> recordedBytes.put(describePayload(emit), ((Op.Emit) recorded).payload());
+            default -> {}
+        }
+        return true;
+    }
+
+    boolean matchOutput(byte[] recorded, byte[] actual) {
+        if (Arrays.equals(recorded, actual)) {
+            return true;
+        }
+        recordedBytes.put(describeOutput(actual), recorded);
+        return Arrays.equals(DefaultMembers.removeFrom(recorded), DefaultMembers.removeFrom(actual));
+    }
+
+    List<Op> restoreOps(List<Op> ops) {
+        return recordedBytes.isEmpty() ? ops : ops.stream().map(this::restoreOp).toList();
+    }
+
+    private Op restoreOp(Op op) {
+        return switch (op) {
+            case Op.Put(String field, Value before, Value.Bytes after) ->
+                new Op.Put(
+                        field,
+                        before,
+                        new Value.Bytes(
+                                recordedBytes.getOrDefault(new Encoding(Op.Put.class, field, after), after.value())));
+            case Op.Send send ->
+                new Op.Send(
+                        send.childId(),
+                        send.service(),
+                        send.key(),
+                        send.handler(),
+                        recordedBytes.getOrDefault(describeInput(send), send.input()),
+                        send.delayMillis());
+            case Op.Emit emit ->
+                new Op.Emit(
+                        emit.effectId(),
+                        emit.type(),
+                        recordedBytes.getOrDefault(describePayload(emit), emit.payload()),
+                        emit.delayMillis());
+            default -> op;
+        };
+    }
+
+    RecordedOutput restoreOutput(RecordedOutput output) {
+        return recordedBytes.isEmpty() || output.outcome() != Outcome.OK
+                ? output
+                : new RecordedOutput(
+                        Outcome.OK, recordedBytes.getOrDefault(describeOutput(output.body()), output.body()));
+    }
+
+    private static Encoding describeInput(Op.Send send) {
+        return new Encoding(Op.Send.class, send.handler(), new Value.Bytes(send.input()));
+    }
+
+    private static Encoding describePayload(Op.Emit emit) {
+        return new Encoding(Op.Emit.class, emit.type(), new Value.Bytes(emit.payload()));
+    }
+
+    private static Encoding describeOutput(byte[] body) {
+        return new Encoding(RecordedOutput.class, "", new Value.Bytes(body));
+    }
+}

@@ -1,0 +1,32 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.untaint</groupId>
+    <artifactId>untaint-parent</artifactId>
+    <version>0.2.0</version>
+  </parent>
+  <artifactId>untaint-storage</artifactId>
+  <description>The history store of a log node.</description>
+  <properties>
+    <test.fileSystemOption>-Djava.nio.file.spi.DefaultFileSystemProvider=dev.untaint.faults.FaultyFileSystemProvider</test.fileSystemOption>
+  </properties>
+  <dependencies>
+    <dependency>
+      <groupId>dev.untaint</groupId>
+      <artifactId>untaint-analysis</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.untaint</groupId>
+      <artifactId>untaint-rocksdb</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.untaint</groupId>
+      <artifactId>untaint-faults</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,145 @@
+package dev.untaint.storage;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * The body of a data file of version 2. The frames are cut into <b>pages</b> at each offset that is a multiple of the
+ * page size, so a merge copies all but the pages at the ends of its inputs without compressing them again. Thread-safe.
+ *
+ * <pre>
+ * body: | the position of each page, and the end of the last (8 bytes each) | pages, each one zstd frame |
+ * </pre>
+ */
+final class CompressedFrames {
+    private static final int PAGE_SHIFT = 14;
+    private static final int PAGE_BYTES = 1 << PAGE_SHIFT;
+    private static final int COMPRESSION_LEVEL = 1;
+
+    /** A thread's last pages, direct-mapped. */
+    private static final class PageCache {
+        static final int SLOT_COUNT = 16;
+
+        final long[] pageIds = new long[SLOT_COUNT];
+        final byte[][] pages = new byte[SLOT_COUNT][0];
+        final ReadBuffer compressed = new ReadBuffer();
+    }
+
+    private static final ThreadLocal<PageCache> CACHES = ThreadLocal.withInitial(PageCache::new);
+
+    private final MappedFile file;
+    private final long startOffset;
+    private final long endOffset;
+    private final long firstPageId;
+
+    CompressedFrames(MappedFile file, long startOffset, long endOffset) {
+        this.file = file;
+        this.startOffset = startOffset;
+        this.endOffset = endOffset;
+        firstPageId = BlockCache.reserveBlockIds(countPages(startOffset, endOffset));
+    }
+
+    /** Concatenates consecutive sources. */
+    static void write(FileOutput output, List<? extends FrameSource> sources) throws IOException {
+        long endOffset = sources.getLast().getEndOffset();
+        FileOutput.Section table = output.createSection(0);
+        FileOutput.Section pages =
+                output.createSection((countPages(sources.getFirst().getStartOffset(), endOffset) + 1) * Long.BYTES);
+        byte[] page = new byte[PAGE_BYTES];
+        byte[] compressed = new byte[(int) Zstd.compressBound(PAGE_BYTES)];
+        int pageLength = 0;
+        try (ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL)) {
+            for (FrameSource source : sources) {
+                CompressedFrames stored = source instanceof DataFile dataFile ? dataFile.getCompressedFrames() : null;
+                for (long offset = source.getStartOffset(); offset < source.getEndOffset(); ) {
+                    long pageEnd = Math.min(endOffset, getPageStart(offset) + PAGE_BYTES);
+                    int length = (int) (Math.min(pageEnd, source.getEndOffset()) - offset);
+                    int compressedLength = 0;
+                    if (stored != null && length == PAGE_BYTES) {
+                        compressedLength = stored.copyCompressedPage(offset, compressed);
+                    } else {
+                        source.copyTo(offset, page, pageLength, length);
+                        pageLength += length;
+                    }
+                    offset += length;
+                    if (pageLength > 0 && offset == pageEnd) {
+                        compressedLength =
+                                compressor.compressByteArray(compressed, 0, compressed.length, page, 0, pageLength);
+                        pageLength = 0;
+                    }
+                    if (compressedLength > 0) {
+                        table.writeLong(pages.getPosition());
+                        pages.getWriter().writeRaw(compressed, 0, compressedLength);
+                    }
+                }
+            }
+        }
+        table.writeLong(pages.getPosition());
+        table.flush();
+        pages.flush();
+    }
+
+    /** Starts reading the table's entries for the page with {@code offset}, which {@link #prefetchPage} waits for. */
+    void prefetchEntries(long offset) {
+        file.prefetch(getEntryPosition(offset), getEntryPosition(offset) + 2 * Long.BYTES);
+    }
+
+    void prefetchPage(long offset) {
+        file.prefetch(getPagePosition(offset), getPagePosition(offset + PAGE_BYTES));
+    }
+
+    void copyTo(long offset, byte[] target, int targetOffset, int length) {
+        Objects.checkFromIndexSize(offset - startOffset, length, endOffset - startOffset);
+        for (int copied = 0; copied < length; ) {
+            int index = (int) (offset + copied) & (PAGE_BYTES - 1);
+            int count = Math.min(length - copied, PAGE_BYTES - index);
+            System.arraycopy(loadPage(offset + copied), index, target, targetOffset + copied, count);
+            copied += count;
+        }
+    }
+
+    /** Returns the page with {@code offset}. The low bits of an offset are its index, also in a partial page. */
+    private byte[] loadPage(long offset) {
+        PageCache cache = CACHES.get();
+        long pageId = firstPageId + getEntryPosition(offset) / Long.BYTES;
+        int slot = (int) pageId & (PageCache.SLOT_COUNT - 1);
+        if (cache.pageIds[slot] != pageId) {
+            cache.pageIds[slot] = 0;
+            cache.pages[slot] = cache.pages[slot].length == 0 ? new byte[PAGE_BYTES] : cache.pages[slot];
+            long position = getPagePosition(offset);
+            int length = (int) (getPagePosition(offset + PAGE_BYTES) - position);
+            byte[] compressed = cache.compressed.load(file, position, length).getArray();
+            int start = (int) Math.max(0, startOffset - getPageStart(offset));
+            Zstd.decompressByteArray(cache.pages[slot], start, PAGE_BYTES - start, compressed, 0, length);
+            cache.pageIds[slot] = pageId;
+        }
+        return cache.pages[slot];
+    }
+
+    /** Returns the page's length. */
+    private int copyCompressedPage(long offset, byte[] target) {
+        long position = getPagePosition(offset);
+        int length = (int) (getPagePosition(offset + PAGE_BYTES) - position);
+        file.copyTo(position, target, 0, length);
+        return length;
+    }
+
+    private long getPagePosition(long offset) {
+        return file.getLong(getEntryPosition(offset));
+    }
+
+    private long getEntryPosition(long offset) {
+        return ((offset >>> PAGE_SHIFT) - (startOffset >>> PAGE_SHIFT)) * Long.BYTES;
+    }
+
+    private static long getPageStart(long offset) {
+        return offset & -PAGE_BYTES;
+    }
+
+    private static long countPages(long startOffset, long endOffset) {
+        return Math.ceilDiv(endOffset, PAGE_BYTES) - (startOffset >>> PAGE_SHIFT);
+    }
+}

@@ -1,0 +1,14 @@
+package dev.untaint.storage;
+
+/**
+ * Holds the frames of a range of offsets.
+ *
+ * <pre>
+ * frame: | record length | shard id | position | record |      the first three are LEB128
+ * </pre>
+ */
+interface FrameSource extends OffsetRange {
+    int MAX_HEADER_BYTES = 17;
+
+    void copyTo(long offset, byte[] target, int targetOffset, int length);
+}

@@ -1,0 +1,90 @@
+package dev.untaint.benchmarks;
+
+import dev.untaint.benchmarks.BenchmarkResult.StateChange;
+import dev.untaint.benchmarks.figures.Interval;
+import dev.untaint.benchmarks.profile.BenchmarkException;
+import dev.untaint.client.AdminClient;
+import dev.untaint.client.ApplyBound;
+import dev.untaint.client.ApplyOption;
+import dev.untaint.client.RepairRequest;
+import dev.untaint.client.RepairStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A finished repair of the attack, as a polling client saw it.
+ *
+ * @param interval from submitting the repair until a poll returned {@code done}
+ */
+public record RepairRun(RepairStatus status, Interval interval, List<StateChange> states) {
+
+    /** Submits the repair, applies it with {@code options} without waiting for its plan, and waits until it is done. */
+    public static RepairRun run(
+            AdminClient admin,
+            RepairRequest request,
+            List<ApplyOption> options,
+            Duration timeout,
+            Consumer<String> progress)
+            throws InterruptedException {
+        long startNanos = System.nanoTime();
+        String id = admin.createRepair(request, options.isEmpty());
+        if (!options.isEmpty()) {
+            admin.applyRepair(id, ApplyBound.NONE, options.toArray(ApplyOption[]::new));
+        }
+        var states = new ArrayList<StateChange>();
+        RepairStatus status = admin.awaitRepair(id, polled -> {
+            Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
+            if (states.isEmpty() || !states.getLast().state().equals(polled.getState())) {
+                states.add(new StateChange(polled.getState(), elapsed.toMillis()));
+                progress.accept("  repair %s after %,d ms: %,d requests removed%s%s"
+                        .formatted(
+                                polled.getState(),
+                                elapsed.toMillis(),
+                                polled.getTaintedRequests(),
+                                polled.isReplay() ? ", %,d run again".formatted(polled.getRerunRequests()) : "",
+                                polled.getBlockedOn().isEmpty() ? "" : ", waiting for " + polled.getBlockedOn()));
+            }
+            return elapsed.compareTo(timeout) > 0
+                    || (polled.isPlanned() && !options.containsAll(polled.listRequiredConfirmations()));
+        });
+        var interval = new Interval(startNanos, System.nanoTime());
+        if (!status.isDone()) {
+            throw new BenchmarkException(
+                    "the repair is not done after %.1f s: %s".formatted(interval.getSeconds(), status.json()));
+        }
+        return new RepairRun(status, interval, states);
+    }
+
+    /** Waits for the section of the summary that counts the honest requests. */
+    public BenchmarkResult.HonestRequests readHonestRequests(AdminClient admin) throws InterruptedException {
+        if (!status.isReplay()) {
+            return new BenchmarkResult.HonestRequests(0, 0, status.getTaintedRequests() - status.getMarkedRequests());
+        }
+        JsonNode counts = admin.awaitSummarySection(status.getId(), "honest_requests");
+        return new BenchmarkResult.HonestRequests(
+                counts.required("kept").longValue(),
+                counts.required("corrected").longValue(),
+                counts.required("lost").longValue());
+    }
+
+    double getPlanSeconds() {
+        return status.json().required("plan_seconds").asDouble();
+    }
+
+    public long getLongestHoldMillis() {
+        return status.json().required("longest_hold_millis").asLong();
+    }
+
+    String describeTimings() {
+        return "repair_seconds %.2f, plan_seconds %.2f, longest_hold_millis %d, tainted_requests %d, changed_fields %d"
+                .formatted(
+                        interval.getSeconds(),
+                        getPlanSeconds(),
+                        getLongestHoldMillis(),
+                        status.getTaintedRequests(),
+                        status.getChangedFields());
+    }
+}

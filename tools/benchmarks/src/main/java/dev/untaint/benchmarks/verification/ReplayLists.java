@@ -1,0 +1,167 @@
+package dev.untaint.benchmarks.verification;
+
+import dev.untaint.benchmarks.profile.BenchmarkException;
+import dev.untaint.client.AdminClient;
+import dev.untaint.model.id.Ids;
+import dev.untaint.oracle.Check;
+import dev.untaint.oracle.JsonValues;
+import dev.untaint.oracle.RequestIds;
+import dev.untaint.oracle.Value;
+import dev.untaint.oracle.Violations;
+import dev.untaint.oracle.replay.EffectPairing;
+import dev.untaint.oracle.replay.Key;
+import dev.untaint.oracle.replay.RepairClaim;
+import dev.untaint.oracle.replay.RepairResult;
+import dev.untaint.oracle.replay.Reply;
+import dev.untaint.oracle.replay.StopCause;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Parses the lists of a replay, and compares them with what the oracle expects. Immutable. */
+final class ReplayLists {
+    /** An effect that is not unchanged, or with {@code status} null a held emit of the request {@code id}. */
+    private record EffectRow(long id, EffectPairing.@Nullable Status status, Value.@Nullable Bytes newPayload) {}
+
+    private record ResponseRow(long requestId, Reply reply) {}
+
+    private final Map<String, List<CompressedList>> listsByName = new HashMap<>();
+
+    ReplayLists(List<GroupClient> groups, String repairId, Tasks tasks) throws InterruptedException {
+        for (String name : List.of("replayed", "stopped", "changes", "effects")) {
+            String path = AdminClient.getRepairPath(repairId) + "/" + name;
+            listsByName.put(
+                    name, Tasks.getResults(tasks.startAll(groups, group -> CompressedList.download(group, path))));
+        }
+    }
+
+    /** Returns the requests that ran again, and the senders of stopped children, whose sends can start new ones. */
+    LongSet parseScopeIds() {
+        LongSet ids = new LongOpenHashSet(parseRows("replayed", _ -> true, ReplayLists::parseRequestId));
+        ids.addAll(parseRows(
+                "stopped",
+                row -> row.hasNonNull("parent_request_id"),
+                row -> RequestIds.parse(row.required("parent_request_id").stringValue())));
+        return ids;
+    }
+
+    Map<Long, RepairClaim.Stop> parseStops() {
+        return parseRows("stopped", row -> row.hasNonNull("pass"), row -> row).stream()
+                .collect(Collectors.toMap(
+                        ReplayLists::parseRequestId,
+                        row -> new RepairClaim.Stop(
+                                row.required("pass").longValue(),
+                                StopCause.listCauses(row.required("reason").stringValue()))));
+    }
+
+    /** Returns the number of reported changes by service. */
+    Map<String, Long> checkChanges(RepairResult expected, Violations violations) {
+        List<RepairResult.FieldChange> changes = parseRows(
+                "changes",
+                _ -> true,
+                row -> new RepairResult.FieldChange(
+                        new Key(
+                                row.required("service").stringValue(),
+                                row.required("key").stringValue()),
+                        row.required("field").stringValue(),
+                        JsonValues.parse(row.path("before")),
+                        JsonValues.parse(row.path("after"))));
+        violations.compareRows(Check.CHANGES, expected.changes(), changes);
+        return changes.stream()
+                .collect(Collectors.groupingBy(change -> change.key().service(), TreeMap::new, Collectors.counting()));
+    }
+
+    void checkResponses(RepairResult expected, Violations violations) {
+        violations.compareRows(
+                Check.RESPONSES,
+                expected.responses().entrySet().stream()
+                        .map(entry -> new ResponseRow(entry.getKey(), entry.getValue()))
+                        .toList(),
+                parseRows(
+                        "replayed",
+                        row -> row.required("response_changed").booleanValue(),
+                        ReplayLists::parseResponse));
+    }
+
+    /**
+     * Returns the number of reported effects by type and status. The statuses of {@code isAdopted} ones are not
+     * checked.
+     */
+    Map<String, Map<String, Long>> checkEffects(
+            EffectPairing expected, LongPredicate isAdopted, Violations violations) {
+        List<EffectRow> expectedRows = new ArrayList<>();
+        expected.pairs().forEach((id, pair) -> expectedRows.add(new EffectRow(id, pair.status(), pair.payload())));
+        expected.held().forEach(emit -> expectedRows.add(new EffectRow(emit.requestId(), null, emit.payload())));
+        List<EffectRow> reportedRows = parseRows("effects", row -> !isUnchanged(row), ReplayLists::parseEffect);
+        List.of(expectedRows, reportedRows).forEach(rows -> rows.removeIf(row -> isAdopted.test(row.id)));
+        violations.compareRows(Check.EFFECTS, expectedRows, reportedRows);
+        return ReportChecks.countEffects(Objects.requireNonNull(listsByName.get("effects")));
+    }
+
+    private <T> List<T> parseRows(String name, Predicate<JsonNode> filter, Function<JsonNode, T> parser) {
+        List<T> rows = Collections.synchronizedList(new ArrayList<>());
+        for (CompressedList list : Objects.requireNonNull(listsByName.get(name))) {
+            list.forEachBlock(lines ->
+                    rows.addAll(lines.stream().filter(filter).map(parser).toList()));
+        }
+        return rows;
+    }
+
+    private static ResponseRow parseResponse(JsonNode row) {
+        Reply.Status status =
+                Reply.Status.valueOf(row.required("outcome_after").stringValue().toUpperCase(Locale.ROOT));
+        JsonNode output = row.required("output_after");
+        return new ResponseRow(
+                parseRequestId(row),
+                status == Reply.Status.OK
+                        ? new Reply(status, encodeJson(output))
+                        : Reply.ofFailure(status, output.stringValue()));
+    }
+
+    /** An attempt without a recorded success has the status {@code unknown}, whatever it is paired with. */
+    private static boolean isUnchanged(JsonNode row) {
+        String status = row.required("status").stringValue();
+        return status.equals("unchanged")
+                || (status.equals("unknown") && row.path("new_payload").equals(row.path("payload")));
+    }
+
+    private static EffectRow parseEffect(JsonNode row) {
+        String status = row.required("status").stringValue();
+        if (status.equals("held")) {
+            return new EffectRow(parseRequestId(row), null, encodeJson(row.required("payload")));
+        }
+        return new EffectRow(
+                Ids.parseEffectId(row.required("effect_id").stringValue()),
+                switch (status) {
+                    case "changed" -> EffectPairing.Status.CHANGED;
+                    case "cancelled" -> EffectPairing.Status.CANCELLED;
+                    case "compensated", "irreversible" -> EffectPairing.Status.UNPAIRED;
+                    case "unknown" ->
+                        row.hasNonNull("new_payload") ? EffectPairing.Status.CHANGED : EffectPairing.Status.UNPAIRED;
+                    default -> throw new BenchmarkException("an effect has an unexpected status: " + row);
+                },
+                row.hasNonNull("new_payload") ? encodeJson(row.required("new_payload")) : null);
+    }
+
+    private static long parseRequestId(JsonNode row) {
+        return RequestIds.parse(row.required("request_id").stringValue());
+    }
+
+    private static Value.Bytes encodeJson(JsonNode json) {
+        return new Value.Bytes(JsonMapper.shared().writeValueAsBytes(json));
+    }
+}

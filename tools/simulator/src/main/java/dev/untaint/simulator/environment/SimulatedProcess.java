@@ -1,0 +1,146 @@
+package dev.untaint.simulator.environment;
+
+import dev.untaint.protocol.environment.Background;
+import dev.untaint.protocol.environment.Clock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+
+/**
+ * One life of a process: its owner thread, timers and background threads.
+ *
+ * <pre>
+ * RUNNING <-> PAUSED      events wait while it is paused
+ *    +----------+-> CRASHED   events are dropped
+ * </pre>
+ */
+public final class SimulatedProcess implements Clock, Background {
+    private static final double SLOW_TASK_PROBABILITY = 0.02;
+    private static final int MAX_PARALLELISM = 4;
+
+    private enum State {
+        RUNNING,
+        PAUSED,
+        CRASHED
+    }
+
+    /** Ends a background task without any callback, as if it blocked for ever. */
+    static final class HungTaskException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
+    private final EventQueue events;
+    private final MachineClock clock;
+    private final int parallelism;
+    private final List<Runnable> deferredTasks = new ArrayList<>();
+    private State state = State.RUNNING;
+
+    private boolean isOutdated;
+
+    public SimulatedProcess(EventQueue events, MachineClock clock) {
+        this.events = events;
+        this.clock = clock;
+        this.parallelism = 1 + events.getRandom().nextInt(MAX_PARALLELISM);
+    }
+
+    public boolean isRunning() {
+        return state == State.RUNNING;
+    }
+
+    /** Gives the process an earlier version of its service's code. */
+    public void markOutdated() {
+        isOutdated = true;
+    }
+
+    public boolean isOutdated() {
+        return isOutdated;
+    }
+
+    public boolean isCrashed() {
+        return state == State.CRASHED;
+    }
+
+    public void crash() {
+        state = State.CRASHED;
+        deferredTasks.clear();
+    }
+
+    public void pause() {
+        if (state == State.RUNNING) {
+            state = State.PAUSED;
+        }
+    }
+
+    public void resume() {
+        if (state == State.PAUSED) {
+            state = State.RUNNING;
+            deferredTasks.forEach(task -> executeAfter(0, task));
+            deferredTasks.clear();
+        }
+    }
+
+    /** Runs {@code task} on the owner thread now, or when the process resumes. */
+    public void execute(Runnable task) {
+        if (state == State.RUNNING) {
+            task.run();
+        } else if (state == State.PAUSED) {
+            deferredTasks.add(task);
+        }
+    }
+
+    public void executeAfter(long delayMicros, Runnable task) {
+        events.schedule(delayMicros, () -> execute(task));
+    }
+
+    @Override
+    public long getMonotonicMillis() {
+        return clock.getMonotonicMillis();
+    }
+
+    @Override
+    public long getWallMillis() {
+        return clock.getWallMillis();
+    }
+
+    @Override
+    public void schedule(long delayMillis, Runnable task) {
+        executeAfter(clock.toSimulatedMicros(Math.max(0, delayMillis)), task);
+    }
+
+    /** The task and its callback are separate events, so the owner thread can change state between them. */
+    @Override
+    public <T> void submit(Supplier<T> task, Consumer<T> onSuccess, Consumer<RuntimeException> onFailure) {
+        executeAfter(drawTaskDelayMicros(), () -> {
+            Runnable callback;
+            try {
+                T result = task.get();
+                callback = () -> onSuccess.accept(result);
+            } catch (HungTaskException _) {
+                return;
+            } catch (RuntimeException error) {
+                events.log(() -> "background task failed: " + error);
+                callback = () -> onFailure.accept(error);
+            }
+            executeAfter(drawTaskDelayMicros(), callback);
+        });
+    }
+
+    private long drawTaskDelayMicros() {
+        return events.drawBoolean(SLOW_TASK_PROBABILITY) ? events.drawMicros(2, 200) : events.drawMicros(0.02, 2);
+    }
+
+    @Override
+    public int getParallelism() {
+        return parallelism;
+    }
+
+    @Override
+    public void runParallel(int count, IntConsumer task) {
+        int first = count == 0 ? 0 : events.getRandom().nextInt(count);
+        for (int offset = 0; offset < count; offset++) {
+            task.accept((first + offset) % count);
+        }
+    }
+}

@@ -1,0 +1,116 @@
+package dev.untaint.simulator.workload;
+
+import dev.untaint.model.record.Value;
+import dev.untaint.model.step.Execution;
+import dev.untaint.model.step.HandlerCode;
+import dev.untaint.model.step.HandlerInfo;
+import dev.untaint.model.step.Invocation;
+import dev.untaint.model.step.ServiceCode;
+import dev.untaint.model.step.ServiceCode.PayloadChange;
+import dev.untaint.model.step.StepDriver;
+import dev.untaint.simulator.environment.SimulatedProcess;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The code of every simulated service, in one process: a command handler and a query handler that run programs. */
+public record ProgramService(
+        CallRegistry registry,
+        EffectSink sink,
+        SimulatedProcess process,
+        Set<ServiceOperation> operations,
+        Deployment deployment)
+        implements ServiceCode {
+    private record EarlierCode(ProgramService service, int version) implements HandlerCode {
+        @Override
+        public String getVersion() {
+            return "v" + version;
+        }
+
+        @Override
+        public @Nullable HandlerInfo findHandler(String name) {
+            return service.findHandler(name);
+        }
+
+        @Override
+        public void runHandler(Invocation invocation, StepDriver driver) {
+            driver.runExecution(new ProgramInterpreter(service.registry, version, invocation));
+        }
+    }
+
+    @Override
+    public List<HandlerCode> listEarlierVersions() {
+        return deployment.listEarlierVersions(deployment.getVersion()).stream()
+                .<HandlerCode>map(version -> new EarlierCode(this, version))
+                .toList();
+    }
+
+    @Override
+    public @Nullable HandlerInfo findHandler(String name) {
+        if (process.isOutdated() && deployment.mayLackHandler() && name.equals(Program.COMMAND_HANDLER)) {
+            return null;
+        }
+        return new HandlerInfo(name.equals(Program.QUERY_HANDLER), true, deployment.isReplayable(name));
+    }
+
+    @Override
+    public Execution createExecution(Invocation invocation) {
+        return new ProgramExecution(registry, deployment.getVersion(), process, invocation);
+    }
+
+    @Override
+    public long createRandomSeed(long requestId, String callPath) {
+        return registry.drawSecretSeed();
+    }
+
+    @Override
+    public void runHandler(Invocation invocation, StepDriver driver) {
+        driver.runExecution(new ProgramInterpreter(registry, deployment.getVersion(), invocation));
+    }
+
+    @Override
+    public Set<String> getReconciledTypes() {
+        return process.isOutdated() ? Set.of() : Set.of(EffectType.TRANSFER.name());
+    }
+
+    @Override
+    public Execution createReconciliation(Invocation invocation, PayloadChange change) {
+        return new ReconcilerExecution(registry, change);
+    }
+
+    @Override
+    public List<String> getPinnedFields() {
+        return deployment.getPinnedFields();
+    }
+
+    @Override
+    public boolean hasOperation(String name) {
+        return operations.contains(ServiceOperation.valueOf(name));
+    }
+
+    @Override
+    public Value applyOperation(String name, Value current, Value argument) {
+        return ServiceOperation.valueOf(name).apply(current, argument);
+    }
+
+    @Override
+    public void executeEffect(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion) {
+        sink.deliver(effectId, payload, false, process, onCompletion);
+    }
+
+    @Override
+    public boolean hasEffectType(String type) {
+        return !process.isOutdated();
+    }
+
+    @Override
+    public boolean hasCompensator(String type) {
+        return EffectType.valueOf(type) == EffectType.RESERVATION;
+    }
+
+    @Override
+    public void compensateEffect(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion) {
+        sink.deliver(effectId, payload, true, process, onCompletion);
+    }
+}

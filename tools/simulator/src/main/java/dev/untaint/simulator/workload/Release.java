@@ -1,0 +1,54 @@
+package dev.untaint.simulator.workload;
+
+import dev.untaint.model.id.NodeIds;
+import dev.untaint.model.record.EffectStatus;
+import dev.untaint.model.record.HeldChild;
+import dev.untaint.model.record.StreamRecord;
+import dev.untaint.model.topology.ShardInfo;
+import dev.untaint.protocol.message.InspectionMessage;
+import dev.untaint.simulator.cluster.Cluster;
+import dev.untaint.simulator.environment.Envelope;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/**
+ * An operator's request to release one held effect or child request of {@code key}.
+ *
+ * @param createRequest gets the epoch of the last finished repair
+ */
+public record Release(String key, IntFunction<InspectionMessage> createRequest) {
+    /** Returns one for each effect and child request that {@code record} holds. */
+    public static List<Release> listReleases(StreamRecord record) {
+        return switch (record) {
+            case StreamRecord.EffectsPaired paired ->
+                paired.pairings().stream()
+                        .filter(pairing -> pairing.status() == EffectStatus.HELD)
+                        .map(pairing -> new Release(
+                                pairing.key(),
+                                epoch -> new InspectionMessage.ReleaseEffects(
+                                        pairing.getEffectId(),
+                                        epoch,
+                                        List.of(new InspectionMessage.HeldEffect(
+                                                pairing.key(), pairing.getEffectId())))))
+                        .toList();
+            case StreamRecord.SendHeld(HeldChild child) ->
+                List.of(new Release(
+                        child.key(),
+                        epoch -> new InspectionMessage.ReleaseChildren(
+                                child.getId(),
+                                epoch,
+                                List.of(new InspectionMessage.HeldChildId(child.key(), child.getId())))));
+            default -> List.of();
+        };
+    }
+
+    /** Sends the request once, to the key's home machine, so it may have no effect. */
+    public void send(Cluster cluster, String service) {
+        ShardInfo shard = cluster.getOwner(service, key).getInfo();
+        cluster.getNetwork()
+                .inject(new Envelope(
+                        NodeIds.ofLogNode(shard.group(), 0),
+                        shard.id(),
+                        createRequest.apply(cluster.getDurableState().getDoneEpoch())));
+    }
+}
