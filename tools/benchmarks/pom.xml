@@ -58,7 +58,7 @@
   <build>
     <resources>
       <resource>
-        <directory>../profiles</directory>
+        <directory>../../profiles</directory>
         <targetPath>profiles</targetPath>
       </resource>
     </resources>
