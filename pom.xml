@@ -32,6 +32,7 @@
     <module>tools/oracle</module>
     <module>tools/simulator</module>
     <module>tools/benchmarks</module>
+    <module>tools/commands</module>
     <module>examples/applications</module>
     <module>examples/spring</module>
   </modules>

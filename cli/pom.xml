@@ -20,6 +20,7 @@
     <dependency>
       <groupId>dev.untaint</groupId>
       <artifactId>untaint-benchmarks</artifactId>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>dev.untaint</groupId>
@@ -32,6 +33,7 @@
     <dependency>
       <groupId>dev.untaint</groupId>
       <artifactId>untaint-examples</artifactId>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -41,10 +43,6 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
       <scope>runtime</scope>
-    </dependency>
-    <dependency>
-      <groupId>commons-io</groupId>
-      <artifactId>commons-io</artifactId>
     </dependency>
     <dependency>
       <groupId>com.tngtech.archunit</groupId>

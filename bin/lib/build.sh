@@ -40,23 +40,36 @@ reset_jar_times() {
     -exec touch --date "@$seconds" {} +
 }
 
+# Prints the jar of the built module $1, and those that it needs at run time.
+list_jars() {
+  printf '%s\n' "$(tr ':' '\n' <"$root/$1/target/runtime.classpath")" "$root/$1"/target/untaint-*[0-9].jar
+}
+
+list_plugin_jars() {
+  list_jars tools/commands | grep --invert-match --line-regexp --fixed-strings --file <(list_jars cli)
+}
+
 build_runtime() {
   echo "Building Untaint..."
   # Written first and moved last: a source file that changes during the build is then newer than the stamp.
   echo "$build_identity" >"$runtime.stamp"
-  local jars=("$root"/lib/*.jar)
+  local jars plugin_jars
   if [[ -f $root/pom.xml ]]; then
-    # The jar of an earlier version would match the pattern below too.
-    rm -f "$root"/cli/target/untaint-cli-*.jar
-    (cd "$root" && run_maven --quiet --threads 1C --projects cli --also-make -Dmaven.test.skip package) ||
+    # The jar of an earlier version would match the pattern of list_jars too.
+    rm -f "$root"/{cli,tools/commands}/target/untaint-*.jar
+    (cd "$root" && run_maven --quiet --threads 1C --projects tools/commands --also-make -Dmaven.test.skip package) ||
       fail "the build failed"
-    IFS=: read -ra jars <<<"$(<"$root/cli/target/runtime.classpath")"
-    jars+=("$root"/cli/target/untaint-cli-*[0-9].jar)
+    mapfile -t jars < <(list_jars cli)
+    mapfile -t plugin_jars < <(list_plugin_jars)
+  else
+    jars=("$root"/lib/*.jar)
+    mapfile -t plugin_jars < <(compgen -G "$root/plugins/*.jar")
   fi
   # Running nodes keep the old files open, so they are unlinked and never overwritten.
   rm -rf "$runtime"
-  mkdir -p "$runtime"/{lib,native}
+  mkdir -p "$runtime"/{lib,plugins,native}
   cp -t "$runtime/lib" "${jars[@]}"
+  ((${#plugin_jars[@]} == 0)) || cp -t "$runtime/plugins" "${plugin_jars[@]}"
   date +%s >"$runtime/jar-seconds"
   reset_jar_times
   extract_native_libraries
@@ -65,10 +78,12 @@ build_runtime() {
 }
 
 # Runs a main class of the build. The arguments are JVM options, the class and its arguments.
+# With $load_plugins set, the class path ends with the plug-ins.
 exec_java() {
   local jars=("$runtime"/lib/*.jar) IFS=:
-  exec "$JAVA_HOME/bin/java" "@$common_options" \
-    "@$runtime/jvm.options" -cp "${jars[*]}${UNTAINT_CLASSPATH:+:$UNTAINT_CLASSPATH}" "$@"
+  local class_path="${jars[*]}${UNTAINT_CLASSPATH:+:$UNTAINT_CLASSPATH}"
+  exec "$JAVA_HOME/bin/java" "@$common_options" "@$runtime/jvm.options" \
+    ${load_plugins:+"-Duntaint.nodeClassPath=$class_path"} -cp "$class_path${load_plugins:+:$runtime/plugins/*}" "$@"
 }
 
 # The cache only shortens start-up (journal/start-up.md), so a build without one is still usable.

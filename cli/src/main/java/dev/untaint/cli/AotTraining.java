@@ -1,7 +1,6 @@
 package dev.untaint.cli;
 
 import dev.untaint.client.ServiceClient;
-import dev.untaint.examples.script.ScriptApplication;
 import dev.untaint.launcher.Applications;
 import dev.untaint.launcher.ClusterDirectory;
 import dev.untaint.launcher.ClusterSpec;
@@ -20,6 +19,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * later process maps their classes already loaded and linked. See {@code journal/start-up.md}.
  */
 final class AotTraining {
+    private static final String APPLICATION = "script";
     private static final long TIMEOUT_SECONDS = 120;
     private static final int SWEPT_KEY_COUNT = 20;
     private static final String SCRIPT = """
@@ -41,12 +41,12 @@ final class AotTraining {
         CompletableFuture.delayedExecutor(TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .execute(() -> Runtime.getRuntime().halt(1));
         ClusterSpec.Builder spec =
-                ClusterSpec.builder(ScriptApplication.NAME).service("s0", 1).service("s1", 1);
+                ClusterSpec.builder(APPLICATION).service("s0", 1).service("s1", 1);
         spec.basePort(Ports.findFreeRange(spec.build()));
         ClusterDirectory directory = ClusterDirectory.create(Path.of(arguments[0]), spec.build());
         String directoryOption = "--dir=" + directory.path();
         // The nodes end with the JVM. Their data is discarded, so a graceful stop would only lengthen the build.
-        InProcessCluster cluster = InProcessCluster.start(directory, Applications.load(ScriptApplication.NAME));
+        InProcessCluster cluster = InProcessCluster.start(directory, Applications.load(APPLICATION));
         try (ServiceClient client = new ServiceClient(cluster.getClusterFile())) {
             client.callWithJson("attacker", "s0", "k", "command", SCRIPT).requireSuccess();
             // No call accesses these keys during the repair, so the sweep compensates them.

@@ -1,9 +1,5 @@
 package dev.untaint.cli;
 
-import dev.untaint.benchmarks.profile.BenchmarkException;
-import dev.untaint.cli.benchmark.BenchAgentCommand;
-import dev.untaint.cli.benchmark.BenchCommand;
-import dev.untaint.cli.benchmark.DemoCommand;
 import dev.untaint.cli.cluster.ClusterCommand;
 import dev.untaint.cli.cluster.RunNodeCommand;
 import dev.untaint.cli.cluster.TlsCommand;
@@ -18,6 +14,8 @@ import dev.untaint.cli.terminal.TerminalText;
 import dev.untaint.client.ApiException;
 import dev.untaint.launcher.LaunchException;
 import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.ServiceLoader;
 import java.util.Set;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -33,9 +31,6 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         subcommands = {
-            DemoCommand.class,
-            BenchCommand.class,
-            BenchAgentCommand.class,
             ClusterCommand.class,
             ContainCommand.class,
             FindCommand.class,
@@ -52,6 +47,10 @@ public final class Main {
     private static final Set<String> VERBATIM_OPTIONS = Set.of("--principal", "--field");
 
     private static final int REPLACEMENT_CHARACTER = 0xFFFD;
+
+    private static final List<CommandPlugin> PLUGINS = ServiceLoader.load(CommandPlugin.class).stream()
+            .map(ServiceLoader.Provider::get)
+            .toList();
 
     private Main() {}
 
@@ -76,11 +75,12 @@ public final class Main {
                 && String.join("", arguments).indexOf(REPLACEMENT_CHARACTER) >= 0;
     }
 
-    static CommandLine createCommandLine() {
+    public static CommandLine createCommandLine() {
+        CommandLine root = new CommandLine(new Main());
+        PLUGINS.forEach(plugin -> plugin.getCommands().forEach(root::addSubcommand));
         // An argument that starts with @ is a principal or a key, not a file of arguments. An option's value may
         // look like an option or a subcommand, since an attacker can choose a principal.
-        return new CommandLine(new Main())
-                .setExpandAtFiles(false)
+        return root.setExpandAtFiles(false)
                 .setAllowOptionsAsOptionParameters(true)
                 .setAllowSubcommandsAsOptionParameters(true)
                 .setExecutionStrategy(parsed -> {
@@ -108,7 +108,7 @@ public final class Main {
     private static int reportFailure(Exception failure, CommandLine command, ParseResult parsed) throws Exception {
         if (failure instanceof IllegalArgumentException
                 || failure instanceof LaunchException
-                || failure instanceof BenchmarkException
+                || PLUGINS.stream().anyMatch(plugin -> plugin.isUserError(failure))
                 || failure instanceof ApiException
                 || failure instanceof UncheckedIOException) {
             ("untaint: " + failure.getMessage())

@@ -16,6 +16,9 @@ final class NodeCommand {
     /** Set by {@code bin/untaint}: a file of JVM options that name the build's AOT cache and native libraries. */
     private static final String OPTIONS_FILE_PROPERTY = "untaint.jvmOptionsFile";
 
+    /** Set by {@code bin/untaint} if its class path has plug-ins, which nodes do not load. */
+    private static final String CLASS_PATH_PROPERTY = "untaint.nodeClassPath";
+
     private static final List<String> COMMON_OPTIONS = readCommonOptions();
 
     private NodeCommand() {}
@@ -33,7 +36,10 @@ final class NodeCommand {
         List<String> overrides = node.isLogNodeOrSpare() ? spec.logJvmOptions() : spec.serviceJvmOptions();
         command.addAll(RoleOptions.getDefaults(node, overrides));
         command.addAll(overrides);
-        command.addAll(List.of("-cp", System.getProperty("java.class.path"), NodeMain.class.getName()));
+        command.addAll(List.of(
+                "-cp",
+                System.getProperty(CLASS_PATH_PROPERTY, System.getProperty("java.class.path")),
+                NodeMain.class.getName()));
         command.addAll(getArguments(clusterFile, node));
         return command;
     }

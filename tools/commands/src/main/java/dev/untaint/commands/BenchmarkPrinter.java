@@ -1,4 +1,4 @@
-package dev.untaint.cli.benchmark;
+package dev.untaint.commands;
 
 import dev.untaint.benchmarks.BenchmarkResult;
 import dev.untaint.benchmarks.BenchmarkResult.RepairResult;

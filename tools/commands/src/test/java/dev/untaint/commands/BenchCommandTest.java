@@ -1,18 +1,22 @@
-package dev.untaint.cli;
+package dev.untaint.commands;
 
-import static dev.untaint.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.cli.Main;
 import dev.untaint.launcher.LocalCluster;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 class BenchCommandTest {
-    private static final Path PROFILE = Path.of("../profiles/demo.yaml");
+    private static final Path PROFILE = Path.of("../../profiles/demo.yaml");
 
     @TempDir
     Path directory;
@@ -22,21 +26,18 @@ class BenchCommandTest {
         Path output = directory.resolve("result.json");
         Path clusterDirectory = directory.resolve("cluster");
 
-        String report = runCommand(
-                        "bench",
-                        "--profile",
-                        PROFILE,
-                        "--output",
-                        output,
-                        "--dir",
-                        clusterDirectory,
-                        "--set=repair.mode=remove",
-                        "--set=history.commands=1000",
-                        "--set=history.concurrency=50",
-                        "--set=traffic.requests_per_second=50",
-                        "--set=timing.warmup_seconds=1",
-                        "--set=timing.baseline_seconds=1")
-                .requireSuccess();
+        String report = runBench(
+                0,
+                "--output",
+                output,
+                "--dir",
+                clusterDirectory,
+                "--set=repair.mode=remove",
+                "--set=history.commands=1000",
+                "--set=history.concurrency=50",
+                "--set=traffic.requests_per_second=50",
+                "--set=timing.warmup_seconds=1",
+                "--set=timing.baseline_seconds=1");
 
         JsonNode result = JsonMapper.shared().readTree(output);
         assertThat(report).contains("Undid 60 forged requests", "bank_transfer", "VERIFIED: the oracle");
@@ -65,17 +66,14 @@ class BenchCommandTest {
 
     @Test
     void writesTheClusterFileWithoutStartingNodes() {
-        runCommand(
-                        "bench",
-                        "--profile",
-                        PROFILE,
-                        "--dir",
-                        directory,
-                        "--no-tracking",
-                        "--set=cluster.shards.ledger=3",
-                        "--service-hosts=127.0.0.1",
-                        "--log-hosts=127.0.0.1")
-                .requireSuccess();
+        runBench(
+                0,
+                "--dir",
+                directory,
+                "--no-tracking",
+                "--set=cluster.shards.ledger=3",
+                "--service-hosts=127.0.0.1",
+                "--log-hosts=127.0.0.1");
 
         LocalCluster cluster = LocalCluster.open(directory);
         assertThat(cluster.getClusterFile().getServiceNodes()).hasSize(14);
@@ -87,7 +85,22 @@ class BenchCommandTest {
     void refusesAnUnwritableOutputBeforeStarting() {
         Path output = directory.resolve("missing/result.json");
 
-        assertThat(runCommand("bench", "--profile", PROFILE, "--output", output).requireFailure())
-                .contains("is not a writable file");
+        assertThat(runBench(2, "--output", output))
+                .contains("is not a writable file")
+                .doesNotContain("\tat ");
+    }
+
+    /** Returns the standard output if {@code expectedStatus} is 0, and otherwise the standard error. */
+    private static String runBench(int expectedStatus, Object... options) {
+        StringWriter out = new StringWriter();
+        StringWriter err = new StringWriter();
+        int status = Main.createCommandLine()
+                .setOut(new PrintWriter(out, true))
+                .setErr(new PrintWriter(err, true))
+                .execute(Stream.concat(Stream.of("bench", "--profile", PROFILE), Arrays.stream(options))
+                        .map(String::valueOf)
+                        .toArray(String[]::new));
+        assertThat(status).as("the exit status, after %s%s", out, err).isEqualTo(expectedStatus);
+        return (expectedStatus == 0 ? out : err).toString();
     }
 }

@@ -1,5 +1,5 @@
 /** The commands that run the demo and the benchmark. */
 @NullMarked
-package dev.untaint.cli.benchmark;
+package dev.untaint.commands;
 
 import org.jspecify.annotations.NullMarked;
