@@ -142,10 +142,10 @@ class IncidentCasesTest extends MarketplaceTestBase {
                 .getServiceClient()
                 .call("viewer", "sellers", "a", "get_rate", null)
                 .getRequestId();
-        Map<String, String> problemsById = Map.of(
+        Map<String, String> errorsById = Map.of(
                 "4bf92f3577b34da6a3ce929d0e0e4736", "a trace id", "seller-17", "not a request id", queryId, "a query");
 
-        for (Map.Entry<String, String> entry : problemsById.entrySet()) {
+        for (Map.Entry<String, String> entry : errorsById.entrySet()) {
             Path file = Files.writeString(directory.resolve("wrong.csv"), "request_id\n" + entry.getKey() + "\n");
             assertThat(cluster.run("repair plan", "--ids-file", file).requireFailure())
                     .contains(entry.getKey(), entry.getValue());

@@ -457,9 +457,9 @@ public final class AdminClient implements AutoCloseable {
             try {
                 return sendOnce(method, urls.get(index).resolve(path), body, timeout, callHeaders, onRetry);
             } catch (ApiException e) {
-                boolean unanswered = e.getStatus() == ApiException.NO_RESPONSE;
-                boolean retriable = unanswered || e.getStatus() == HttpURLConnection.HTTP_UNAVAILABLE;
-                boolean expired = Instant.now().isAfter(deadline) && (!unanswered || attemptCount >= urls.size());
+                boolean pending = e.getStatus() == ApiException.NO_RESPONSE;
+                boolean retriable = pending || e.getStatus() == HttpURLConnection.HTTP_UNAVAILABLE;
+                boolean expired = Instant.now().isAfter(deadline) && (!pending || attemptCount >= urls.size());
                 if (e.getStatus() == HttpURLConnection.HTTP_ACCEPTED) {
                     deadline = Instant.now().plus(retryTimeout); // The server is computing the result.
                 } else if (!retriable || expired) {

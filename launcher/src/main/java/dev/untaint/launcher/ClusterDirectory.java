@@ -84,7 +84,7 @@ public record ClusterDirectory(Path path) {
         ClusterFile file = ClusterFile.read(getClusterFilePath());
         Relocation relocation = Relocation.find(this, file);
         if (relocation != null) {
-            throw new InvalidConfigException(relocation.describeProblem());
+            throw new InvalidConfigException(relocation.describeError());
         }
         return file;
     }

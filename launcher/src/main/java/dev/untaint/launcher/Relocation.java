@@ -28,7 +28,7 @@ record Relocation(Path origin, Path directory) {
         return isRelocated ? new Relocation(origin, directory.path()) : null;
     }
 
-    String describeProblem() {
+    String describeError() {
         return ("%s was copied or moved from %s, and its %s still names the files there;"
                         + " `untaint cluster up --dir %s` makes it use its own")
                 .formatted(directory, origin, ClusterFile.FILE_NAME, directory);

@@ -151,14 +151,14 @@ final class LogFiles {
             return;
         }
         Path path = segment.path();
-        boolean isDamaged = !segment.isOpen() || reader.hasRemainder();
-        if (isDamaged) {
+        boolean isCorrupted = !segment.isOpen() || reader.hasRemainder();
+        if (isCorrupted) {
             LOG.warn("{} is torn or corrupt at entry {}", path, scan.nextIndex);
             quarantine.addFile(path, segment.isOpen() && reader.isTorn());
         }
         if (scan.nextIndex == segment.startIndex()) {
             Files.delete(path);
-        } else if (isDamaged) {
+        } else if (isCorrupted) {
             DurableFiles.publishPath(
                     Files.write(segmentDirectory.resolve("segment.tmp"), reader.copyValidBytes()), path);
             Files.move(path, getOpenSegmentPath(segment.startIndex()), StandardCopyOption.ATOMIC_MOVE);

@@ -163,7 +163,7 @@ final class ReplicaSupervisor implements RaftReplica {
     }
 
     @Override
-    public String getProblem() {
+    public String getError() {
         RatisSession current = session;
         if (current == null) {
             return stopReason;

@@ -103,8 +103,7 @@ class CheckpointRepairTest {
         TestReplica first = group.getReplicas().getFirst();
         loseFile(first, listStateFiles(first).getFirst());
         group.start(first);
-        TestGroup.waitUntil(
-                "the failed repair", () -> first.getLog().getProblem().contains("to rebuild this one"));
+        TestGroup.waitUntil("the failed repair", () -> first.getLog().getError().contains("to rebuild this one"));
 
         group.startAll();
 

@@ -91,7 +91,7 @@ class LineageTest {
             group.start(replica);
             if (replica.getIndex() == 0) {
                 TestGroup.waitUntil(
-                        "the refusal", () -> replica.getLog().getProblem().contains("another history"));
+                        "the refusal", () -> replica.getLog().getError().contains("another history"));
             }
         }
 
@@ -115,7 +115,7 @@ class LineageTest {
         restored.rollBackDisk();
         group.start(restored);
 
-        TestGroup.waitUntil("the refusal", () -> restored.getLog().getProblem().contains("another history"));
+        TestGroup.waitUntil("the refusal", () -> restored.getLog().getError().contains("another history"));
         await().during(Duration.ofSeconds(1))
                 .until(() -> Files.notExists(restored.getDirectory().resolve("set-aside")));
     }

@@ -108,7 +108,7 @@ class RaftReplicaTest {
         long lostId = group.propose(leader, leader.getLeaderTerm(), 300);
 
         TestGroup.waitUntil("the leader to step down", () -> leader.getLeaderTerm() == 0);
-        assertThat(leader.getLog().getProblem()).contains("no leader");
+        assertThat(leader.getLog().getError()).contains("no leader");
         group.commitCommands(3);
         leader.setIsolated(false);
 
@@ -193,13 +193,12 @@ class RaftReplicaTest {
     void fullDiskIsReportedAndRecoversWhenSpaceIsFreed() {
         TestReplica leader = group.awaitLeader();
         leader.setFreeBytes(0);
-        TestGroup.waitUntil("the refusal", () -> leader.getLog().getProblem().startsWith("disk full"));
+        TestGroup.waitUntil("the refusal", () -> leader.getLog().getError().startsWith("disk full"));
         group.commitCommands(3);
 
         group.getReplicas().forEach(replica -> replica.setFreeBytes(0));
         for (TestReplica replica : group.getReplicas()) {
-            TestGroup.waitUntil(
-                    "the refusal", () -> replica.getLog().getProblem().startsWith("disk full"));
+            TestGroup.waitUntil("the refusal", () -> replica.getLog().getError().startsWith("disk full"));
         }
         assertThat(group.findLeader()).isEmpty();
 
@@ -278,7 +277,7 @@ class RaftReplicaTest {
     @Test
     void peersRefuseReplicaOfAnotherGroup() throws IOException {
         try (RaftReplica stranger = startReplica(directory.resolve("other"), "other", TestReplica.findFreeAddress())) {
-            TestGroup.waitUntil("the refusal", () -> stranger.getProblem().contains("this address serves"));
+            TestGroup.waitUntil("the refusal", () -> stranger.getError().contains("this address serves"));
             assertThat(stranger.getMetrics().role()).isEqualTo(ReplicaRole.RECOVERING);
         }
     }

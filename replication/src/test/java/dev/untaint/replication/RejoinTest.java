@@ -62,14 +62,14 @@ class RejoinTest {
     @ParameterizedTest
     @EnumSource(names = {"WIPE", "ROLLBACK", "FLIP_IN_OPEN_SEGMENT", "FLIP_IN_STATE_FILE"})
     void twoReplicasWithoutAWriteWaitForItsOnlyHolder(DiskFault fault) throws IOException {
-        Roles roles = commitOnTwoReplicasAndDamageOne(fault);
+        Roles roles = commitOnTwoReplicasAndCorruptOne(fault);
         roles.holder().setIsolated(true);
         roles.lagging().setIsolated(false);
-        group.start(roles.damaged());
+        group.start(roles.corrupted());
 
         await().during(SEVERAL_ELECTION_TIMEOUTS).until(() -> group.findLeader().isEmpty());
         TestGroup.waitUntil(
-                "the problem", () -> roles.damaged().getLog().getProblem().contains("waiting for both other replicas"));
+                "the problem", () -> roles.corrupted().getLog().getError().contains("waiting for both other replicas"));
 
         roles.holder().setIsolated(false);
         group.assertConverges();
@@ -77,14 +77,14 @@ class RejoinTest {
 
     @Test
     void replicaThatReachedBothPeersButDidNotCatchUpElectsNoStaleLeader() throws IOException {
-        Roles roles = commitOnTwoReplicasAndDamageOne(DiskFault.ROLLBACK);
+        Roles roles = commitOnTwoReplicasAndCorruptOne(DiskFault.ROLLBACK);
         // With a full disk, the holder answers status queries but replicates nothing.
         roles.holder().stop();
         roles.holder().setFreeBytes(0);
         group.startAll();
         roles.lagging().setIsolated(false);
         TestGroup.waitUntil(
-                "the vote floor", () -> roles.damaged().getLog().getProblem().startsWith("catching up"));
+                "the vote floor", () -> roles.corrupted().getLog().getError().startsWith("catching up"));
 
         await().during(SEVERAL_ELECTION_TIMEOUTS).until(() -> group.findLeader().isEmpty());
 
@@ -111,7 +111,7 @@ class RejoinTest {
         }
         deposed.setIsolated(false);
         group.startAll();
-        TestGroup.waitUntil("the vote floor", () -> voter.getLog().getProblem().startsWith("catching up"));
+        TestGroup.waitUntil("the vote floor", () -> voter.getLog().getError().startsWith("catching up"));
 
         assertThat(voter.getLog().getMetrics().term()).isGreaterThan(oldTerm).isGreaterThanOrEqualTo(term);
         assertThat(voter.findFiles(".*/raft-meta").getFirst()).content().contains("votedFor=" + voter.getIndex());
@@ -123,7 +123,7 @@ class RejoinTest {
     @ParameterizedTest
     @EnumSource
     void groupRestartsWithOneDamagedDisk(DiskFault fault) throws IOException {
-        Roles roles = commitOnTwoReplicasAndDamageOne(fault);
+        Roles roles = commitOnTwoReplicasAndCorruptOne(fault);
         group.stopAll();
         roles.lagging().setIsolated(false);
 
@@ -281,24 +281,24 @@ class RejoinTest {
         group.assertConverges();
     }
 
-    private record Roles(TestReplica holder, TestReplica damaged, TestReplica lagging) {}
+    private record Roles(TestReplica holder, TestReplica corrupted, TestReplica lagging) {}
 
     /** Leaves the damaged replica stopped and the lagging one isolated. */
-    private Roles commitOnTwoReplicasAndDamageOne(DiskFault fault) throws IOException {
+    private Roles commitOnTwoReplicasAndCorruptOne(DiskFault fault) throws IOException {
         TestReplica holder = group.awaitLeader();
-        TestReplica damaged = group.getOthers(holder).getFirst();
+        TestReplica corrupted = group.getOthers(holder).getFirst();
         TestReplica lagging = group.getOthers(holder).getLast();
         if (fault == DiskFault.ROLLBACK) {
-            damaged.stop();
-            damaged.backUpDisk();
-            group.start(damaged);
+            corrupted.stop();
+            corrupted.backUpDisk();
+            group.start(corrupted);
             group.assertConverges();
         }
         lagging.setIsolated(true);
         group.commitCommands(5);
-        damaged.stop();
-        injectFault(damaged, fault);
-        return new Roles(holder, damaged, lagging);
+        corrupted.stop();
+        injectFault(corrupted, fault);
+        return new Roles(holder, corrupted, lagging);
     }
 
     /** Commits until the leader has purged what a replica that is now absent would need. */

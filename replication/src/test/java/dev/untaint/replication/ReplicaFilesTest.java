@@ -58,12 +58,12 @@ class ReplicaFilesTest {
     @EnumSource(names = {"ERROR", "POWER_LOSS"})
     void corruptSegmentAndItsSuccessorsAreSetAside(Fault fault) throws IOException {
         Set<ByteString> segments = new HashSet<>();
-        Scenario damage = replica -> {
+        Scenario corrupt = replica -> {
             TestReplica.flipBit(replica.getSegment("log_8-11"), 4_000);
             segments.addAll(
                     readFiles(List.of(replica.getSegment("log_8-11"), replica.getSegment("log_inprogress_12"))));
         };
-        injectEverywhere(fault, damage, Replica::loadFiles, replica -> {
+        injectEverywhere(fault, corrupt, Replica::loadFiles, replica -> {
             assertThat(replica.loadFiles()).isEqualTo(8);
             assertThat(replica.log.getQuarantine().hasLostData()).isTrue();
             assertThat(readFiles(DurableFiles.listChildren(replica.root.resolve("quarantine"))))

@@ -77,8 +77,7 @@ class SpareTest {
         // With a full disk, a peer answers status queries but does not vote.
         peers.getFirst().setFreeBytes(0);
         startSpare();
-        TestGroup.waitUntil(
-                "the vote floor", () -> replaced.getLog().getProblem().startsWith("catching up"));
+        TestGroup.waitUntil("the vote floor", () -> replaced.getLog().getError().startsWith("catching up"));
         await().during(Duration.ofSeconds(4)).until(() -> group.findLeader().isEmpty());
 
         peers.getFirst().setFreeBytes(Long.MAX_VALUE);
@@ -96,8 +95,7 @@ class SpareTest {
     }
 
     private static void waitForRefusal(TestReplica replica) {
-        TestGroup.waitUntil(
-                "the refusal", () -> replica.getLog().getProblem().contains("the spares that are replicas"));
+        TestGroup.waitUntil("the refusal", () -> replica.getLog().getError().contains("the spares that are replicas"));
     }
 
     @Test
@@ -110,8 +108,8 @@ class SpareTest {
         peer.stop();
         group.start(peer);
 
-        TestGroup.waitUntil("the first query", () -> !peer.getLog().getProblem().equals("starting"));
-        assertThat(peer.getLog().getProblem())
+        TestGroup.waitUntil("the first query", () -> !peer.getLog().getError().equals("starting"));
+        assertThat(peer.getLog().getError())
                 .as("the restarted replica joins")
                 .doesNotContain("waiting for both other replicas");
     }

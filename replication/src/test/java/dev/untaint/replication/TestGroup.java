@@ -151,7 +151,7 @@ final class TestGroup implements AutoCloseable {
             waitUntil(
                     "replica " + replica.getIndex() + " to catch up",
                     () -> replica.getIds().contains(acknowledgedIds.getLast())
-                            && replica.getLog().getProblem().isEmpty());
+                            && replica.getLog().getError().isEmpty());
             assertThat(replica.getIds())
                     .isSorted()
                     .doesNotHaveDuplicates()

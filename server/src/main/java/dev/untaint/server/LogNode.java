@@ -168,7 +168,7 @@ public final class LogNode implements AutoCloseable {
     }
 
     private NodeReport createReport(NodeReplicas started) {
-        return monitor.createReport(started.getProblem().isEmpty(), appliedTable);
+        return monitor.createReport(started.getError().isEmpty(), appliedTable);
     }
 
     private void stopRole() {

@@ -51,27 +51,27 @@ final class Inspector {
         this.context = context;
     }
 
-    void onInspect(int senderNodeId, Inspect question) {
+    void onInspect(int senderNodeId, Inspect query) {
         long now = context.getMonotonicMillis();
         if (!NodeIds.isLogNode(senderNodeId) || !session.isServing(now) || activeCount >= MAX_ACTIVE_INSPECTIONS) {
             return;
         }
         activeCount++;
         long recordedBeforeMillis = session.calls.admission.getOldestStepMillis(now);
-        Runnable answer =
-                () -> evaluateKeys(question, keys -> sendAnswer(senderNodeId, question, recordedBeforeMillis, keys));
-        if (question.flush()) {
+        Runnable response =
+                () -> evaluateKeys(query, keys -> sendResponse(senderNodeId, query, recordedBeforeMillis, keys));
+        if (query.flush()) {
             session.calls.queryBuffer.flush();
             flushPosition = session.stream.getLastPosition();
         }
-        if (question.flush() || !question.keys().isEmpty()) {
+        if (query.flush() || !query.keys().isEmpty()) {
             awaitFlush(
                     flushPosition,
-                    now + (question.flush() ? FLUSH_TIMEOUT_MILLIS : STORE_TIMEOUT_MILLIS),
-                    question.keys().isEmpty(),
-                    answer);
+                    now + (query.flush() ? FLUSH_TIMEOUT_MILLIS : STORE_TIMEOUT_MILLIS),
+                    query.keys().isEmpty(),
+                    response);
         } else {
-            answer.run();
+            response.run();
         }
     }
 
@@ -90,23 +90,23 @@ final class Inspector {
         }
     }
 
-    private void awaitFlush(long position, long deadlineMillis, boolean answersAtDeadline, Runnable action) {
+    private void awaitFlush(long position, long deadlineMillis, boolean respondsAtDeadline, Runnable action) {
         boolean expired = context.getMonotonicMillis() >= deadlineMillis;
-        if (session.isStored(position) || (expired && answersAtDeadline)) {
+        if (session.isStored(position) || (expired && respondsAtDeadline)) {
             session.stream.runWhenDurable(position, action);
         } else if (expired) {
             activeCount--;
         } else {
-            session.schedule(FLUSH_POLL_MILLIS, () -> awaitFlush(position, deadlineMillis, answersAtDeadline, action));
+            session.schedule(FLUSH_POLL_MILLIS, () -> awaitFlush(position, deadlineMillis, respondsAtDeadline, action));
         }
     }
 
-    private void evaluateKeys(Inspect question, Consumer<List<KeyResult>> onResults) {
-        if (question.keys().isEmpty()) {
+    private void evaluateKeys(Inspect query, Consumer<List<KeyResult>> onResults) {
+        if (query.keys().isEmpty()) {
             onResults.accept(List.of());
             return;
         }
-        session.submit(() -> question.keys().stream().map(this::evaluateKey).toList(), onResults, error -> {
+        session.submit(() -> query.keys().stream().map(this::evaluateKey).toList(), onResults, error -> {
             activeCount--;
             session.onStoreError(error);
         });
@@ -146,7 +146,7 @@ final class Inspector {
         return context.code.findBrokenRules(preview.key(), fields);
     }
 
-    private void sendAnswer(int receiverNodeId, Inspect question, long recordedBeforeMillis, List<KeyResult> keys) {
+    private void sendResponse(int receiverNodeId, Inspect query, long recordedBeforeMillis, List<KeyResult> keys) {
         activeCount--;
         Map<Counter, Long> counts = context.getCounts();
         Counters counters = new Counters(
@@ -154,19 +154,19 @@ final class Inspector {
                 counts.getOrDefault(Counter.REQUESTS_ADMITTED, 0L),
                 counts.getOrDefault(Counter.CALLS, 0L));
         List<EffectState> effects =
-                question.effects().stream().map(this::getEffectState).toList();
+                query.effects().stream().map(this::getEffectState).toList();
         context.environment
                 .network()
                 .send(
                         receiverNodeId,
                         new Inspected(
-                                question.inspectionId(),
+                                query.inspectionId(),
                                 recordedBeforeMillis,
                                 context.code.hasRules(),
                                 counters,
                                 keys,
                                 effects,
-                                question.flush() ? context.code.listResubmittableHandlers() : List.of()));
+                                query.flush() ? context.code.listResubmittableHandlers() : List.of()));
     }
 
     private EffectState getEffectState(EffectPreview effect) {

@@ -220,7 +220,7 @@ final class Session extends SessionScope {
             case InspectionMessage.DismissChildren request ->
                 outbox.interruptedChildren.onDismissChildren(senderNodeId, request);
             case InspectionMessage.AbortCommand request -> calls.aborts.onAbortCommand(senderNodeId, request);
-            case InspectionMessage.Answer _ -> {}
+            case InspectionMessage.Response _ -> {}
         }
     }
 
@@ -248,8 +248,8 @@ final class Session extends SessionScope {
             case CallMessage.Deferred deferred -> calls.outgoingAttempts.onDeferred(senderNodeId, deferred);
             case CallMessage.CheckOwners check -> calls.cleaner.onCheckOwners(senderNodeId, check.calls());
             case CallMessage.OwnersEnded ended -> calls.cleaner.onOwnersEnded(senderNodeId, ended);
-            case CallMessage.FindUnpairedEffects question -> calls.effectLookups.onQuestion(senderNodeId, question);
-            case CallMessage.UnpairedEffects answer -> calls.deferredEffects.onAnswer(senderNodeId, answer);
+            case CallMessage.FindUnpairedEffects query -> calls.effectLookups.onQuery(senderNodeId, query);
+            case CallMessage.UnpairedEffects response -> calls.deferredEffects.onResponse(senderNodeId, response);
             case CallMessage.ChildWaiting waiting -> outbox.onChildWaiting(waiting);
             case CallMessage.Deliver delivery -> calls.inbox.onDeliver(delivery);
             case CallMessage.ChildEnded ended -> outbox.onChildEnded(ended);

@@ -82,13 +82,13 @@ class CutoverTest extends ShardFixture {
         RequestInfo member = createRemoteRequest(false);
         RequestInfo survivor = createRemoteRequest(false);
         group.undoneIds.add(member.id());
-        group.answersLookups = false;
+        group.respondsToLookups = false;
         fenceAndCommit();
         invoke(member, 0, "k", "increment");
         invoke(survivor, 0, "k", "increment");
         assertValue("k", 1);
 
-        group.answersLookups = true;
+        group.respondsToLookups = true;
         advance(300);
         assertThat(takeMessages(CallMessage.Reply.class))
                 .extracting(CallMessage.Reply::outcome)
@@ -132,14 +132,14 @@ class CutoverTest extends ShardFixture {
 
     @Test
     void repairFinishesOnlyAfterItsLongestHoldHasEnded() {
-        group.answersLookups = false;
+        group.respondsToLookups = false;
         group.fence();
         invoke(createRemoteRequest(false), 0, "k", "increment");
         group.commit();
         advance(500);
         assertThat(group.summary.finishedEpoch()).isZero();
 
-        group.answersLookups = true;
+        group.respondsToLookups = true;
         advance(300);
         assertThat(group.summary.finishedEpoch()).isOne();
         assertThat(group.summary.longestHoldMillis()).isGreaterThanOrEqualTo(500);
@@ -247,11 +247,11 @@ class CutoverTest extends ShardFixture {
         service.hasMaxOperation = false;
         group.stage(createCompensation("k", 5, createMax(7)));
         settle();
-        assertThat(group.statuses.getLast().problem()).contains("operation max");
+        assertThat(group.statuses.getLast().error()).contains("operation max");
 
         group.sendChunk(createCompensation("k", 5));
         settle();
-        assertThat(group.statuses.getLast().problem()).isEmpty();
+        assertThat(group.statuses.getLast().error()).isEmpty();
     }
 
     @Test
@@ -263,7 +263,7 @@ class CutoverTest extends ShardFixture {
         assertThat(submit("other", "increment").isDone()).isTrue();
         group.completeFeed();
         advance(100);
-        assertThat(group.statuses.getLast().problem()).contains("has version 3, expected 2");
+        assertThat(group.statuses.getLast().error()).contains("has version 3, expected 2");
         assertThat(group.summary.finishedEpoch()).isZero();
     }
 

@@ -72,8 +72,8 @@ class EffectFindingsTest extends PairingFixture {
     void payloadThatNoPairingCanHoldIsRefused() {
         stageAndFence(execute("k", "email", "a").createRerun("x".repeat(13 << 20)));
 
-        assertThat(group.statuses.getLast().problemPermanent()).isTrue();
-        assertThat(group.statuses.getLast().problem()).contains("key k cannot be paired");
+        assertThat(group.statuses.getLast().errorPermanent()).isTrue();
+        assertThat(group.statuses.getLast().error()).contains("key k cannot be paired");
     }
 
     @ParameterizedTest

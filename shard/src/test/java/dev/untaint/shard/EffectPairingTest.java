@@ -197,7 +197,7 @@ class EffectPairingTest extends PairingFixture {
         group.abortAttempt();
         advance(200);
 
-        assertThat(group.answers).isEmpty();
+        assertThat(group.responses).isEmpty();
         assertThat(listExecutedPayloads()).containsExactly("a");
         assertThat(release(heldId)).containsExactly(heldId);
     }
@@ -211,7 +211,7 @@ class EffectPairingTest extends PairingFixture {
         advance(50);
         assertThat(group.getRecords(StreamRecord.EffectsPaired.class)).isEmpty();
 
-        assertThat(((InspectionMessage.PairingsPreviewed) group.answers.getLast()).pairings())
+        assertThat(((InspectionMessage.PairingsPreviewed) group.responses.getLast()).pairings())
                 .map(PairingFixture::formatRow)
                 .containsExactly("CHANGED a x", "CANCELLED b -", "HELD - y", "HELD - z")
                 .isEqualTo(repair(calls.toArray(FeedItem[]::new)));
@@ -276,7 +276,7 @@ class EffectPairingTest extends PairingFixture {
 
     private long[] release(long effectId) {
         sendRelease(effectId);
-        return ((InspectionMessage.EffectsReleased) group.answers.removeLast()).effectIds();
+        return ((InspectionMessage.EffectsReleased) group.responses.removeLast()).effectIds();
     }
 
     /** Sends a duplicate too. */

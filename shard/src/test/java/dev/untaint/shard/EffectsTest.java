@@ -159,7 +159,7 @@ class EffectsTest extends ShardFixture {
         service.hasEffectTypes = false;
         group.stage(effect);
         advance(100);
-        assertThat(group.statuses.getLast().problem()).isEqualTo("the service has no effect type reservation");
+        assertThat(group.statuses.getLast().error()).isEqualTo("the service has no effect type reservation");
 
         fenceAndCommit();
         advance(1_000);

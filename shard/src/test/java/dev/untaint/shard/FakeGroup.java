@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class FakeGroup {
     final List<StreamRecord> records = new ArrayList<>();
     final List<StreamMessage.ShardStatus> statuses = new ArrayList<>();
-    final List<InspectionMessage.Answer> answers = new ArrayList<>();
+    final List<InspectionMessage.Response> responses = new ArrayList<>();
     final List<Long> inspectionIds = new ArrayList<>();
     final List<StreamMessage.Lookup> lookups = new ArrayList<>();
     final List<StreamMessage.RunMessage> runMessages = new ArrayList<>();
@@ -49,7 +49,7 @@ final class FakeGroup {
     /** That of the next commits. */
     long cutoverTimestamp;
 
-    boolean answersLookups = true;
+    boolean respondsToLookups = true;
     /** Records up to here are only available as a base state. */
     int basePosition;
 
@@ -77,11 +77,11 @@ final class FakeGroup {
     }
 
     void receive(int nodeId, Message message) {
-        if (message instanceof InspectionMessage.Inspected answer) {
-            inspectionIds.add(answer.inspectionId());
+        if (message instanceof InspectionMessage.Inspected response) {
+            inspectionIds.add(response.inspectionId());
             return;
-        } else if (message instanceof InspectionMessage.Answer answer) {
-            answers.add(answer);
+        } else if (message instanceof InspectionMessage.Response response) {
+            responses.add(response);
             return;
         }
         if (NodeIds.getReplica(nodeId) != leaderReplica) {
@@ -105,7 +105,7 @@ final class FakeGroup {
             case StreamMessage.OutputLookup lookup -> throw new AssertionError("no replay explains " + lookup);
             case StreamMessage.Lookup lookup -> {
                 lookups.add(lookup);
-                if (answersLookups) {
+                if (respondsToLookups) {
                     send(new StreamMessage.LookupResult(
                             lookup.lookupId(),
                             undoneIds.stream().mapToLong(id -> id).toArray(),

@@ -124,15 +124,15 @@ class QueryRecordsTest extends ShardFixture {
         submit("k", "increment");
         var keys = List.of(new InspectionMessage.KeyPreview("k", List.of()));
 
-        assertThat(isAnswered(new InspectionMessage.Inspect(1, true, List.of(), List.of())))
+        assertThat(hasResponse(new InspectionMessage.Inspect(1, true, List.of(), List.of())))
                 .isTrue();
-        assertThat(isAnswered(new InspectionMessage.Inspect(2, false, keys, List.of())))
+        assertThat(hasResponse(new InspectionMessage.Inspect(2, false, keys, List.of())))
                 .isFalse();
         store.full = false;
-        assertThat(isAnswered(new InspectionMessage.Inspect(3, false, keys, List.of())))
+        assertThat(hasResponse(new InspectionMessage.Inspect(3, false, keys, List.of())))
                 .isTrue();
         crashAndRestart();
-        assertThat(isAnswered(new InspectionMessage.Inspect(4, true, keys, List.of())))
+        assertThat(hasResponse(new InspectionMessage.Inspect(4, true, keys, List.of())))
                 .isTrue();
     }
 
@@ -154,10 +154,10 @@ class QueryRecordsTest extends ShardFixture {
                 .contains(requestId);
     }
 
-    private boolean isAnswered(InspectionMessage.Inspect question) {
-        receive(NodeIds.ofLogNode(0, 0), question);
+    private boolean hasResponse(InspectionMessage.Inspect query) {
+        receive(NodeIds.ofLogNode(0, 0), query);
         advance(6_000);
-        return group.inspectionIds.contains(question.inspectionId());
+        return group.inspectionIds.contains(query.inspectionId());
     }
 
     private List<Long> listRecordedIds() {

@@ -40,7 +40,7 @@ class SnapshotRecoveryTest extends ShardFixture {
         assertAllValues();
     }
 
-    private void changeSnapshot(int firstPosition, int laterPosition, long maxAnsweredPosition) {
+    private void changeSnapshot(int firstPosition, int laterPosition, long maxRespondedPosition) {
         group.fetchFilter = fetch -> {
             if (fetch.baseCursor() == null) {
                 fetchedPositions.add(fetch.afterPosition());
@@ -48,7 +48,7 @@ class SnapshotRecoveryTest extends ShardFixture {
             // The records before a snapshot stay available.
             group.basePosition =
                     fetch.afterPosition() > 0 ? 0 : fetch.baseCursor() == null ? firstPosition : laterPosition;
-            return fetch.afterPosition() <= maxAnsweredPosition;
+            return fetch.afterPosition() <= maxRespondedPosition;
         };
     }
 

@@ -228,12 +228,12 @@ class StagedFeedTest extends ShardFixture {
         group.stage(createRestoration("k", "n", new Value.Int(7)));
         advance(2_500);
         assertThat(group.statuses.getLast().feedChunkCount()).isZero();
-        assertThat(group.statuses.getLast().problem()).contains("no space left");
-        assertThat(group.statuses.getLast().problemPermanent()).isFalse();
+        assertThat(group.statuses.getLast().error()).contains("no space left");
+        assertThat(group.statuses.getLast().errorPermanent()).isFalse();
 
         feedStore.full = false;
         advance(1_000);
-        assertThat(group.statuses.getLast().problem()).isEmpty();
+        assertThat(group.statuses.getLast().error()).isEmpty();
         fenceAndCommit();
         assertValue("k", 7);
     }
@@ -242,11 +242,11 @@ class StagedFeedTest extends ShardFixture {
     void compensationsThatCannotBeAppliedAreReportedAtStaging() {
         Value large = new Value.Bytes(new byte[16 << 20]);
         OperationCall append = new OperationCall("append", new Value.Bytes(new byte[1 << 20]));
-        assertPermanentProblem(
+        assertPermanentError(
                 new Compensation("k", "n", 0, new Value.Int(1), List.of(append)), "operation append, which failed");
-        assertPermanentProblem(
+        assertPermanentError(
                 new Compensation("k", "n", 0, large, Collections.nCopies(15, append)), "limit of 31457280 bytes");
-        assertPermanentProblem(new Compensation("k", "n", 0, large, List.of(), 24 << 20), "the limit is 39845888");
+        assertPermanentError(new Compensation("k", "n", 0, large, List.of(), 24 << 20), "the limit is 39845888");
     }
 
     @Test
@@ -267,20 +267,20 @@ class StagedFeedTest extends ShardFixture {
         assertValue("other", 8);
         assertThat(submit("k", "query").isDone()).isFalse();
         assertThat(group.summary.finishedEpoch()).isZero();
-        assertThat(group.statuses.getLast().problem()).contains("operation max");
+        assertThat(group.statuses.getLast().error()).contains("operation max");
     }
 
-    private void assertPermanentProblem(Compensation compensation, String expectedMessage) {
+    private void assertPermanentError(Compensation compensation, String expectedMessage) {
         group.stage(compensation);
         settle();
         group.sendChunk(new FeedItem.Extension("k", "n", 0, List.of(), 0));
         settle();
-        assertThat(group.statuses.getLast().problem()).contains("field n of key k", expectedMessage);
-        assertThat(group.statuses.getLast().problemPermanent()).isTrue();
+        assertThat(group.statuses.getLast().error()).contains("field n of key k", expectedMessage);
+        assertThat(group.statuses.getLast().errorPermanent()).isTrue();
 
         group.sendChunk(new FeedItem.Withdrawal("k", "n"));
         settle();
-        assertThat(group.statuses.getLast().problem()).isEmpty();
+        assertThat(group.statuses.getLast().error()).isEmpty();
     }
 
     private void restartWithBudget(long feedMemoryBytes) {

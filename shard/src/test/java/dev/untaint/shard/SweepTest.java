@@ -82,7 +82,7 @@ class SweepTest extends ShardFixture {
 
         assertThat(group.getRecords(Compensated.class)).isEmpty();
         assertThat(group.summary.finishedEpoch()).isZero();
-        assertThat(group.statuses.getLast().problem()).contains("expected 99");
+        assertThat(group.statuses.getLast().error()).contains("expected 99");
     }
 
     @Test

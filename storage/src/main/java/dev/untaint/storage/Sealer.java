@@ -45,7 +45,7 @@ final class Sealer implements AutoCloseable {
         worker.wakeUp();
     }
 
-    @Nullable String getProblem() {
+    @Nullable String getError() {
         String lastFailure = failure;
         if (lastFailure == null && getBacklogBytes() > REPORTED_BACKLOG * maxMemTableBytes) {
             return "the disk lags behind the appends to the history";

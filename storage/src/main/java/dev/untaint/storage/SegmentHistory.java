@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The owner thread appends, expires, captures checkpoints and closes. Any thread may read, without a lock. Only
  * checkpoints survive a crash: the Raft log replays the rest into a new working directory.
  *
- * <p>Unsealed records take at most about 180 MiB of heap. {@link #getProblem} reports a backlog of half of that. At the
+ * <p>Unsealed records take at most about 180 MiB of heap. {@link #getError} reports a backlog of half of that. At the
  * limit, {@link #append} writes to the disk itself, and throws {@link UncheckedIOException} if that fails, after which
  * the history must be closed.
  */
@@ -199,8 +199,8 @@ public final class SegmentHistory implements HistoryWriter, AutoCloseable {
     }
 
     /** Returns why new appends should be refused: the disk lags or fails. It returns to null by itself. */
-    public @Nullable String getProblem() {
-        return sealer.getProblem();
+    public @Nullable String getError() {
+        return sealer.getError();
     }
 
     /** Returns the size of the sealed files, the base states and the snapshots, without I/O. */

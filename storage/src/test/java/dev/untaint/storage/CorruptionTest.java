@@ -41,11 +41,11 @@ class CorruptionTest {
                 pair.failures.clear();
                 Path file = selectFile(snapshot.directory(), glob, pair.random);
                 byte[] original = Files.readAllBytes(file);
-                byte[] damaged = original.clone();
+                byte[] corrupted = original.clone();
                 // The end of a table file has padding that RocksDB never reads.
-                int byteCount = glob.equals("*.sst") ? damaged.length / 2 : damaged.length;
-                damaged[pair.random.nextInt(byteCount)] ^= (byte) (1 << pair.random.nextInt(Byte.SIZE));
-                replaceFile(file, damaged);
+                int byteCount = glob.equals("*.sst") ? corrupted.length / 2 : corrupted.length;
+                corrupted[pair.random.nextInt(byteCount)] ^= (byte) (1 << pair.random.nextInt(Byte.SIZE));
+                replaceFile(file, corrupted);
                 assertDetected(pair, snapshot);
                 replaceFile(file, original);
             }
@@ -107,7 +107,7 @@ class CorruptionTest {
                 Version1Files.convertCheckpoint(snapshot.directory());
             }
             pair.reopen(snapshot);
-            pair.assertEqualAnswers();
+            pair.assertEqualResponses();
             Path path = selectFile(snapshot.directory(), glob, pair.random);
             try (MappedFile file = MappedFile.open(path, _ -> {})) {
                 Runnable read = () -> file.readBytes(0, file.getBodyBytes());
@@ -127,7 +127,7 @@ class CorruptionTest {
         try (HistoryPair pair = new HistoryPair(directory, 5, HistoryPair.SMALL_FILES)) {
             pair.appendRecords(600);
             pair.writeCheckpoint(() -> {});
-            pair.assertEqualAnswers();
+            pair.assertEqualResponses();
             List<DataFile> inputs = pair.actual.getVersion().getFiles(DataFile.class);
             flipBit(inputs.getFirst().getFile().getPath(), 40);
             Path output = Files.createDirectory(directory.resolve("merged"));
@@ -175,7 +175,7 @@ class CorruptionTest {
     private static void assertDetected(HistoryPair pair, HistoryPair.Snapshot snapshot) {
         try {
             pair.reopen(snapshot);
-            pair.assertEqualAnswers();
+            pair.assertEqualResponses();
         } catch (IOException error) {
             assertThat(error).hasMessageContaining("cannot open the history");
             return;

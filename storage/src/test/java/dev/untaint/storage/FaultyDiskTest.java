@@ -49,7 +49,7 @@ class FaultyDiskTest {
                         pair.appendRecords(400);
                         durable = syncCheckpoint(pair.writeCheckpoint(() -> {}));
                     }
-                    pair.assertEqualAnswers();
+                    pair.assertEqualResponses();
                 } catch (IOException | UncheckedIOException | CorruptHistoryException error) {
                     pair.failures.add(error);
                 }
@@ -58,7 +58,7 @@ class FaultyDiskTest {
                 disk.restorePower();
                 try {
                     pair.reopen(durable);
-                    pair.assertEqualAnswers();
+                    pair.assertEqualResponses();
                 } catch (IOException | CorruptHistoryException error) {
                     assertThat(error).as("after %s", disk).matches(FaultyDiskTest::isCorruption);
                     pair.failures.add(error);
@@ -84,7 +84,7 @@ class FaultyDiskTest {
                     .isInstanceOf(IOException.class)
                     .matches(error -> !isCorruption(error));
             pair.reopen(snapshot);
-            pair.assertEqualAnswers();
+            pair.assertEqualResponses();
         }
     }
 
@@ -129,7 +129,7 @@ class FaultyDiskTest {
             assertThatThrownBy(() -> pair.writeCheckpoint(() -> {})).isInstanceOf(IOException.class);
             assertThat(pair.failures).hasSize(1).noneMatch(FaultyDiskTest::isCorruption);
             pair.reopen(snapshot);
-            pair.assertEqualAnswers();
+            pair.assertEqualResponses();
         }
     }
 

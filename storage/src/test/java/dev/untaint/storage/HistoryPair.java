@@ -166,7 +166,7 @@ final class HistoryPair implements AutoCloseable {
         offsets.size((int) model.getEndOffset() + 1);
     }
 
-    void assertEqualAnswers() {
+    void assertEqualResponses() {
         assertThat(actual.getStartOffset()).isEqualTo(offsets.getLong((int) model.getStartOffset()));
         assertThat(actual.getEndOffset()).isEqualTo(offsets.topLong());
         assertEqualScans(0, offsets.topLong());
@@ -200,8 +200,8 @@ final class HistoryPair implements AutoCloseable {
             long[] ids = requestIds.toLongArray();
             WriteCursor found = actual.createReader().findSteps(column, ids, from, to);
             WriteCursor expected = model.createReader().findSteps(column, ids, toModelOffset(from), toModelOffset(to));
-            assertThat(ColumnAnswers.listRows(found, column, offset -> offset))
-                    .isEqualTo(ColumnAnswers.listRows(expected, column, offset -> offsets.getLong((int) offset)));
+            assertThat(ColumnResponses.listRows(found, column, offset -> offset))
+                    .isEqualTo(ColumnResponses.listRows(expected, column, offset -> offsets.getLong((int) offset)));
         }
     }
 
@@ -210,10 +210,10 @@ final class HistoryPair implements AutoCloseable {
         long term = Terms.ofField(service, key, field);
         long modelFrom = toModelOffset(from);
         long modelTo = toModelOffset(to);
-        assertThat(ColumnAnswers.listEvents(actual, term, field, from, to))
-                .isEqualTo(ColumnAnswers.listEvents(model, term, field, modelFrom, modelTo));
-        assertThat(ColumnAnswers.summarize(actual, term, field, from, to, true))
-                .isEqualTo(ColumnAnswers.summarize(actual, term, field, from, to, false));
+        assertThat(ColumnResponses.listEvents(actual, term, field, from, to))
+                .isEqualTo(ColumnResponses.listEvents(model, term, field, modelFrom, modelTo));
+        assertThat(ColumnResponses.summarize(actual, term, field, from, to, true))
+                .isEqualTo(ColumnResponses.summarize(actual, term, field, from, to, false));
     }
 
     void assertEqualStores() {

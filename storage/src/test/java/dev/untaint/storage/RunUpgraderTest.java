@@ -21,17 +21,17 @@ class RunUpgraderTest {
             assertThat(countRunsWithoutColumns(pair))
                     .isEqualTo(pair.actual.getVersion().getIndexRuns().size());
             pair.appendRecords(2_000);
-            pair.assertEqualAnswers();
+            pair.assertEqualResponses();
 
             pair.actual.startUpgrade();
-            pair.assertEqualAnswers();
+            pair.assertEqualResponses();
             await().atMost(TIMEOUT).until(() -> countRunsWithoutColumns(pair) == 0);
             pair.actual.waitUntilSettled();
             assertThat(pair.getWorkingDirectory()).isDirectoryNotContaining("glob:**.part");
 
             pair.reopen(pair.writeCheckpoint(() -> {}));
             assertThat(countRunsWithoutColumns(pair)).isZero();
-            pair.assertEqualAnswers();
+            pair.assertEqualResponses();
             assertThat(pair.failures).isEmpty();
         }
     }
@@ -44,7 +44,7 @@ class RunUpgraderTest {
             pair.reopen(pair.writeCheckpoint(() -> pair.appendRecords(3_000)));
             pair.actual.startUpgrade();
             pair.expire(0.3);
-            pair.assertEqualAnswers();
+            pair.assertEqualResponses();
             pair.expire(1);
             await().atMost(TIMEOUT)
                     .until(() -> pair.actual.getVersion().getFiles().isEmpty());

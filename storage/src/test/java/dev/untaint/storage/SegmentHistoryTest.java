@@ -50,7 +50,7 @@ class SegmentHistoryTest {
                     case 2 -> pair.reopen(snapshot);
                     default -> change.run();
                 }
-                pair.assertEqualAnswers();
+                pair.assertEqualResponses();
             }
             assertThat(pair.failures).isEmpty();
         }
@@ -66,7 +66,7 @@ class SegmentHistoryTest {
                 assertThat(pair.actual.getVersion().getFiles(IndexRun.class)).hasSizeLessThan(16);
                 assertThat(pair.actual.getVersion().getFiles(DataFile.class)).hasSizeLessThan(60);
             });
-            pair.assertEqualAnswers();
+            pair.assertEqualResponses();
         }
     }
 
@@ -107,7 +107,7 @@ class SegmentHistoryTest {
             assertThat(pair.actual.fetch(0, 0, null, 10_000)).isInstanceOf(StreamPage.Base.class);
             assertThat(HistoryPair.rebuildStore(pair.actual, 0, 10_000)).isEqualTo(store);
             pair.appendRecords(1_000);
-            pair.assertEqualAnswers();
+            pair.assertEqualResponses();
         }
     }
 
@@ -118,9 +118,9 @@ class SegmentHistoryTest {
             pair.reopen(pair.writeCheckpoint(() -> {
                 pair.appendRecords(8_000);
                 pair.expire(0.9);
-                await().pollDelay(Duration.ofMillis(600)).atMost(TIMEOUT).until(() -> pair.actual.getProblem() == null);
+                await().pollDelay(Duration.ofMillis(600)).atMost(TIMEOUT).until(() -> pair.actual.getError() == null);
             }));
-            pair.assertEqualAnswers();
+            pair.assertEqualResponses();
         }
     }
 
@@ -157,13 +157,13 @@ class SegmentHistoryTest {
             Files.delete(pair.getWorkingDirectory());
             pair.appendRecords(500);
             assertThatThrownBy(() -> pair.writeCheckpoint(() -> {})).isInstanceOf(IOException.class);
-            assertThat(pair.actual.getProblem()).contains("cannot be written");
-            pair.assertEqualAnswers();
+            assertThat(pair.actual.getError()).contains("cannot be written");
+            pair.assertEqualResponses();
 
             Files.createDirectory(pair.getWorkingDirectory());
-            await().atMost(TIMEOUT).until(() -> pair.actual.getProblem() == null);
+            await().atMost(TIMEOUT).until(() -> pair.actual.getError() == null);
             pair.reopen(pair.writeCheckpoint(() -> {}));
-            pair.assertEqualAnswers();
+            pair.assertEqualResponses();
         }
     }
 

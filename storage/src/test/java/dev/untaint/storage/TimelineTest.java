@@ -156,7 +156,7 @@ class TimelineTest {
         }
 
         assertThat(addCounts).isEqualTo(Map.of(keys.get(0), 1_500L, keys.get(1), 1_500L));
-        assertThat(ColumnAnswers.listEvents(history, term, FIELD, 0, Long.MAX_VALUE))
+        assertThat(ColumnResponses.listEvents(history, term, FIELD, 0, Long.MAX_VALUE))
                 .hasSize(3_000);
         assertThat(getValue(createVersions(keys.getFirst()).findVersionBefore(Long.MAX_VALUE)))
                 .isEqualTo(2_999);
@@ -257,7 +257,7 @@ class TimelineTest {
 
     private void assertVisibleStepCount(History owned, int expectedCount) {
         assertSummaryEqualsRecords(owned, 0, Long.MAX_VALUE);
-        assertThat(ColumnAnswers.listEvents(owned, TERM, FIELD, 0, Long.MAX_VALUE))
+        assertThat(ColumnResponses.listEvents(owned, TERM, FIELD, 0, Long.MAX_VALUE))
                 .filteredOn(event -> !event.equals("hidden"))
                 .hasSize(expectedCount);
         assertThat(readRequestIds(findAllWrites(owned), Integer.MAX_VALUE).toLongArray())
@@ -267,8 +267,8 @@ class TimelineTest {
     }
 
     private static String assertSummaryEqualsRecords(History source, long fromOffset, long toOffset) {
-        String expected = ColumnAnswers.summarize(source, TERM, FIELD, fromOffset, toOffset, false);
-        assertThat(ColumnAnswers.summarize(source, TERM, FIELD, fromOffset, toOffset, true))
+        String expected = ColumnResponses.summarize(source, TERM, FIELD, fromOffset, toOffset, false);
+        assertThat(ColumnResponses.summarize(source, TERM, FIELD, fromOffset, toOffset, true))
                 .isEqualTo(expected);
         return expected;
     }

@@ -46,8 +46,8 @@ final class ClearanceControl {
     }
 
     /** Returns why the last joint run was refused, or an empty string. */
-    String getProblem() {
-        return backoff.problem;
+    String getError() {
+        return backoff.error;
     }
 
     /** {@code runs} is empty unless each containment is traced. Its last element traces all containments. */
@@ -65,7 +65,7 @@ final class ClearanceControl {
                 case START -> clearance = new Clearance(current.id(), Phase.LIST);
                 case LIST -> clearance = new Clearance(current.id(), Phase.CONFIRM);
                 case CONFIRM -> advanceTraces(current, nowMillis);
-                case ANSWER -> endClearance();
+                case RESPONSE -> endClearance();
             }
         }
         if (groups.streamReports().noneMatch(report -> getProgress(report).hasPendingChecks())) {
@@ -106,7 +106,7 @@ final class ClearanceControl {
             nextStartMillis = Math.max(nextStartMillis, 2 * nowMillis - traceStartMillis);
         }
         if (isTraced && (run == null || run.getCompleteCounts() != null)) {
-            clearance = new Clearance(current.id(), Phase.ANSWER);
+            clearance = new Clearance(current.id(), Phase.RESPONSE);
         }
     }
 

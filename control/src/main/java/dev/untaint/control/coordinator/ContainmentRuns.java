@@ -82,9 +82,9 @@ final class ContainmentRuns {
                 .reduce(nowMillis, Math::min);
     }
 
-    boolean hasProblem() {
-        return !clearances.getProblem().isEmpty()
-                || traces.values().stream().anyMatch(trace -> !trace.backoff.problem.isEmpty());
+    boolean hasError() {
+        return !clearances.getError().isEmpty()
+                || traces.values().stream().anyMatch(trace -> !trace.backoff.error.isEmpty());
     }
 
     /** Returns whether every run that the policy needs has completed a round. */
@@ -97,13 +97,13 @@ final class ContainmentRuns {
     ContainmentStatus.Entry createEntry(Containment containment) {
         Trace own = traces.get(List.of(containment));
         TraceCounts counts = own == null ? null : own.findCounts();
-        String problem = traces.entrySet().stream()
+        String error = traces.entrySet().stream()
                 .filter(entry -> entry.getKey().contains(containment))
-                .map(entry -> entry.getValue().backoff.problem)
+                .map(entry -> entry.getValue().backoff.error)
                 .filter(text -> !text.isEmpty())
                 .findFirst()
-                .orElse(clearances.getProblem());
-        return new ContainmentStatus.Entry(containment, counts == null ? null : counts.taintedRequests(), problem);
+                .orElse(clearances.getError());
+        return new ContainmentStatus.Entry(containment, counts == null ? null : counts.taintedRequests(), error);
     }
 
     /**
@@ -117,7 +117,7 @@ final class ContainmentRuns {
         priorityRepairId = repairId;
         for (Trace trace : traces.values()) {
             trace.run = null;
-            trace.backoff.problem = "repair " + repairId + " needs the tracers' memory budget";
+            trace.backoff.error = "repair " + repairId + " needs the tracers' memory budget";
         }
         return true;
     }

@@ -83,9 +83,9 @@ final class LayoutDecisions {
         if (isInEffect(change) || (transfer != null && transfer.change().equals(change))) {
             return ACCEPTED;
         }
-        String problem = transfer != null ? "another layout change is in progress" : findProblem(change);
-        if (!problem.isEmpty()) {
-            return new CommandResult.Conflict(problem);
+        String error = transfer != null ? "another layout change is in progress" : findError(change);
+        if (!error.isEmpty()) {
+            return new CommandResult.Conflict(error);
         }
         if (change instanceof LayoutChange.SetRetired) {
             topology = topology.withNextChange(change);
@@ -128,7 +128,7 @@ final class LayoutDecisions {
         };
     }
 
-    private String findProblem(LayoutChange change) {
+    private String findError(LayoutChange change) {
         int groupCount = topology.getGroupCount();
         if (change instanceof LayoutChange.AddGroup(int group)) {
             return group == groupCount ? "" : "the next log group must be " + groupCount + ", not " + group;
@@ -141,7 +141,7 @@ final class LayoutDecisions {
         } else if (change instanceof LayoutChange.MoveStream move && topology.findShard(move.shardId()) == null) {
             return "shard_id " + move.shardId() + " has not been added";
         }
-        return change instanceof SplitShard split ? findSplitProblem(split) : "";
+        return change instanceof SplitShard split ? findSplitError(split) : "";
     }
 
     private String findServiceConflict(LayoutChange.AddService added) {
@@ -160,7 +160,7 @@ final class LayoutDecisions {
         return added.shards().isEmpty() ? "a service needs at least one shard" : "";
     }
 
-    private String findSplitProblem(SplitShard split) {
+    private String findSplitError(SplitShard split) {
         ShardInfo holder = topology.findShard(split.shardId());
         if (holder != null) {
             return "shard_id " + split.shardId() + " belongs to " + holder.getName();

@@ -87,14 +87,14 @@ public final class PolicyState {
             case MetadataCommand.Lift(String principal) -> containments.remove(principal);
             case MetadataCommand.RecordRetention(long retentionMillis) ->
                 containments.replaceAll((_, current) -> current.withDefaultRetention(retentionMillis));
-            case MetadataCommand.RecordUntraced(long id, String problem) ->
+            case MetadataCommand.RecordUntraced(long id, String error) ->
                 containments.replaceAll((principal, current) -> current.id() == id
                         ? new Containment(
                                 id,
                                 principal,
                                 current.fromMillis(),
                                 current.createdMillis(),
-                                problem,
+                                error,
                                 current.retentionMillis(),
                                 current.inheritedStartMillis())
                         : current);

@@ -13,22 +13,22 @@ final class RefusalBackoff {
     long retryMillis = Long.MIN_VALUE;
 
     /** It stays until a later run has completed a round. */
-    String problem = "";
+    String error = "";
 
     private long backoffMillis = FIRST_BACKOFF_MILLIS;
 
     void recordRefusal(String refusal, long nowMillis) {
-        problem = refusal;
+        error = refusal;
         retryMillis = nowMillis + backoffMillis;
         LOG.warn(
                 "A containment cannot be traced, so all effects are held; next attempt in {} ms: {}",
                 backoffMillis,
-                problem);
+                error);
         backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
     }
 
     void reset() {
-        problem = "";
+        error = "";
         backoffMillis = FIRST_BACKOFF_MILLIS;
     }
 }

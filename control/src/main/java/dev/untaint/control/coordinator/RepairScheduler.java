@@ -146,7 +146,7 @@ final class RepairScheduler {
         if (!hasInheritedPlans && groups.allMatch(_ -> true)) {
             inheritPlans();
         }
-        if (containmentRuns.hasProblem()) {
+        if (containmentRuns.hasError()) {
             long nowMillis = term.node.getMonotonicMillis();
             planAccessMillis.values().removeIf(accessMillis -> nowMillis - accessMillis > CONTENDED_PLAN_MILLIS);
         }

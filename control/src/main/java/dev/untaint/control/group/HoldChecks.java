@@ -73,7 +73,7 @@ final class HoldChecks {
             startClearance(next != null && next.phase() == Clearance.Phase.START ? next : null);
         } else if (!next.equals(clearance)) {
             clearance = next;
-            if (next.phase() != Clearance.Phase.ANSWER) {
+            if (next.phase() != Clearance.Phase.RESPONSE) {
                 long fromOffset = next.phase() == Clearance.Phase.CONFIRM ? startOffset : Long.MAX_VALUE;
                 unfinishedRequests.startListing(next, fromOffset, ids -> onListed(next, ids));
             }
@@ -122,7 +122,7 @@ final class HoldChecks {
                 run.addMarkedRequests(marked.drainBatches());
             }
         }
-        if (current.phase() == Clearance.Phase.ANSWER && !current.equals(completed)) {
+        if (current.phase() == Clearance.Phase.RESPONSE && !current.equals(completed)) {
             ContainmentTraces traces = ContainmentTraces.select(policy, runs);
             if (traces.hasAllRuns()
                     && traces.runs().stream().allMatch(run -> run.canLookUpMembers())

@@ -125,7 +125,7 @@ public final class LogGroup implements ReplicatedStateMachine, GroupView {
             if (guard != null && state.getLineage().isStopped()) {
                 node.send(
                         senderNodeId,
-                        new StreamMessage.GroupStopped(state.getLineage().getProblem()));
+                        new StreamMessage.GroupStopped(state.getLineage().getError()));
                 return;
             }
             if (getTopology().getVersion() > 0 && !state.getLayout().holdsStream(senderNodeId)) {

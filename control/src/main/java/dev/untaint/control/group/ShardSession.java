@@ -258,7 +258,7 @@ final class ShardSession {
         return (stream.isOffline() && !mustEvaluate)
                 || (feed != null
                         && feed.isDelivered()
-                        && (getProblem().isEmpty() || !getRefusal().isEmpty())
+                        && (getError().isEmpty() || !getRefusal().isEmpty())
                         && stream.getHeardMillis() >= aliveSinceMillis);
     }
 
@@ -274,8 +274,8 @@ final class ShardSession {
 
     /** Returns why the shard could never apply its whole feed, or an empty string. */
     String getRefusal() {
-        return feed != null && feed.isDelivered() && status != null && status.problemPermanent()
-                ? shard.getName() + " cannot apply the repair: " + status.problem()
+        return feed != null && feed.isDelivered() && status != null && status.errorPermanent()
+                ? shard.getName() + " cannot apply the repair: " + status.error()
                 : "";
     }
 
@@ -284,13 +284,13 @@ final class ShardSession {
                 + stream.getState().summary().finishedEpoch();
     }
 
-    private String getProblem() {
-        return status == null ? "" : status.problem();
+    private String getError() {
+        return status == null ? "" : status.error();
     }
 
     /** Returns the shard's name, with what is known to be wrong with it. */
     String describe() {
-        String problem = stream.getState().open() ? getProblem() : "down";
-        return problem.isEmpty() ? shard.getName() : shard.getName() + " (" + problem + ")";
+        String error = stream.getState().open() ? getError() : "down";
+        return error.isEmpty() ? shard.getName() : shard.getName() + " (" + error + ")";
     }
 }

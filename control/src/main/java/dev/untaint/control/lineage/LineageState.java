@@ -118,7 +118,7 @@ public final class LineageState {
     }
 
     /** Returns why the log does not serve, with the remedy, or an empty string. Any thread may call. */
-    public String getProblem() {
+    public String getError() {
         String evidence = lossEvidence;
         if (!evidence.isEmpty()) {
             return LogIds.describeStop(logId, evidence);

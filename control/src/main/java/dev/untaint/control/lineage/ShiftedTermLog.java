@@ -20,8 +20,8 @@ record ShiftedTermLog(ReplicatedLog log, long termOffset) implements ReplicatedL
     }
 
     @Override
-    public String getProblem() {
-        return log.getProblem();
+    public String getError() {
+        return log.getError();
     }
 
     @Override

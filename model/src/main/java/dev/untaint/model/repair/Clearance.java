@@ -29,7 +29,7 @@ public record Clearance(Stamp id, Phase phase) {
          */
         CONFIRM,
         /** All runs have completed a round since {@link #CONFIRM}, so a group answers its checks. */
-        ANSWER
+        RESPONSE
     }
 
     /**

@@ -18,7 +18,7 @@ public interface ReplicatedLog {
     int getLeaderReplica();
 
     /** Returns why this replica cannot commit, such as a full disk or a wait for its peers, or an empty string. */
-    String getProblem();
+    String getError();
 
     /** Discards the state machine and this replica's files, and rebuilds both from the peers. Any thread may call. */
     void reportCorruption(String reason);

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The questions that the admin API asks a shard. A lost one ends in a timeout. Tags 112-119 and 150-153. */
 public sealed interface InspectionMessage extends ShardMessage {
     /** What a shard sends back. */
-    sealed interface Answer extends InspectionMessage {
+    sealed interface Response extends InspectionMessage {
         long inspectionId();
     }
 
@@ -40,7 +40,7 @@ public sealed interface InspectionMessage extends ShardMessage {
             List<KeyResult> keys,
             List<EffectState> effects,
             List<String> resubmittableHandlers)
-            implements Answer {}
+            implements Response {}
 
     /** Asks for a page of the child requests that the shard has sent, and that are interrupted or wait. */
     @Tag(116)
@@ -50,7 +50,7 @@ public sealed interface InspectionMessage extends ShardMessage {
     @Tag(117)
     record ChildList(
             long inspectionId, List<InterruptedRequest> interrupted, long nextAfterId, List<WaitingChild> waiting)
-            implements Answer {}
+            implements Response {}
 
     /** Removes interrupted children from the list, durably. */
     @Tag(118)
@@ -58,7 +58,7 @@ public sealed interface InspectionMessage extends ShardMessage {
 
     /** {@code count} leaves out the children that were not listed. */
     @Tag(119)
-    record ChildrenDismissed(long inspectionId, int count) implements Answer {}
+    record ChildrenDismissed(long inspectionId, int count) implements Response {}
 
     /** Requests the pairings that the next repair would make now. It should have all changed calls of their keys. */
     @Tag(150)
@@ -67,7 +67,7 @@ public sealed interface InspectionMessage extends ShardMessage {
     /** The pairings that a report would list, and how they change the findings. A held emit has no id yet. */
     @Tag(151)
     record PairingsPreviewed(long inspectionId, List<EffectPairing> pairings, List<Finding> findings)
-            implements Answer {}
+            implements Response {}
 
     /** Moves held effects into the outbox. No repair up to {@code epoch} may have undone them. It can be repeated. */
     @Tag(152)
@@ -75,7 +75,7 @@ public sealed interface InspectionMessage extends ShardMessage {
 
     /** {@code effectIds} are durably released, now or earlier. The others are no longer held. */
     @Tag(153)
-    record EffectsReleased(long inspectionId, long[] effectIds) implements Answer {}
+    record EffectsReleased(long inspectionId, long[] effectIds) implements Response {}
 
     record HeldEffect(String key, long effectId) {}
 
@@ -85,7 +85,7 @@ public sealed interface InspectionMessage extends ShardMessage {
 
     /** {@code refusal} is empty if the command was aborted. Only the owner of its key has {@code isFound}. */
     @Tag(174)
-    record AbortResult(long inspectionId, boolean isFound, String refusal) implements Answer {}
+    record AbortResult(long inspectionId, boolean isFound, String refusal) implements Response {}
 
     /** Asks for the held child requests after {@code afterId}, of all repairs. */
     @Tag(140)
@@ -94,7 +94,7 @@ public sealed interface InspectionMessage extends ShardMessage {
     /** {@code epoch} is the shard's. {@code nextAfterId} is 0 in the last page. */
     @Tag(141)
     record HeldChildrenPage(long inspectionId, int epoch, List<HeldChild> children, long nextAfterId)
-            implements Answer {}
+            implements Response {}
 
     /** {@code key} is that of the sending step. */
     record HeldChildId(String key, long childId) {}
@@ -105,7 +105,7 @@ public sealed interface InspectionMessage extends ShardMessage {
 
     /** If not {@code isComplete}, a repair or a split has outdated the list, and some children may still be held. */
     @Tag(143)
-    record ChildrenReleased(long inspectionId, boolean isComplete) implements Answer {}
+    record ChildrenReleased(long inspectionId, boolean isComplete) implements Response {}
 
     /** Asks for the pending children or effects after {@code afterId}, of requests before {@code beforeMillis}. */
     @Tag(190)
@@ -114,7 +114,7 @@ public sealed interface InspectionMessage extends ShardMessage {
 
     /** {@code nextAfterId} is 0 in the last page. */
     @Tag(191)
-    record ExpiredWorkPage(long inspectionId, List<ExpiredWork> work, long nextAfterId) implements Answer {}
+    record ExpiredWorkPage(long inspectionId, List<ExpiredWork> work, long nextAfterId) implements Response {}
 
     /** {@code name} is an effect's type, or without an {@code effectId} a child's handler. */
     record ExpiredWork(RequestOrigin origin, long effectId, String service, String key, String name, long dueMillis) {}

@@ -69,7 +69,7 @@ public final class MessagePolicy {
             return !(message instanceof CallMessage || message instanceof StreamMessage.FromShard);
         }
         if (NodeIds.isLogNode(nodeId)) {
-            return message instanceof StreamMessage.FromShard || message instanceof InspectionMessage.Answer;
+            return message instanceof StreamMessage.FromShard || message instanceof InspectionMessage.Response;
         }
         if (message instanceof ContextMessage) {
             return true; // Its random ticket is the permission.
@@ -96,25 +96,26 @@ public final class MessagePolicy {
             case CallMessage.Deliver delivery ->
                 isSameService(senderId, Ids.getShardId(delivery.request().id()));
 
-            case CallMessage.Refused refused -> mayAnswer(senderId, receiverId, Awaited.CALL, refused.callId());
-            case CallMessage.Reply reply -> mayAnswer(senderId, receiverId, Awaited.CALL, reply.callId());
+            case CallMessage.Refused refused -> mayRespond(senderId, receiverId, Awaited.CALL, refused.callId());
+            case CallMessage.Reply reply -> mayRespond(senderId, receiverId, Awaited.CALL, reply.callId());
             case CallMessage.ForwardReply reply ->
-                isSameService(senderId, nodeId) && mayAnswer(senderId, receiverId, Awaited.CALL, reply.callId());
+                isSameService(senderId, nodeId) && mayRespond(senderId, receiverId, Awaited.CALL, reply.callId());
             case CallMessage.CallerConfirm _ -> true; // It applies only to calls that its sender made.
-            case CallMessage.CallerConfirmRequest(long callId) -> mayAnswer(senderId, receiverId, Awaited.CALL, callId);
-            case CallMessage.KeepAlive(long callId) -> mayAnswer(senderId, receiverId, Awaited.CALL, callId);
+            case CallMessage.CallerConfirmRequest(long callId) ->
+                mayRespond(senderId, receiverId, Awaited.CALL, callId);
+            case CallMessage.KeepAlive(long callId) -> mayRespond(senderId, receiverId, Awaited.CALL, callId);
             case CallMessage.Confirm confirm ->
                 Arrays.stream(confirm.callIds())
-                        .allMatch(callId -> mayAnswer(senderId, receiverId, Awaited.CALL, callId));
+                        .allMatch(callId -> mayRespond(senderId, receiverId, Awaited.CALL, callId));
             case CallMessage.ChildEnded ended ->
-                mayAnswer(senderId, receiverId, Awaited.CHILD_REQUEST, ended.childId());
+                mayRespond(senderId, receiverId, Awaited.CHILD_REQUEST, ended.childId());
             case CallMessage.ChildWaiting waiting ->
-                mayAnswer(senderId, receiverId, Awaited.CHILD_REQUEST, waiting.childId());
+                mayRespond(senderId, receiverId, Awaited.CHILD_REQUEST, waiting.childId());
         };
     }
 
     /** Any shard of the responder's service may answer, because a key's former owner redirects. */
-    private boolean mayAnswer(int senderId, int receiverId, Awaited kind, long id) {
+    private boolean mayRespond(int senderId, int receiverId, Awaited kind, long id) {
         int responderId = responders.findResponder(receiverId, kind, id);
         return responderId == NO_RESPONDER || isSameService(senderId, responderId);
     }

@@ -364,8 +364,8 @@ public sealed interface StreamMessage extends ShardMessage {
      * @param fencePosition no command step follows this position while the fence lasts
      * @param loadedEpoch the last epoch that the shard has activated and needs no feed for
      * @param repairProgress increases while the shard applies compensations and resolves effects
-     * @param problem why the shard cannot go on, such as an operation that its service lacks; else empty
-     * @param problemPermanent the staged chunks cannot be applied, however long the repair waits
+     * @param error why the shard cannot go on, such as an operation that its service lacks; else empty
+     * @param errorPermanent the staged chunks cannot be applied, however long the repair waits
      */
     @Tag(10)
     record ShardStatus(
@@ -377,8 +377,8 @@ public sealed interface StreamMessage extends ShardMessage {
             long feedChunkCount,
             int loadedEpoch,
             long repairProgress,
-            String problem,
-            boolean problemPermanent,
+            String error,
+            boolean errorPermanent,
             PolicyStatus policy,
             LiveLoad load,
             ReplayStatus replay,

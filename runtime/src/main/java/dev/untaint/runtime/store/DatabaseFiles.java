@@ -16,23 +16,23 @@ record DatabaseFiles(Path directory, Path receipt) {
         listFiles().forEach(DatabaseFiles::deleteTree);
     }
 
-    /** Moves the files to a new directory below the sibling {@code NAME.damaged}. */
+    /** Moves the files to a new directory below the sibling {@code NAME.corrupted}. */
     void discardFiles() {
         try {
-            Path target = Files.createTempDirectory(Files.createDirectories(getDamagedDirectory()), "");
+            Path target = Files.createTempDirectory(Files.createDirectories(getCorruptedDirectory()), "");
             for (Path file : listFiles()) {
                 Files.move(file, target.resolve(file.getFileName()), StandardCopyOption.ATOMIC_MOVE);
             }
         } catch (IOException e) {
-            throw new UncheckedIOException("cannot move " + directory + " to " + getDamagedDirectory() + ": " + e, e);
+            throw new UncheckedIOException("cannot move " + directory + " to " + getCorruptedDirectory() + ": " + e, e);
         }
     }
 
     void deleteDiscardedFiles() {
-        deleteTree(getDamagedDirectory());
+        deleteTree(getCorruptedDirectory());
     }
 
-    private Path getDamagedDirectory() {
+    private Path getCorruptedDirectory() {
         return directory.resolveSibling(directory.getFileName() + ".damaged");
     }
 

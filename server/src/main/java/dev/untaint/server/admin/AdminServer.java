@@ -166,9 +166,9 @@ public final class AdminServer implements AutoCloseable {
     }
 
     private void checkReady(Context context) {
-        String problem = replicas.getProblem();
-        if (!problem.isEmpty()) {
-            throw ApiException.createUnavailable(problem);
+        String error = replicas.getError();
+        if (!error.isEmpty()) {
+            throw ApiException.createUnavailable(error);
         }
         Json.respond(context, Map.of("status", "ready"));
     }

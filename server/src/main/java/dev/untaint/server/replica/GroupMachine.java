@@ -63,7 +63,7 @@ final class GroupMachine extends HostedMachine<LogGroup> {
     void onMessage(int senderNodeId, Message message) {
         boolean hasRecords = message instanceof ControlMessage.CopyReply
                 || (message instanceof StreamMessage.Append append && append.recordCount() > 0);
-        boolean refused = hasRecords && history.getProblem() != null;
+        boolean refused = hasRecords && history.getError() != null;
         if (!refused) {
             deliverMessage(group -> group.onMessage(senderNodeId, message));
         } else {
@@ -88,7 +88,7 @@ final class GroupMachine extends HostedMachine<LogGroup> {
 
     @Override
     public boolean isReadyToLead() {
-        return super.isReadyToLead() && history.getProblem() == null;
+        return super.isReadyToLead() && history.getError() == null;
     }
 
     @Override

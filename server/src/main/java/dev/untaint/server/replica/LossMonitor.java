@@ -59,14 +59,14 @@ public final class LossMonitor {
     }
 
     /** Returns why the log has stopped or is still resuming, with the remedy. */
-    public String getProblem(int logId) {
+    public String getError(int logId) {
         String reason = getStopReason(logId);
         LineageState lineage = lineages.get(logId);
-        return reason.isEmpty() && lineage != null ? lineage.getProblem() : reason;
+        return reason.isEmpty() && lineage != null ? lineage.getError() : reason;
     }
 
-    String getProblem() {
-        return findFirstText(this::getProblem);
+    String getError() {
+        return findFirstText(this::getError);
     }
 
     String getStopReason(int logId) {

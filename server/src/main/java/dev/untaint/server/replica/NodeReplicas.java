@@ -297,8 +297,8 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
             if (metadataMachine != null) {
                 metadataMachine.deliverMessage(coordinator -> coordinator.onMessage(senderNodeId, message));
             }
-        } else if (message instanceof InspectionMessage.Answer answer) {
-            inspections.onAnswer(senderNodeId, answer);
+        } else if (message instanceof InspectionMessage.Response response) {
+            inspections.onResponse(senderNodeId, response);
         } else if ((message instanceof StreamMessage.OpenStream
                         || message instanceof StreamMessage.Follow
                         || message instanceof StreamMessage.CheckReceipt)
@@ -390,7 +390,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
 
     /** Blocks until the owner thread has filled the page. */
     public MetricsPage createMetricsPage() {
-        MetricsPage page = new MetricsPage(getProblem().isEmpty());
+        MetricsPage page = new MetricsPage(getError().isEmpty());
         host.getCertificates().findExpiry().ifPresent(page::addCertificateExpiry);
         page.addGauge("log_stopped", losses.getEvidence().isEmpty() ? 0 : 1);
         page.addGauge("history_bytes", (double) getHistoryBytes());
@@ -405,25 +405,25 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
     }
 
     /** Returns why this node is not a working member of its groups, or an empty string. */
-    public String getProblem() {
+    public String getError() {
         return host.getCertificates().findError().orElseGet(this::getReplicaError);
     }
 
     private String getReplicaError() {
-        String loss = losses.getProblem();
+        String loss = losses.getError();
         if (!loss.isEmpty()) {
             return loss;
         }
         for (Replica replica : replicas) {
-            String problem = replica.log.getProblem();
-            if (!problem.isEmpty() || replica.log.getLeaderReplica() < 0) {
-                return problem.isEmpty() ? "no leader is known" : problem;
+            String error = replica.log.getError();
+            if (!error.isEmpty() || replica.log.getLeaderReplica() < 0) {
+                return error.isEmpty() ? "no leader is known" : error;
             }
         }
         GroupMachine machine = group;
         return machine == null
                 ? "the history is loading"
-                : Objects.requireNonNullElse(machine.getHistory().getProblem(), "");
+                : Objects.requireNonNullElse(machine.getHistory().getError(), "");
     }
 
     @Override

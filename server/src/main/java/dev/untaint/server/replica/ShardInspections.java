@@ -23,11 +23,11 @@ public final class ShardInspections implements ShardInspector {
     /** How long to wait for the answer to a flush. A shard waits for its store for half of it. */
     public static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(2);
 
-    private record Question(int shardId, long inspectionId) {}
+    private record Query(int shardId, long inspectionId) {}
 
     private final LogNodeContext node;
     private final Executor owner;
-    private final Map<Question, CompletableFuture<InspectionMessage.Answer>> pending = new ConcurrentHashMap<>();
+    private final Map<Query, CompletableFuture<InspectionMessage.Response>> pending = new ConcurrentHashMap<>();
 
     /** A random start keeps a late answer to an earlier process from matching a question of this one. */
     private final AtomicLong lastInspectionId = new AtomicLong(new SecureRandom().nextLong());
@@ -44,21 +44,21 @@ public final class ShardInspections implements ShardInspector {
             List<InspectionMessage.KeyPreview> keys,
             List<InspectionMessage.EffectPreview> effects,
             Duration timeout) {
-        return askShard(
+        return queryShard(
                 shardId, id -> new InspectionMessage.Inspect(id, flush, keys, effects), Inspected.class, timeout);
     }
 
     /** Sends what {@code createMessage} returns for a new id. The answer is empty if the shard stays silent. */
-    public <T extends InspectionMessage.Answer> CompletableFuture<Optional<T>> askShard(
-            int shardId, LongFunction<InspectionMessage> createMessage, Class<T> answerType, Duration timeout) {
-        Question question = new Question(shardId, lastInspectionId.incrementAndGet());
-        CompletableFuture<InspectionMessage.Answer> answer = new CompletableFuture<>();
-        pending.put(question, answer);
-        owner.execute(() -> node.send(shardId, createMessage.apply(question.inspectionId)));
-        return answer.thenApply(message ->
-                        Optional.of(message).filter(answerType::isInstance).map(answerType::cast))
+    public <T extends InspectionMessage.Response> CompletableFuture<Optional<T>> queryShard(
+            int shardId, LongFunction<InspectionMessage> createMessage, Class<T> responseType, Duration timeout) {
+        Query query = new Query(shardId, lastInspectionId.incrementAndGet());
+        CompletableFuture<InspectionMessage.Response> response = new CompletableFuture<>();
+        pending.put(query, response);
+        owner.execute(() -> node.send(shardId, createMessage.apply(query.inspectionId)));
+        return response.thenApply(message ->
+                        Optional.of(message).filter(responseType::isInstance).map(responseType::cast))
                 .completeOnTimeout(Optional.empty(), timeout.toMillis(), TimeUnit.MILLISECONDS)
-                .whenComplete((_, _) -> pending.keySet().remove(question));
+                .whenComplete((_, _) -> pending.keySet().remove(query));
     }
 
     @Override
@@ -96,16 +96,16 @@ public final class ShardInspections implements ShardInspector {
                 futures.put(shard, inspector.inspect(shard.id(), flush, List.of(), List.of(), timeout));
             }
         }
-        Map<ShardInfo, Optional<Inspected>> answers = new LinkedHashMap<>();
-        futures.forEach((shard, future) -> answers.put(shard, future.join()));
-        return answers;
+        Map<ShardInfo, Optional<Inspected>> responses = new LinkedHashMap<>();
+        futures.forEach((shard, future) -> responses.put(shard, future.join()));
+        return responses;
     }
 
-    void onAnswer(int senderNodeId, InspectionMessage.Answer answer) {
-        CompletableFuture<InspectionMessage.Answer> future =
-                pending.get(new Question(senderNodeId, answer.inspectionId()));
+    void onResponse(int senderNodeId, InspectionMessage.Response response) {
+        CompletableFuture<InspectionMessage.Response> future =
+                pending.get(new Query(senderNodeId, response.inspectionId()));
         if (future != null) {
-            future.complete(answer);
+            future.complete(response);
         }
     }
 }

@@ -19,12 +19,12 @@ public interface ShardInspector {
             Duration timeout);
 
     /** Asks the shards at once, without keys or effects, and returns those that answer. */
-    default List<Integer> selectAnswering(List<Integer> shardIds, boolean flush, Duration timeout) {
-        var answers = shardIds.stream()
+    default List<Integer> selectResponding(List<Integer> shardIds, boolean flush, Duration timeout) {
+        var responses = shardIds.stream()
                 .map(shardId -> Map.entry(shardId, inspect(shardId, flush, List.of(), List.of(), timeout)))
                 .toList();
-        return answers.stream()
-                .filter(answer -> answer.getValue().join().isPresent())
+        return responses.stream()
+                .filter(response -> response.getValue().join().isPresent())
                 .map(Map.Entry::getKey)
                 .toList();
     }

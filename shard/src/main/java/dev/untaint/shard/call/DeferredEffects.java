@@ -164,19 +164,20 @@ public final class DeferredEffects {
         }
     }
 
-    public void onAnswer(int senderId, CallMessage.UnpairedEffects answer) {
-        RequestState state = statesByRequest.get(answer.requestId());
+    public void onResponse(int senderId, CallMessage.UnpairedEffects response) {
+        RequestState state = statesByRequest.get(response.requestId());
         if (state == null) {
             return;
         }
-        if (!answer.running() && state.runningShardIds.remove(senderId) && state.runningShardIds.isEmpty()) {
+        if (!response.running() && state.runningShardIds.remove(senderId) && state.runningShardIds.isEmpty()) {
             state.sendMillis = Long.MIN_VALUE;
         }
         Lookup lookup = state.lookup;
         if (lookup != null
-                && lookup.message.lookupId() == answer.lookupId()
+                && lookup.message.lookupId() == response.lookupId()
                 && lookup.pendingShardIds.remove(senderId)) {
-            answer.types().forEach(unpaired -> lookup.runIdsByType.merge(unpaired.type(), unpaired.runId(), Math::max));
+            response.types()
+                    .forEach(unpaired -> lookup.runIdsByType.merge(unpaired.type(), unpaired.runId(), Math::max));
             if (lookup.pendingShardIds.isEmpty()) {
                 finishLookup(state, lookup);
                 advanceRequest(state, context.getMonotonicMillis());
@@ -211,7 +212,7 @@ public final class DeferredEffects {
                 statesByRequest.remove(state.request.id());
             }
         } else if (nowMillis >= state.sendMillis) {
-            sendQuestions(state, state.lookup == null ? startLookup(state) : state.lookup, nowMillis);
+            sendQueries(state, state.lookup == null ? startLookup(state) : state.lookup, nowMillis);
         }
     }
 
@@ -247,7 +248,7 @@ public final class DeferredEffects {
         return lookup;
     }
 
-    private void sendQuestions(RequestState state, Lookup lookup, long nowMillis) {
+    private void sendQueries(RequestState state, Lookup lookup, long nowMillis) {
         state.sendMillis = nowMillis + lookup.backoffMillis;
         lookup.backoffMillis = Math.min(MAX_RESEND_MILLIS, 2 * lookup.backoffMillis);
         for (ShardInfo shard : context.topology.getShards()) {

@@ -20,12 +20,12 @@ import java.util.SequencedMap;
  */
 public final class EffectLookups {
     /** A shard has one lookup at a time for each request. */
-    private record QuestionKey(int senderId, long requestId) {}
+    private record QueryKey(int senderId, long requestId) {}
 
     /** The questions about one run. One scan at a time answers all that arrived before it was queued. */
-    private static final class RunQuestions {
-        Map<QuestionKey, CallMessage.FindUnpairedEffects> scanning = Map.of();
-        Map<QuestionKey, CallMessage.FindUnpairedEffects> waiting = new LinkedHashMap<>();
+    private static final class RunQueries {
+        Map<QueryKey, CallMessage.FindUnpairedEffects> scanning = Map.of();
+        Map<QueryKey, CallMessage.FindUnpairedEffects> waiting = new LinkedHashMap<>();
     }
 
     private final CallComponents parts;
@@ -36,7 +36,7 @@ public final class EffectLookups {
     private final SequencedMap<Long, Long> positionsByRun = new LinkedHashMap<>();
 
     /** Has the runs with a scan in progress. */
-    private final Map<KeyedRun, RunQuestions> questionsByRun = new HashMap<>();
+    private final Map<KeyedRun, RunQueries> queriesByRun = new HashMap<>();
 
     /** The store gets the records up to this position as soon as they are durable. */
     private long flushPosition;
@@ -100,54 +100,54 @@ public final class EffectLookups {
     }
 
     /** Answers only from a store that has all effects of the keys that the sender expects here. */
-    public void onQuestion(int senderId, CallMessage.FindUnpairedEffects question) {
+    public void onQuery(int senderId, CallMessage.FindUnpairedEffects query) {
         ShardInfo sender = context.topology.findShard(senderId);
         if (sender == null || !session.isServing(context.getMonotonicMillis())) {
             return;
         }
         if (!sender.service().equals(context.info.service())) {
-            sendAnswer(senderId, question, Map.of());
-        } else if (question.layoutVersion() == context.topology.getVersion()
-                && question.epoch() <= parts.repair.getEpoch()
+            sendResponse(senderId, query, Map.of());
+        } else if (query.layoutVersion() == context.topology.getVersion()
+                && query.epoch() <= parts.repair.getEpoch()
                 && session.isRepairFinished()) {
-            RunQuestions questions = questionsByRun.computeIfAbsent(question.run(), _ -> new RunQuestions());
-            var key = new QuestionKey(senderId, question.requestId());
-            if (!question.equals(questions.scanning.get(key))) {
-                questions.waiting.put(key, question);
+            RunQueries queries = queriesByRun.computeIfAbsent(query.run(), _ -> new RunQueries());
+            var key = new QueryKey(senderId, query.requestId());
+            if (!query.equals(queries.scanning.get(key))) {
+                queries.waiting.put(key, query);
             }
-            if (questions.scanning.isEmpty()) {
-                startScan(question.run(), questions);
+            if (queries.scanning.isEmpty()) {
+                startScan(query.run(), queries);
             }
         }
     }
 
-    private void startScan(KeyedRun run, RunQuestions questions) {
-        questions.scanning = questions.waiting;
-        questions.waiting = new LinkedHashMap<>();
+    private void startScan(KeyedRun run, RunQueries queries) {
+        queries.scanning = queries.waiting;
+        queries.waiting = new LinkedHashMap<>();
         session.stream.awaitDurable(
                 session.stream.getLastPosition(),
                 () -> session.storeWriter.submit(
                         () -> RunEffects.findUnpairedRunIds(context.store, run, context::ownsKey),
-                        session.guard(runIdsByType -> finishScan(run, questions, runIdsByType))));
+                        session.guard(runIdsByType -> finishScan(run, queries, runIdsByType))));
     }
 
-    private void finishScan(KeyedRun run, RunQuestions questions, Map<String, Long> runIdsByType) {
-        questions.scanning.forEach((key, question) -> sendAnswer(key.senderId, question, runIdsByType));
-        if (questions.waiting.isEmpty()) {
-            questionsByRun.remove(run);
+    private void finishScan(KeyedRun run, RunQueries queries, Map<String, Long> runIdsByType) {
+        queries.scanning.forEach((key, query) -> sendResponse(key.senderId, query, runIdsByType));
+        if (queries.waiting.isEmpty()) {
+            queriesByRun.remove(run);
         } else {
-            startScan(run, questions);
+            startScan(run, queries);
         }
     }
 
-    private void sendAnswer(int senderId, CallMessage.FindUnpairedEffects question, Map<String, Long> runIdsByType) {
-        if (question.layoutVersion() != context.topology.getVersion()) {
+    private void sendResponse(int senderId, CallMessage.FindUnpairedEffects query, Map<String, Long> runIdsByType) {
+        if (query.layoutVersion() != context.topology.getVersion()) {
             return;
         }
         boolean running;
         try {
-            running = parts.outbox.isPending(question.requestId())
-                    || parts.journal.isOpen(new CallId(question.run().requestId(), ""));
+            running = parts.outbox.isPending(query.requestId())
+                    || parts.journal.isOpen(new CallId(query.run().requestId(), ""));
         } catch (RuntimeException error) {
             session.onStoreError(error);
             return;
@@ -155,7 +155,6 @@ public final class EffectLookups {
         List<CallMessage.UnpairedType> types = runIdsByType.entrySet().stream()
                 .map(entry -> new CallMessage.UnpairedType(entry.getKey(), entry.getValue()))
                 .toList();
-        session.send(
-                senderId, new CallMessage.UnpairedEffects(question.lookupId(), question.requestId(), types, running));
+        session.send(senderId, new CallMessage.UnpairedEffects(query.lookupId(), query.requestId(), types, running));
     }
 }

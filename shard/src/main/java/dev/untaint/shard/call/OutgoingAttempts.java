@@ -70,7 +70,7 @@ public final class OutgoingAttempts {
         final Long2ObjectLinkedOpenHashMap<Entry> entries = new Long2ObjectLinkedOpenHashMap<>();
 
         long nextPollMillis = Long.MIN_VALUE;
-        long unansweredSinceMillis = NEVER;
+        long pendingSinceMillis = NEVER;
         int waitingCount;
 
         Peer(int shardId) {
@@ -78,7 +78,7 @@ public final class OutgoingAttempts {
         }
 
         boolean isUnresponsive(long nowMillis) {
-            return unansweredSinceMillis <= nowMillis - UNRESPONSIVE_MILLIS;
+            return pendingSinceMillis <= nowMillis - UNRESPONSIVE_MILLIS;
         }
     }
 
@@ -152,7 +152,7 @@ public final class OutgoingAttempts {
         if (peer == null) {
             return;
         }
-        peer.unansweredSinceMillis = NEVER;
+        peer.pendingSinceMillis = NEVER;
         peer.waitingCount = 0;
         for (long callId : callIds) {
             Entry entry = peer.entries.get(callId);
@@ -167,7 +167,7 @@ public final class OutgoingAttempts {
     public void onDisconnect(int shardId) {
         Peer peer = peers.get(shardId);
         if (peer != null && !peer.entries.isEmpty()) {
-            peer.unansweredSinceMillis = Math.min(peer.unansweredSinceMillis, context.getMonotonicMillis());
+            peer.pendingSinceMillis = Math.min(peer.pendingSinceMillis, context.getMonotonicMillis());
             peer.nextPollMillis = Long.MIN_VALUE;
         }
     }
@@ -195,7 +195,7 @@ public final class OutgoingAttempts {
     private void pollIfDue(Peer peer, long nowMillis) {
         long oldestMillis = peer.entries.get(peer.entries.firstLongKey()).attemptMillis;
         if (nowMillis < peer.nextPollMillis
-                || (peer.unansweredSinceMillis == NEVER && nowMillis - oldestMillis < POLL_INTERVAL_MILLIS)) {
+                || (peer.pendingSinceMillis == NEVER && nowMillis - oldestMillis < POLL_INTERVAL_MILLIS)) {
             return;
         }
         peer.entries.values().removeIf(entry -> entry.caller.hasEnded());
@@ -205,11 +205,11 @@ public final class OutgoingAttempts {
             peer.entries
                     .values()
                     .removeIf(entry -> !continueWaiting(
-                            entry, reason, nowMillis - Math.max(entry.attemptMillis, peer.unansweredSinceMillis)));
+                            entry, reason, nowMillis - Math.max(entry.attemptMillis, peer.pendingSinceMillis)));
             peer.waitingCount = peer.entries.size();
         }
         peer.nextPollMillis = nowMillis + POLL_INTERVAL_MILLIS;
-        peer.unansweredSinceMillis = Math.min(peer.unansweredSinceMillis, nowMillis);
+        peer.pendingSinceMillis = Math.min(peer.pendingSinceMillis, nowMillis);
         session.send(
                 peer.shardId, new CallMessage.PollCalls(peer.entries.keySet().toLongArray()));
     }

@@ -107,7 +107,7 @@ final class HostedShard {
     private void deliverMessage(int senderId, ShardMessage message) {
         if (!(message instanceof CallMessage call) || acceptsMessage(call)) {
             shard.onMessage(senderId, message);
-            answerProbes();
+            respondToProbes();
             return;
         }
         if (call instanceof CallMessage.Probe) {
@@ -164,7 +164,7 @@ final class HostedShard {
         }
         shard.setPreferred(assignment.targetId() == nodeId);
         host.router.setOwner(info.id(), nodeId, writerEpoch);
-        answerProbes();
+        respondToProbes();
         if (writerEpoch != 0 && nowMillis - takeoverRequestMillis < TAKEOVER_REQUEST_MILLIS) {
             handedOverEpoch = writerEpoch;
         }
@@ -212,7 +212,7 @@ final class HostedShard {
         shard.stop(() -> stopped = true);
     }
 
-    private void answerProbes() {
+    private void respondToProbes() {
         if (!proberIds.isEmpty() && shard.isServing()) {
             proberIds.forEach(proberId -> send(proberId, new CallMessage.ProbeReply()));
             proberIds.clear();

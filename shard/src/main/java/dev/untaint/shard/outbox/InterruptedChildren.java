@@ -92,7 +92,7 @@ public final class InterruptedChildren {
     }
 
     /** A shard that is not serving stays silent. */
-    public void onListChildren(int senderNodeId, ListChildren question) {
+    public void onListChildren(int senderNodeId, ListChildren query) {
         if (!session.isServing(context.getMonotonicMillis())) {
             return;
         }
@@ -100,11 +100,11 @@ public final class InterruptedChildren {
                 session.stream.getLastPosition(),
                 () -> createScan()
                         .readPage(
-                                question.afterId(),
+                                query.afterId(),
                                 page -> send(
                                         senderNodeId,
                                         new ChildList(
-                                                question.inspectionId(),
+                                                query.inspectionId(),
                                                 selectOwnEntries(page.entries),
                                                 page.isFull() ? page.lastId : Ids.NONE,
                                                 page.isFull() ? List.of() : listWaitingChildren()))));

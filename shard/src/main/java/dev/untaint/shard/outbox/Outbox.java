@@ -99,7 +99,7 @@ public final class Outbox implements DueQueueGroup.Owner<PendingSend> {
             long dueMillis = Math.min(restoredDueMillis, context.getDueClockMillis());
             restoredDueMillis = dueMillis;
             waitingCountsRestored = queues.getRetiredFloorMillis() > dueMillis
-                    && routes.values().stream().noneMatch(route -> route.hasUnansweredEntry(dueMillis));
+                    && routes.values().stream().noneMatch(route -> route.hasPendingEntry(dueMillis));
         }
         return waitingCountsRestored;
     }

@@ -65,7 +65,7 @@ final class SendRoute {
     }
 
     /** Returns whether the receiver has yet to answer for a child that was due by {@code dueClockMillis}. */
-    boolean hasUnansweredEntry(long dueClockMillis) {
+    boolean hasPendingEntry(long dueClockMillis) {
         return hasDueEntry(dueClockMillis)
                 || delivered.values().stream()
                         .anyMatch(entry -> entry.waiting == null && entry.dueMillis <= dueClockMillis);

@@ -31,16 +31,12 @@ public final class CleanValues {
         /** The process lacks the operation or the memory, or cannot handle the value. A deployment may change that. */
         final boolean isOperationMissing;
 
-        private final String problem;
+        private final String error;
 
-        private EvaluationException(Compensation compensation, String problem, boolean isOperationMissing) {
-            super(
-                    "field " + compensation.field() + " of key " + compensation.key() + " " + problem,
-                    null,
-                    false,
-                    false);
+        private EvaluationException(Compensation compensation, String error, boolean isOperationMissing) {
+            super("field " + compensation.field() + " of key " + compensation.key() + " " + error, null, false, false);
             this.isOperationMissing = isOperationMissing;
-            this.problem = problem;
+            this.error = error;
         }
     }
 
@@ -97,7 +93,7 @@ public final class CleanValues {
                 value = applyCall(code, subject, value, evaluation.operations().get(index));
             } catch (EvaluationException error) {
                 if (error.isOperationMissing && values.isEmpty()) {
-                    return new Evaluation.Result(values, checksums, null, error.problem);
+                    return new Evaluation.Result(values, checksums, null, error.error);
                 }
                 break; // If the compensation needs the operation too, staging reports the error.
             }

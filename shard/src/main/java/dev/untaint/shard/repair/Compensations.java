@@ -37,7 +37,7 @@ final class Compensations {
     private final Set<String> awaitedKeys = new HashSet<>();
 
     private boolean awaitedSliceApplied;
-    private String problem = "";
+    private String errorMessage = "";
 
     Compensations(RepairFollower repair, int epoch, StagedFeed feed) {
         this.repair = repair;
@@ -47,8 +47,8 @@ final class Compensations {
         this.feed = feed;
     }
 
-    String getProblem() {
-        return problem.isEmpty() ? feed.getProblem() : problem;
+    String getError() {
+        return errorMessage.isEmpty() ? feed.getError() : errorMessage;
     }
 
     boolean hasAwaitedKeys() {
@@ -108,9 +108,9 @@ final class Compensations {
                 changes.add(createChange(key, compensation));
             }
         } catch (StepException error) {
-            if (problem.isEmpty()) {
-                problem = String.valueOf(error.getMessage());
-                LOG.error("{} cannot apply the repair of epoch {}: {}", context.info.getName(), epoch, problem);
+            if (errorMessage.isEmpty()) {
+                errorMessage = String.valueOf(error.getMessage());
+                LOG.error("{} cannot apply the repair of epoch {}: {}", context.info.getName(), epoch, errorMessage);
             }
             return false;
         } catch (RuntimeException error) {

@@ -106,7 +106,7 @@ final class EffectResolver {
 
     /** Returns whether the repair waits for a version of the service that has an effect's type. */
     boolean isBlocked() {
-        return !unstarted.getProblem().isEmpty();
+        return !unstarted.getError().isEmpty();
     }
 
     boolean hasCapacity() {

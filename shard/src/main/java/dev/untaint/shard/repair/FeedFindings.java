@@ -57,7 +57,7 @@ final class FeedFindings {
     /** The keys have the count 0. */
     private final Map<Finding, Long> counts = new HashMap<>();
 
-    private String sizeProblem = "";
+    private String sizeError = "";
     private boolean hasNewFence;
     private boolean running;
     private boolean closed;
@@ -79,9 +79,9 @@ final class FeedFindings {
     }
 
     /** Returns why the repair must not commit, or an empty string. */
-    String getProblem() {
+    String getError() {
         return keysWithoutStatus.isEmpty()
-                ? sizeProblem
+                ? sizeError
                 : "an earlier release split off this shard without the statuses that its repairs gave the effects of"
                         + " key " + keysWithoutStatus.iterator().next() + ", so their requests cannot be restored";
     }
@@ -102,7 +102,7 @@ final class FeedFindings {
     /** {@code item}, which has effects of {@code types}, is staged for the pairing. */
     void addPairedItem(FeedItem.EffectItem item, List<String> types, boolean mayHavePairings) {
         if (streamPayloads(item).anyMatch(payload -> payload.length > MAX_PAIRED_PAYLOAD_BYTES)) {
-            sizeProblem = "an effect of key " + item.key() + " cannot be paired, since its payload exceeds "
+            sizeError = "an effect of key " + item.key() + " cannot be paired, since its payload exceeds "
                     + MAX_PAIRED_PAYLOAD_BYTES + " bytes";
         }
         if (mayHavePairings

@@ -376,7 +376,7 @@ public final class RepairFollower {
     private void sendStatus() {
         statusScheduled = false;
         updateFindings();
-        String problem = work == null ? "" : work.compensations.getProblem();
+        String error = work == null ? "" : work.compensations.getError();
         context.group.send(new StreamMessage.ShardStatus(
                 session.stream.getWriterEpoch(),
                 ++statusSequence,
@@ -386,8 +386,8 @@ public final class RepairFollower {
                 feed.reportedChunkCount,
                 loadedEpoch,
                 progress + host.getRecoveredPageCount() + feed.getDiskWriteCount(),
-                problem.isEmpty() ? feed.getProblem() : problem,
-                problem.isEmpty() && feed.isProblemPermanent(),
+                error.isEmpty() ? feed.getError() : error,
+                error.isEmpty() && feed.isErrorPermanent(),
                 host.reportPolicyStatus(),
                 host.getLoad(getWorkShare()),
                 host.createReplayStatus(),

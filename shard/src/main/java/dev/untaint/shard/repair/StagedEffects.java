@@ -36,7 +36,7 @@ final class StagedEffects {
     private @Nullable SpilledFeed disk;
 
     private long batchBytes;
-    private String problem = "";
+    private String error = "";
 
     StagedEffects(ServiceCode code) {
         this.code = code;
@@ -99,12 +99,12 @@ final class StagedEffects {
 
     /** Only a version of the service that has an executed effect's {@code type} knows whether it has a compensator. */
     void blockOnType(String type) {
-        problem = "the service has no effect type " + type;
+        error = "the service has no effect type " + type;
     }
 
     /** Returns why the repair must wait for a deployment, or an empty string. */
-    String getProblem() {
-        return problem;
+    String getError() {
+        return error;
     }
 
     /** Only before the activation. */

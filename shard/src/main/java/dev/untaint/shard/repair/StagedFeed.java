@@ -47,7 +47,7 @@ final class StagedFeed {
 
     private StagedCompensations compensations = new StagedCompensations(null);
     private @Nullable SpilledFeed disk;
-    private String diskProblem = "";
+    private String diskError = "";
     private long queuedBytes;
     private long chunkCount;
     private boolean inBackground;
@@ -81,23 +81,23 @@ final class StagedFeed {
     }
 
     /** Returns why the feed cannot be applied, or an empty string. */
-    String getProblem() {
+    String getError() {
         Exception failure = failures.findFirst();
         if (failure != null) {
             return failure.getMessage()
-                    + (isProblemPermanent()
+                    + (isErrorPermanent()
                             ? "; set or delete that field, or correct the operation, and then repair again"
                             : "");
-        } else if (!findings.getProblem().isEmpty()) {
-            return findings.getProblem();
+        } else if (!findings.getError().isEmpty()) {
+            return findings.getError();
         }
-        return diskProblem.isEmpty() ? effects.getProblem() : diskProblem;
+        return diskError.isEmpty() ? effects.getError() : diskError;
     }
 
-    /** Returns whether waiting does not help against {@link #getProblem}. */
-    boolean isProblemPermanent() {
+    /** Returns whether waiting does not help against {@link #getError}. */
+    boolean isErrorPermanent() {
         CleanValues.EvaluationException failure = failures.findFirst();
-        return failure == null ? !findings.getProblem().isEmpty() : !failure.isOperationMissing;
+        return failure == null ? !findings.getError().isEmpty() : !failure.isOperationMissing;
     }
 
     boolean hasFailure(String key) {
@@ -251,7 +251,7 @@ final class StagedFeed {
                         .andThen(writer -> deliveries.writeTo(target, writer)),
                 error -> session.execute(() -> resumeStaging(() -> {
                     if (error == null) {
-                        diskProblem = "";
+                        diskError = "";
                         compensations = new StagedCompensations(spilled);
                         effects.onWritten(target);
                         deliveries.onWritten(target);
@@ -264,7 +264,7 @@ final class StagedFeed {
 
     private void onWriteFailed(RuntimeException error, Runnable retry) {
         LOG.error("{} cannot write a feed to its disk", context.info.getName(), error);
-        diskProblem = "the feed exceeds the memory budget, and cannot be written to disk: " + error.getMessage();
+        diskError = "the feed exceeds the memory budget, and cannot be written to disk: " + error.getMessage();
         inBackground = true;
         session.schedule(
                 RETRY_MILLIS,

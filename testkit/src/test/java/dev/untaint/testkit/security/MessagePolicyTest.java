@@ -33,7 +33,7 @@ class MessagePolicyTest {
     void aLogNodeTakesOnlyMessagesAboutTheSendersStream() {
         assertThat(listPermittedTypes(NodeIds.ofLogNode(0, 0)))
                 .allMatch(type -> StreamMessage.FromShard.class.isAssignableFrom(type)
-                        || InspectionMessage.Answer.class.isAssignableFrom(type)
+                        || InspectionMessage.Response.class.isAssignableFrom(type)
                         || type == PlacementMessage.Heartbeat.class)
                 .contains(StreamMessage.Append.class, InspectionMessage.Inspected.class);
     }

@@ -1,12 +1,6 @@
 package dev.untaint.benchmarks;
 
 import dev.untaint.benchmarks.BenchmarkResult.RepairResult;
-import dev.untaint.benchmarks.figures.BaselineFigures;
-import dev.untaint.benchmarks.figures.Interval;
-import dev.untaint.benchmarks.figures.RepairImpact;
-import dev.untaint.benchmarks.figures.TimeSeries;
-import dev.untaint.benchmarks.figures.TrafficShape;
-import dev.untaint.benchmarks.figures.Usage;
 import dev.untaint.benchmarks.generation.NodeDataGenerator;
 import dev.untaint.benchmarks.host.LocalLogHost;
 import dev.untaint.benchmarks.host.LogHost;
@@ -17,6 +11,12 @@ import dev.untaint.benchmarks.load.RemoteGenerators;
 import dev.untaint.benchmarks.load.Sample;
 import dev.untaint.benchmarks.load.SampleLog;
 import dev.untaint.benchmarks.load.Slice;
+import dev.untaint.benchmarks.metrics.BaselineMetrics;
+import dev.untaint.benchmarks.metrics.Interval;
+import dev.untaint.benchmarks.metrics.RepairImpact;
+import dev.untaint.benchmarks.metrics.TimeSeries;
+import dev.untaint.benchmarks.metrics.TrafficShape;
+import dev.untaint.benchmarks.metrics.Usage;
 import dev.untaint.benchmarks.profile.BenchmarkException;
 import dev.untaint.benchmarks.profile.Profile;
 import dev.untaint.benchmarks.verification.Closure;
@@ -178,7 +178,7 @@ public final class Benchmark implements AutoCloseable {
         double historyLoadSeconds =
                 profile.history().generated() ? 0 : loadHistory().getSeconds();
         monitor.waitUntilIdle();
-        BaselineFigures baseline = measureBaseline();
+        BaselineMetrics baseline = measureBaseline();
         RepairResult repair = cluster.settings().trackingEnabled() ? measureRepair() : null;
         violations.addAll(LedgerCheck.check(
                 keyReader, workload.getSellerIds(), profile.faults().killsAnyNode()));
@@ -230,7 +230,7 @@ public final class Benchmark implements AutoCloseable {
         return interval;
     }
 
-    private BaselineFigures measureBaseline() throws InterruptedException {
+    private BaselineMetrics measureBaseline() throws InterruptedException {
         long startBytes = monitor.sealHistory();
         Usage startUsage = monitor.readUsage();
         progress.accept("Offering %,d requests/s of live traffic"
@@ -244,16 +244,16 @@ public final class Benchmark implements AutoCloseable {
         SampleLog log = stopLoad(Phase.BASELINE, load);
         monitor.waitUntilIdle();
         long callCount = monitor.readUsage().minus(startUsage).calls();
-        var figures = BaselineFigures.compute(log, window, windowUsage, callCount, monitor.sealHistory() - startBytes);
+        var metrics = BaselineMetrics.compute(log, window, windowUsage, callCount, monitor.sealHistory() - startBytes);
         progress.accept(
                 "  %,.0f requests/s, query p99 %.1f ms, command p99 %.1f ms; per call %.0f us of CPU, %.0f B of log"
                         .formatted(
-                                figures.achievedRate(),
-                                figures.queryP99Millis(),
-                                figures.commandP99Millis(),
-                                figures.cpuMicrosPerCall(),
-                                figures.logBytesPerCall()));
-        return figures;
+                                metrics.achievedRate(),
+                                metrics.queryP99Millis(),
+                                metrics.commandP99Millis(),
+                                metrics.cpuMicrosPerCall(),
+                                metrics.logBytesPerCall()));
+        return metrics;
     }
 
     /** Returns the usage at the end. It is read throughout, so that this path is warm before the window too. */

@@ -2,10 +2,10 @@ package dev.untaint.benchmarks;
 
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
-import dev.untaint.benchmarks.figures.BaselineFigures;
-import dev.untaint.benchmarks.figures.RepairImpact;
-import dev.untaint.benchmarks.figures.TimeSeries;
-import dev.untaint.benchmarks.figures.TrafficShape;
+import dev.untaint.benchmarks.metrics.BaselineMetrics;
+import dev.untaint.benchmarks.metrics.RepairImpact;
+import dev.untaint.benchmarks.metrics.TimeSeries;
+import dev.untaint.benchmarks.metrics.TrafficShape;
 import dev.untaint.benchmarks.profile.Profile;
 import dev.untaint.benchmarks.verification.RepairFindings;
 import java.util.List;
@@ -23,7 +23,7 @@ public record BenchmarkResult(
         boolean verified,
         List<String> violations,
         @JsonUnwrapped @Nullable RepairResult repair,
-        @JsonUnwrapped BaselineFigures baseline,
+        @JsonUnwrapped BaselineMetrics baseline,
         TrafficShape trafficShape,
         double historyLoadSeconds,
         Map<String, Map<Integer, Long>> responses,

@@ -1,7 +1,7 @@
 package dev.untaint.benchmarks;
 
-import dev.untaint.benchmarks.figures.Usage;
 import dev.untaint.benchmarks.load.Sample;
+import dev.untaint.benchmarks.metrics.Usage;
 import dev.untaint.benchmarks.profile.BenchmarkException;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.HttpClients;

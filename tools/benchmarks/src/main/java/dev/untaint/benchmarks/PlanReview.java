@@ -1,6 +1,6 @@
 package dev.untaint.benchmarks;
 
-import dev.untaint.benchmarks.figures.Interval;
+import dev.untaint.benchmarks.metrics.Interval;
 import dev.untaint.benchmarks.profile.BenchmarkException;
 import dev.untaint.benchmarks.profile.Profile;
 import dev.untaint.client.AdminClient;

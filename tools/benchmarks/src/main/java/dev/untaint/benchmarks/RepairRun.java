@@ -1,7 +1,7 @@
 package dev.untaint.benchmarks;
 
 import dev.untaint.benchmarks.BenchmarkResult.StateChange;
-import dev.untaint.benchmarks.figures.Interval;
+import dev.untaint.benchmarks.metrics.Interval;
 import dev.untaint.benchmarks.profile.BenchmarkException;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.ApplyBound;

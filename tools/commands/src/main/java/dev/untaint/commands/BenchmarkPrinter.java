@@ -3,8 +3,8 @@ package dev.untaint.commands;
 import dev.untaint.benchmarks.BenchmarkResult;
 import dev.untaint.benchmarks.BenchmarkResult.RepairResult;
 import dev.untaint.benchmarks.RunResult;
-import dev.untaint.benchmarks.figures.BaselineFigures;
-import dev.untaint.benchmarks.figures.RepairImpact;
+import dev.untaint.benchmarks.metrics.BaselineMetrics;
+import dev.untaint.benchmarks.metrics.RepairImpact;
 import dev.untaint.benchmarks.ordinary.OrdinaryResult;
 import dev.untaint.benchmarks.verification.SellerMoney;
 import dev.untaint.cli.terminal.Table;
@@ -117,7 +117,7 @@ final class BenchmarkPrinter {
         table.print(out);
     }
 
-    private void printTraffic(BaselineFigures baseline, RepairResult repair) {
+    private void printTraffic(BaselineMetrics baseline, RepairResult repair) {
         RepairImpact impact = repair.impact();
         out.printf(
                 "%nDuring the repair, %.1f%% of untainted requests succeeded within 1 s (worst second: %.1f%%),%n",

@@ -61,14 +61,14 @@ class ContainmentHoldTest {
 
         assertEffects(0, 3);
         assertThat(getStatus().holdingAll()).isTrue();
-        assertThat(getProblem()).contains("memory budget");
+        assertThat(getError()).contains("memory budget");
 
         reservations.forEach(MemoryBudget.Reservation::close);
         scenario.runFor(20_000);
 
         assertEffects(1, 2);
         assertThat(getStatus().holdingAll()).isFalse();
-        assertThat(getProblem()).isEmpty();
+        assertThat(getError()).isEmpty();
         liftAndVerify(3);
     }
 
@@ -97,7 +97,7 @@ class ContainmentHoldTest {
         scenario.runCommand(USER, B, EMIT);
 
         assertEffects(0, 2);
-        assertThat(getProblem()).contains("repair 1");
+        assertThat(getError()).contains("repair 1");
 
         scenario.runFor(30_000);
 
@@ -512,7 +512,7 @@ class ContainmentHoldTest {
         return responder.listContainmentStatuses().getFirst();
     }
 
-    private String getProblem() {
+    private String getError() {
         return getStatus().entries().getFirst().problem();
     }
 

@@ -79,7 +79,7 @@ class DeferredEffectsTest {
         Program program = Program.createCommand(
                 A, READ_FIRST, callKey(key, emitPayout("deposit", 0)), SLEEP, callKey(key, emitPayout("rest", 0)));
         incidents.abortRun(program, FIRST);
-        Scenario.Hold answers = holdAnswersOfOtherShard();
+        Scenario.Hold responses = holdResponsesOfOtherShard();
 
         ClientRequest request = incidents.submitWithKey(program, "key");
         scenario.runFor(3_500);
@@ -87,7 +87,7 @@ class DeferredEffectsTest {
         runEvent(event);
         scenario.runFor(70_000);
         assertThat(incidents.listExecutedPayloads()).containsExactly("deposit");
-        answers.release();
+        responses.release();
 
         incidents.assertEffects(List.of("deposit", "rest"), List.of());
     }
@@ -101,10 +101,10 @@ class DeferredEffectsTest {
                 callKey(key, requireFlag("honest"), emitPayout("80", 0)),
                 SLEEP);
         incidents.abortRun(program, FIRST);
-        Scenario.Hold answers = holdAnswersOfOtherShard();
+        Scenario.Hold responses = holdResponsesOfOtherShard();
         incidents.completeRun(program);
         runEvent(event);
-        answers.release();
+        responses.release();
         scenario.runFor(10_000);
 
         assertThat(incidents.listWorklistPayloads()).containsExactly("80");
@@ -116,9 +116,9 @@ class DeferredEffectsTest {
         Program program = Program.createCommand(A, READ_FIRST, SLEEP, sendChild(key, 10_000, emitPayout("pay", 0)));
         incidents.abortRun(program, FIRST);
         incidents.completeRun(program);
-        Scenario.Hold answers = holdAnswersOfOtherShard();
+        Scenario.Hold responses = holdResponsesOfOtherShard();
         scenario.runFor(15_000);
-        answers.release();
+        responses.release();
 
         incidents.assertEffects(List.of("pay"), List.of());
     }
@@ -128,7 +128,7 @@ class DeferredEffectsTest {
     void repairCancelsAnEmitThatHasNoDecisionAndAResubmitStopsItsRequest(Event event) {
         Program program = Program.createCommand(A, READ_FIRST, READ_SECOND, SLEEP, callKey(key, emitPayout("pay", 0)));
         incidents.abortRun(program, FIRST);
-        Scenario.Hold answers = holdAnswersOfOtherShard();
+        Scenario.Hold responses = holdResponsesOfOtherShard();
         incidents.completeRun(program);
         runEvent(event);
         scenario.waitUntilServing(key);
@@ -136,7 +136,7 @@ class DeferredEffectsTest {
         int repairId = incidents.runRepair(SECOND);
         assertThat(listStatuses()).containsExactly(EffectStatus.CANCELLED);
         assertResubmitStopsOneRequest(repairId);
-        answers.release();
+        responses.release();
 
         incidents.assertEffects(List.of(), List.of());
     }
@@ -162,7 +162,7 @@ class DeferredEffectsTest {
     void countOfARepairIncludesTheDeferredEmitThatItCancels() {
         Program program = Program.createCommand(A, READ_FIRST, READ_SECOND, SLEEP, callKey(key, emitPayout("pay", 0)));
         incidents.abortRun(program, FIRST);
-        holdAnswersOfOtherShard();
+        holdResponsesOfOtherShard();
         incidents.completeRun(program);
 
         incidents.runRepair(SECOND);
@@ -175,11 +175,11 @@ class DeferredEffectsTest {
     void resubmitExecutesNoCancelledEmitThatMayRepeatAnAttemptedEffect() {
         Program program = createChangedPayout();
         incidents.abortRun(program, FIRST);
-        Scenario.Hold answers = holdAnswersOfOtherShard();
+        Scenario.Hold responses = holdResponsesOfOtherShard();
         incidents.completeRun(program);
 
         assertResubmitStopsOneRequest(incidents.runRepair(SECOND));
-        answers.release();
+        responses.release();
 
         incidents.assertEffects(List.of("88"), List.of());
     }
@@ -195,14 +195,14 @@ class DeferredEffectsTest {
     private void undoRequestWhileItsShardIsDown() {
         Program program = Program.createCommand(A, READ_FIRST, READ_SECOND, SLEEP, callKey(key, emitPayout("pay", 0)));
         incidents.abortRun(program, FIRST);
-        Scenario.Hold answers = holdAnswersOfOtherShard();
+        Scenario.Hold responses = holdResponsesOfOtherShard();
         incidents.completeRun(program);
         scenario.getShard(key).getProcess().crash();
         incidents.runRepair(SECOND);
         incidents.runRepair("third");
         scenario.getShard(key).restart(SimulatedStore.Recovery.INTACT);
         scenario.waitUntilServing(key);
-        answers.release();
+        responses.release();
     }
 
     @Test
@@ -249,7 +249,7 @@ class DeferredEffectsTest {
         Program program = Program.createCommand(
                 A, READ_FIRST, SLEEP, callKey(key, READ_FIRST, emitPayout("pay", 0), setFlag("paid", true)));
         incidents.abortRun(program, FIRST);
-        holdAnswersOfOtherShard();
+        holdResponsesOfOtherShard();
         incidents.completeRun(program);
 
         assertThat(incidents
@@ -263,7 +263,7 @@ class DeferredEffectsTest {
     void containmentCountsAnEmitThatHasNoDecision() {
         Program program = Program.createCommand(A, READ_FIRST, READ_SECOND, SLEEP, callKey(key, emitPayout("pay", 0)));
         incidents.abortRun(program, FIRST);
-        holdAnswersOfOtherShard();
+        holdResponsesOfOtherShard();
         incidents.completeRun(program);
         Responder responder = scenario.getSimulation().getResponder();
 
@@ -283,10 +283,10 @@ class DeferredEffectsTest {
                         sendChild(new ServiceKey(key.service(), "seller" + index), 0, emitPayout("pay " + index, 0))));
         Program program = new Program(A, false, instructions);
         incidents.abortRun(program, FIRST);
-        Scenario.Hold answers = holdAnswersOfOtherShard();
+        Scenario.Hold responses = holdResponsesOfOtherShard();
         incidents.completeRun(program);
         scenario.runFor(2_000);
-        answers.release();
+        responses.release();
         scenario.waitUntil(
                 "all payouts are executed",
                 () -> scenario.getSimulation().getSink().getDeliveries().size() >= childCount);
@@ -354,7 +354,7 @@ class DeferredEffectsTest {
                 () -> scenario.getCluster().getDurableState().getTopology().getVersion() > 0);
     }
 
-    private Scenario.Hold holdAnswersOfOtherShard() {
+    private Scenario.Hold holdResponsesOfOtherShard() {
         int nodeId = scenario.getShard(incidents.findKeyOnOtherShard(key)).getNodeId();
         return scenario.holdMessages(
                 envelope -> envelope.sender() == nodeId && envelope.message() instanceof CallMessage.UnpairedEffects);

@@ -296,7 +296,7 @@ class LossTest {
 
         assertStopped(A, 0);
         assertThat(getCoordinator().isLeader()).isFalse();
-        assertThat(getCoordinator().getLineage().getProblem()).contains("log group 1 has seen", "--group 0");
+        assertThat(getCoordinator().getLineage().getError()).contains("log group 1 has seen", "--group 0");
     }
 
     @ParameterizedTest

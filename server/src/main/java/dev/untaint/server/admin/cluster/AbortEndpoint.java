@@ -55,7 +55,7 @@ public final class AbortEndpoint {
                 .filter(shard -> shard.service().equals(service))
                 .map(shard -> services.replicas()
                         .getInspections()
-                        .askShard(shard.id(), id -> new AbortCommand(id, requestId), AbortResult.class, TIMEOUT))
+                        .queryShard(shard.id(), id -> new AbortCommand(id, requestId), AbortResult.class, TIMEOUT))
                 .toList();
         return responses.stream()
                 .flatMap(response -> response.join().stream())

@@ -100,7 +100,7 @@ public final class ChildEndpoints {
     private CompletableFuture<Optional<ChildList>> requestPage(ShardInfo shard, long afterId) {
         return services.replicas()
                 .getInspections()
-                .askShard(shard.id(), id -> new ListChildren(id, afterId), ChildList.class, TIMEOUT);
+                .queryShard(shard.id(), id -> new ListChildren(id, afterId), ChildList.class, TIMEOUT);
     }
 
     private static ObjectNode createRow(ShardInfo sender, ChildSummary child, String state, String reason) {
@@ -152,7 +152,7 @@ public final class ChildEndpoints {
         long[] ids = childIds.stream().mapToLong(Long::longValue).toArray();
         return services.replicas()
                 .getInspections()
-                .askShard(shardId, id -> new DismissChildren(id, ids), ChildrenDismissed.class, TIMEOUT)
+                .queryShard(shardId, id -> new DismissChildren(id, ids), ChildrenDismissed.class, TIMEOUT)
                 .join()
                 .orElseThrow(() -> ApiException.createUnavailable(
                         services.getTopology().getShard(shardId).getName() + " does not answer"))

@@ -52,14 +52,14 @@ public final class LossEndpoints {
             return;
         }
         String evidence = replicas.getLosses().getEvidence();
-        String problem = replicas.getProblem();
+        String stopReason = replicas.getError();
         // Read last, since a replica stores an acceptance before it resumes.
         LossAcceptance acceptance = findAcceptance(callId);
         if (acceptance == null && evidence.isEmpty()) {
             String message = "log group " + group + " has not stopped for a loss";
-            throw problem.isEmpty()
+            throw stopReason.isEmpty()
                     ? ApiException.createConflict(message)
-                    : ApiException.createUnavailable(message + ": " + problem);
+                    : ApiException.createUnavailable(message + ": " + stopReason);
         }
         StaleCalls.requireConnectedClient(context);
         String suffix = formatReasonSuffix(callId);

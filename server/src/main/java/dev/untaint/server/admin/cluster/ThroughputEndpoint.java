@@ -73,10 +73,10 @@ public final class ThroughputEndpoint {
         services.local()
                 .readGroup(_ -> services.replicas().getInspections())
                 .inspectGroup(false, SHARD_TIMEOUT)
-                .forEach((shard, answer) -> samples.add(new ShardSample(
+                .forEach((shard, response) -> samples.add(new ShardSample(
                         shard.id(),
                         shard.service(),
-                        answer.map(InspectionMessage.Inspected::counters).orElse(null))));
+                        response.map(InspectionMessage.Inspected::counters).orElse(null))));
         Json.respond(context, new GroupSample(samples));
     }
 

@@ -67,8 +67,8 @@ public final class ContainmentEndpoints {
         Containment current = status.findContainment(principal);
         boolean narrows = current != null && fromMillis > current.fromMillis();
         if (current == null && !Boolean.TRUE.equals(request.allowUnknown)) {
-            principals.findProblem(principal).ifPresent(problem -> {
-                throw createUnconfirmedError("unknown", problem);
+            principals.findError(principal).ifPresent(error -> {
+                throw createUnconfirmedError("unknown", error);
             });
         } else if (narrows && !allowsNarrowing) {
             throw createUnconfirmedError(

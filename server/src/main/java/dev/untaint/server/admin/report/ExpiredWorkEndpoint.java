@@ -111,7 +111,7 @@ public final class ExpiredWorkEndpoint {
         private CompletableFuture<Optional<ExpiredWorkPage>> requestPage(ShardInfo shard, long afterId) {
             return services.replicas()
                     .getInspections()
-                    .askShard(
+                    .queryShard(
                             shard.id(),
                             id -> new ListExpiredWork(id, listsEffects, selector.defaultFromMillis(), afterId),
                             ExpiredWorkPage.class,

@@ -58,7 +58,7 @@ record HeldChildRows(AdminServices services) {
                 ? Optional.empty()
                 : services.replicas()
                         .getInspections()
-                        .askShard(
+                        .queryShard(
                                 shard.id(),
                                 id -> new ListHeldChildren(id, afterId),
                                 HeldChildrenPage.class,

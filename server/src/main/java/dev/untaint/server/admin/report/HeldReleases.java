@@ -83,7 +83,7 @@ record HeldReleases(AdminServices services, WorklistSection section, WorklistVie
                 .toList();
         return effects.isEmpty()
                 ? 0
-                : askShard(
+                : queryShard(
                                 shard,
                                 id -> new InspectionMessage.ReleaseEffects(
                                         id,
@@ -108,7 +108,7 @@ record HeldReleases(AdminServices services, WorklistSection section, WorklistVie
                 .mapToInt(row -> row.at("/sender/epoch").asInt())
                 .min()
                 .orElseThrow();
-        if (!askShard(
+        if (!queryShard(
                         shard,
                         id -> new InspectionMessage.ReleaseChildren(id, epoch, children),
                         InspectionMessage.ChildrenReleased.class)
@@ -119,11 +119,11 @@ record HeldReleases(AdminServices services, WorklistSection section, WorklistVie
         return children.size();
     }
 
-    private <T extends InspectionMessage.Answer> T askShard(
+    private <T extends InspectionMessage.Response> T queryShard(
             ShardInfo shard, LongFunction<InspectionMessage> createMessage, Class<T> type) {
         return services.replicas()
                 .getInspections()
-                .askShard(shard.id(), createMessage, type, SHARD_TIMEOUT)
+                .queryShard(shard.id(), createMessage, type, SHARD_TIMEOUT)
                 .join()
                 .orElseThrow(() -> ApiException.createUnavailable(
                         shard.getName() + " does not respond; some rows may be released, so repeat the call"));

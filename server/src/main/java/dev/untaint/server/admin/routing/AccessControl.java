@@ -152,11 +152,11 @@ public final class AccessControl {
             if (LeaderClient.isForwarded(context) && !isPublicGroupCall(context)) {
                 throw error;
             }
-            return askCoordinator(authorization);
+            return queryCoordinator(authorization);
         }
     }
 
-    private @Nullable Identity askCoordinator(String authorization) throws IOException {
+    private @Nullable Identity queryCoordinator(String authorization) throws IOException {
         try (InputStream body =
                 leaders.callAs(authorization, LeaderClient.COORDINATOR, "GET", IDENTITY_PATH, null, IDENTITY_TIMEOUT)) {
             return Json.MAPPER.readValue(body, Identity.class);

@@ -245,7 +245,7 @@ public final class LocalReplicas {
     }
 
     private ApiException createNotLeaderError(int logId, String message) {
-        String loss = replicas.getLosses().getProblem(logId);
+        String loss = replicas.getLosses().getError(logId);
         return ApiException.createUnavailable(loss.isEmpty() ? message : loss);
     }
 

@@ -80,7 +80,7 @@ public final class GroupReportEndpoints {
     private void listResponsiveShards(Context context) {
         List<Integer> shardIds = services.replicas()
                 .getInspections()
-                .selectAnswering(new GroupShards(services).listLiveShards(), false, LeaderClient.SHORT_TIMEOUT);
+                .selectResponding(new GroupShards(services).listLiveShards(), false, LeaderClient.SHORT_TIMEOUT);
         Json.respond(
                 context,
                 shardIds.stream()

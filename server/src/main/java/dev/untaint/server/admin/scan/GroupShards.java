@@ -64,7 +64,7 @@ final class GroupShards implements ShardAccess {
             return null;
         }
         return inspections
-                .askShard(shard.id(), id -> new PreviewPairings(id, calls), PairingsPreviewed.class, PAIRING_TIMEOUT)
+                .queryShard(shard.id(), id -> new PreviewPairings(id, calls), PairingsPreviewed.class, PAIRING_TIMEOUT)
                 .join()
                 .orElse(null);
     }
@@ -92,7 +92,7 @@ final class GroupShards implements ShardAccess {
             if (liveIds.isEmpty()) {
                 break;
             }
-            shards.selectAnswering(liveIds, true, ShardInspections.FLUSH_TIMEOUT)
+            shards.selectResponding(liveIds, true, ShardInspections.FLUSH_TIMEOUT)
                     .forEach(unresponsiveIds::remove);
         }
         return unresponsiveIds;

@@ -48,7 +48,7 @@ final class ShardEvaluator implements ShardEvaluation {
         }
     }
 
-    private record SentBatch(Batch batch, CompletableFuture<Optional<Inspected>> answer) {}
+    private record SentBatch(Batch batch, CompletableFuture<Optional<Inspected>> response) {}
 
     private final ShardInspector inspections;
     private final Set<ShardInfo> unresponsiveShards = new LinkedHashSet<>();
@@ -59,11 +59,11 @@ final class ShardEvaluator implements ShardEvaluation {
 
     ShardEvaluator(ShardInspector inspections) {
         this.inspections = inspections;
-        inspections.inspectGroup(true, FIRST_TIMEOUT).forEach((shard, answer) -> {
-            if (answer.isEmpty()) {
+        inspections.inspectGroup(true, FIRST_TIMEOUT).forEach((shard, response) -> {
+            if (response.isEmpty()) {
                 // An empty batch, so that the second timeouts of all silent shards start now.
                 sendBatch(shard, new Batch());
-            } else if (!answer.orElseThrow().hasRules()) {
+            } else if (!response.orElseThrow().hasRules()) {
                 shardsWithoutRules.add(shard);
             }
         });
@@ -136,19 +136,19 @@ final class ShardEvaluator implements ShardEvaluation {
             return;
         }
         Batch batch = sent.batch;
-        Inspected answer = sent.answer.join().orElse(null);
-        if (answer == null) {
+        Inspected response = sent.response.join().orElse(null);
+        if (response == null) {
             unresponsiveShards.add(shard);
         }
         for (int index = 0; index < batch.keys.size(); index++) {
             batch.keyCallbacks
                     .get(index)
-                    .accept(answer == null ? null : answer.keys().get(index));
+                    .accept(response == null ? null : response.keys().get(index));
         }
         for (int index = 0; index < batch.effects.size(); index++) {
             batch.effectCallbacks
                     .get(index)
-                    .accept(answer == null ? null : answer.effects().get(index));
+                    .accept(response == null ? null : response.effects().get(index));
         }
     }
 }

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class SharedInspector implements ShardInspector {
     private final ShardInspector shards;
-    private final Map<Integer, CompletableFuture<Boolean>> answeredByShard = new HashMap<>();
-    private @Nullable Map<ShardInfo, Optional<Inspected>> groupAnswers;
+    private final Map<Integer, CompletableFuture<Boolean>> respondedByShard = new HashMap<>();
+    private @Nullable Map<ShardInfo, Optional<Inspected>> groupResponses;
 
     SharedInspector(ShardInspector shards) {
         this.shards = shards;
@@ -29,20 +29,20 @@ final class SharedInspector implements ShardInspector {
     @Override
     public synchronized CompletableFuture<Optional<Inspected>> inspect(
             int shardId, boolean flush, List<KeyPreview> keys, List<EffectPreview> effects, Duration timeout) {
-        CompletableFuture<Optional<Inspected>> answer = answeredByShard
+        CompletableFuture<Optional<Inspected>> response = respondedByShard
                 .getOrDefault(shardId, CompletableFuture.completedFuture(true))
-                .thenCompose(answered -> answered
+                .thenCompose(responded -> responded
                         ? shards.inspect(shardId, flush, keys, effects, timeout)
                         : CompletableFuture.completedFuture(Optional.empty()));
-        answeredByShard.put(shardId, answer.thenApply(Optional::isPresent));
-        return answer;
+        respondedByShard.put(shardId, response.thenApply(Optional::isPresent));
+        return response;
     }
 
     @Override
     public synchronized Map<ShardInfo, Optional<Inspected>> inspectGroup(boolean flush, Duration timeout) {
-        if (groupAnswers == null) {
-            groupAnswers = shards.inspectGroup(flush, timeout);
+        if (groupResponses == null) {
+            groupResponses = shards.inspectGroup(flush, timeout);
         }
-        return groupAnswers;
+        return groupResponses;
     }
 }

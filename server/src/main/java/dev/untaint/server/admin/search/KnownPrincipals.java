@@ -28,7 +28,7 @@ public final class KnownPrincipals {
     private static final int REPLACEMENT_CHARACTER = 0xFFFD;
 
     /** One group's answer. The first constant that any group gives is the cluster's. */
-    private enum Answer {
+    private enum Response {
         FOUND,
         UNAVAILABLE,
         NOT_FOUND
@@ -45,10 +45,10 @@ public final class KnownPrincipals {
     }
 
     /** Returns why {@code principal} may not be the name that was meant. */
-    public Optional<String> findProblem(String principal) throws InterruptedException {
-        Answer answer = askGroups(principal);
+    public Optional<String> findError(String principal) throws InterruptedException {
+        Response response = queryGroups(principal);
         String subject = "the principal \"" + principal + "\" has no command in ";
-        return switch (answer) {
+        return switch (response) {
             case FOUND -> Optional.empty();
             case UNAVAILABLE -> Optional.of(subject + "the log groups that answer" + describeDefect(principal));
             case NOT_FOUND -> Optional.of(subject + "the retained history" + describeDefect(principal));
@@ -62,24 +62,24 @@ public final class KnownPrincipals {
         return SURROUNDING_SPACE.matcher(principal).find() ? ", and its name starts or ends with white space" : "";
     }
 
-    private Answer askGroups(String principal) throws InterruptedException {
+    private Response queryGroups(String principal) throws InterruptedException {
         try {
             return services.routing()
                     .callInCommonLayout(topology -> Collections.min(
-                            GroupCalls.callAll(topology, group -> askGroup(topology, group, principal))));
+                            GroupCalls.callAll(topology, group -> queryGroup(topology, group, principal))));
         } catch (ApiException _) {
-            return Answer.UNAVAILABLE; // A handover that does not end must not prevent a containment.
+            return Response.UNAVAILABLE; // A handover that does not end must not prevent a containment.
         }
     }
 
-    private Answer askGroup(Topology topology, int group, String principal) {
+    private Response queryGroup(Topology topology, int group, String principal) {
         String target = PATH + "?principal=" + URLEncoder.encode(principal, StandardCharsets.UTF_8);
         try {
             return services.groups().get(topology, group, target, Boolean.class, LeaderClient.SHORT_TIMEOUT)
-                    ? Answer.FOUND
-                    : Answer.NOT_FOUND;
+                    ? Response.FOUND
+                    : Response.NOT_FOUND;
         } catch (IOException | ApiException _) {
-            return Answer.UNAVAILABLE; // An outage of one group must not prevent a containment.
+            return Response.UNAVAILABLE; // An outage of one group must not prevent a containment.
         }
     }
 

@@ -55,9 +55,9 @@ public final class LookupEndpoints {
         services.replicas()
                 .getInspections()
                 .inspectGroup(true, ShardInspections.FLUSH_TIMEOUT)
-                .forEach((shard, answer) -> {
+                .forEach((shard, response) -> {
                     // A silent shard can append until the group closes its stream.
-                    if (answer.map(inspected -> inspected.recordedBeforeMillis() <= timeMillis)
+                    if (response.map(inspected -> inspected.recordedBeforeMillis() <= timeMillis)
                             .orElseGet(() -> !services.local().readGroup(group -> group.tryCloseStream(shard.id())))) {
                         names.add(shard.getName());
                     }

@@ -24,7 +24,7 @@ class GroupShardsTest implements ShardInspector {
     private static final Set<Integer> SHARD_IDS =
             IntStream.range(0, 1_000).boxed().collect(Collectors.toSet());
 
-    private final Map<Integer, Integer> questionCounts = new HashMap<>();
+    private final Map<Integer, Integer> queryCounts = new HashMap<>();
     private IntUnaryOperator getMissedCount = _ -> 0;
 
     @Test
@@ -32,7 +32,7 @@ class GroupShardsTest implements ShardInspector {
         getMissedCount = shardId -> shardId % 4;
 
         assertThat(GroupShards.flushShards(this, SHARD_IDS, List::copyOf)).isEmpty();
-        assertThat(questionCounts).hasSize(1_000).containsEntry(0, 1).containsEntry(999, 4);
+        assertThat(queryCounts).hasSize(1_000).containsEntry(0, 1).containsEntry(999, 4);
     }
 
     @Test
@@ -44,17 +44,17 @@ class GroupShardsTest implements ShardInspector {
                         SHARD_IDS,
                         ids -> ids.stream().filter(id -> id != 3).toList()))
                 .containsExactly(3, 7);
-        assertThat(questionCounts).doesNotContainKey(3).containsEntry(7, GroupShards.MAX_FLUSH_ATTEMPTS);
+        assertThat(queryCounts).doesNotContainKey(3).containsEntry(7, GroupShards.MAX_FLUSH_ATTEMPTS);
     }
 
     @Override
     public CompletableFuture<Optional<Inspected>> inspect(
             int shardId, boolean flush, List<KeyPreview> keys, List<EffectPreview> effects, Duration timeout) {
         assertThat(flush).isTrue();
-        boolean answers = questionCounts.merge(shardId, 1, Integer::sum) > getMissedCount.applyAsInt(shardId);
+        boolean responses = queryCounts.merge(shardId, 1, Integer::sum) > getMissedCount.applyAsInt(shardId);
         return CompletableFuture.completedFuture(
                 Optional.of(new Inspected(0, 0, false, new Counters(0, 0, 0), List.of(), List.of(), List.of()))
-                        .filter(_ -> answers));
+                        .filter(_ -> responses));
     }
 
     @Override

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 /** The shards run on simulated time, which advances only while the evaluator waits for an answer. */
 class ShardEvaluatorTest {
     private static final int SHARD_COUNT = 10;
-    private static final long ANSWER_MILLIS = 100;
+    private static final long RESPONSE_MILLIS = 100;
 
     private final List<ShardInfo> shards = IntStream.range(0, SHARD_COUNT)
             .mapToObj(id -> new ShardInfo(id, "ledger", id, 0))
@@ -41,7 +41,7 @@ class ShardEvaluatorTest {
 
         assertThat(evaluatedKeys).hasSize(SHARD_COUNT * 3_000).doesNotHaveDuplicates();
         assertThat(evaluator.getUnresponsiveShards()).isEmpty();
-        assertThat(nowMillis).isEqualTo(3 * ANSWER_MILLIS);
+        assertThat(nowMillis).isEqualTo(3 * RESPONSE_MILLIS);
     }
 
     @Test
@@ -78,13 +78,13 @@ class ShardEvaluatorTest {
         public CompletableFuture<Optional<Inspected>> inspect(
                 int shardId, boolean flush, List<KeyPreview> keys, List<EffectPreview> effects, Duration timeout) {
             assertThat(busyShardIds.add(shardId)).isTrue();
-            long dueMillis = nowMillis + (silentShardIds.contains(shardId) ? timeout.toMillis() : ANSWER_MILLIS);
+            long dueMillis = nowMillis + (silentShardIds.contains(shardId) ? timeout.toMillis() : RESPONSE_MILLIS);
             return new CompletableFuture<>() {
                 @Override
                 public Optional<Inspected> join() {
                     nowMillis = Math.max(nowMillis, dueMillis);
                     busyShardIds.remove(shardId);
-                    return createAnswer(shardId, keys);
+                    return createResponse(shardId, keys);
                 }
             };
         }
@@ -92,10 +92,10 @@ class ShardEvaluatorTest {
         @Override
         public Map<ShardInfo, Optional<Inspected>> inspectGroup(boolean flush, Duration timeout) {
             return shards.stream()
-                    .collect(Collectors.toMap(shard -> shard, shard -> createAnswer(shard.id(), List.of())));
+                    .collect(Collectors.toMap(shard -> shard, shard -> createResponse(shard.id(), List.of())));
         }
 
-        private Optional<Inspected> createAnswer(int shardId, List<KeyPreview> keys) {
+        private Optional<Inspected> createResponse(int shardId, List<KeyPreview> keys) {
             List<KeyResult> results = keys.stream()
                     .map(key -> new KeyResult(List.of(), List.of(key.key())))
                     .toList();

@@ -17,43 +17,43 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class SharedInspectorTest {
-    private static final Optional<Inspected> ANSWER =
+    private static final Optional<Inspected> RESPONSE =
             Optional.of(new Inspected(0, 0, true, new Counters(0, 0, 0), List.of(), List.of(), List.of()));
 
-    private final List<CompletableFuture<Optional<Inspected>>> questions = new ArrayList<>();
-    private int groupQuestionCount;
+    private final List<CompletableFuture<Optional<Inspected>>> queries = new ArrayList<>();
+    private int groupQueryCount;
     private final SharedInspector inspector = new SharedInspector(new ShardInspector() {
         @Override
         public CompletableFuture<Optional<Inspected>> inspect(
                 int shardId, boolean flush, List<KeyPreview> keys, List<EffectPreview> effects, Duration timeout) {
-            questions.add(new CompletableFuture<>());
-            return questions.getLast();
+            queries.add(new CompletableFuture<>());
+            return queries.getLast();
         }
 
         @Override
         public Map<ShardInfo, Optional<Inspected>> inspectGroup(boolean flush, Duration timeout) {
-            groupQuestionCount++;
+            groupQueryCount++;
             return Map.of();
         }
     });
 
     @Test
     void shardHasOneQuestionInFlightAndGetsNoneAfterItsSilence() {
-        var answers = List.of(askShard(0), askShard(0), askShard(0));
-        assertThat(questions).hasSize(1);
+        var responses = List.of(queryShard(0), queryShard(0), queryShard(0));
+        assertThat(queries).hasSize(1);
 
-        questions.getLast().complete(ANSWER);
-        questions.getLast().complete(Optional.empty());
+        queries.getLast().complete(RESPONSE);
+        queries.getLast().complete(Optional.empty());
 
-        assertThat(questions).hasSize(2);
-        assertThat(answers)
+        assertThat(queries).hasSize(2);
+        assertThat(responses)
                 .map(CompletableFuture::resultNow)
-                .containsExactlyElementsOf(List.of(ANSWER, Optional.empty(), Optional.empty()));
+                .containsExactlyElementsOf(List.of(RESPONSE, Optional.empty(), Optional.empty()));
     }
 
     @Test
     void shardsDoNotWaitForEachOther() {
-        assertThat(List.of(askShard(0), askShard(1))).hasSameSizeAs(questions);
+        assertThat(List.of(queryShard(0), queryShard(1))).hasSameSizeAs(queries);
     }
 
     @Test
@@ -61,10 +61,10 @@ class SharedInspectorTest {
         inspector.inspectGroup(true, Duration.ZERO);
         inspector.inspectGroup(true, Duration.ZERO);
 
-        assertThat(groupQuestionCount).isOne();
+        assertThat(groupQueryCount).isOne();
     }
 
-    private CompletableFuture<Optional<Inspected>> askShard(int shardId) {
+    private CompletableFuture<Optional<Inspected>> queryShard(int shardId) {
         return inspector.inspect(shardId, false, List.of(), List.of(), Duration.ZERO);
     }
 }

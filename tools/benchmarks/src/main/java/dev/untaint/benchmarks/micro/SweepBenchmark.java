@@ -1,6 +1,6 @@
 package dev.untaint.benchmarks.micro;
 
-import dev.untaint.benchmarks.figures.ProcessTimes;
+import dev.untaint.benchmarks.metrics.ProcessTimes;
 import dev.untaint.model.record.TraceId;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.step.Execution;

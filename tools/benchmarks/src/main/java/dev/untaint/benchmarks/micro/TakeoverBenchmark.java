@@ -92,7 +92,7 @@ public final class TakeoverBenchmark {
             ByteWriter frame = new ByteWriter();
             frame.writeBytes(StreamRecord.CODEC.encode(
                     new StreamRecord.Step(request, "", "key-" + index, "fill", timeMillis, 0, ops, null, 0, null)));
-            while (history.getProblem() != null) {
+            while (history.getError() != null) {
                 Thread.sleep(1);
             }
             history.append(0, index + 1L, frame.toByteArray(), timeMillis);

@@ -3,7 +3,7 @@ package dev.untaint.benchmarks.micro;
 import dev.untaint.analysis.history.History;
 import dev.untaint.analysis.trace.WarmUpTrace;
 import dev.untaint.analysis.trace.closure.TraceJob;
-import dev.untaint.benchmarks.figures.ProcessTimes;
+import dev.untaint.benchmarks.metrics.ProcessTimes;
 import dev.untaint.benchmarks.profile.Profile;
 import dev.untaint.benchmarks.workload.Workload;
 import dev.untaint.model.record.StreamRecord;

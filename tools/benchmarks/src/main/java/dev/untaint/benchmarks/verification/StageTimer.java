@@ -1,6 +1,6 @@
 package dev.untaint.benchmarks.verification;
 
-import dev.untaint.benchmarks.figures.ProcessTimes;
+import dev.untaint.benchmarks.metrics.ProcessTimes;
 import java.time.Duration;
 import java.util.function.Consumer;
 

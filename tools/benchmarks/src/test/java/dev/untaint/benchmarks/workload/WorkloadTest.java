@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.untaint.benchmarks.figures.TrafficShape;
 import dev.untaint.benchmarks.load.Sample;
 import dev.untaint.benchmarks.load.SampleLog;
+import dev.untaint.benchmarks.metrics.TrafficShape;
 import dev.untaint.benchmarks.profile.ProfileReader;
 import dev.untaint.benchmarks.workload.SerialInterpreter.Trace;
 import dev.untaint.examples.tamberlo.Requests;

@@ -17,7 +17,7 @@ final class OriginalBuilder {
     private static final class Node {
         final CallTrace trace;
         final SortedMap<Integer, Node> callees = new TreeMap<>();
-        int answeredCalleeCount;
+        int respondedCalleeCount;
         boolean hasEnd;
         boolean lacksReplies;
 
@@ -50,7 +50,7 @@ final class OriginalBuilder {
         int stepIndex = call.steps.size() - waits.size();
         for (List<Reply> replies : waits) {
             for (Reply reply : replies) {
-                CallTrace callee = node.getCallee(node.answeredCalleeCount++).trace;
+                CallTrace callee = node.getCallee(node.respondedCalleeCount++).trace;
                 callee.isAbandoned = reply.status() == Reply.Status.INTERRUPTED;
                 callee.reply = reply;
                 call.steps.get(stepIndex).callees().add(callee);
@@ -74,8 +74,8 @@ final class OriginalBuilder {
                 call.steps.add(StepTrace.createUnrecorded());
             }
             node.callees.forEach((index, callee) -> {
-                if (index >= node.answeredCalleeCount) {
-                    attachUnansweredCallee(node, callee.trace);
+                if (index >= node.respondedCalleeCount) {
+                    attachPendingCallee(node, callee.trace);
                 }
                 pending.push(callee);
             });
@@ -87,7 +87,7 @@ final class OriginalBuilder {
     }
 
     /** If the caller has ended, or a record has left out replies, it is unknown which step made the call. */
-    private static void attachUnansweredCallee(Node caller, CallTrace callee) {
+    private static void attachPendingCallee(Node caller, CallTrace callee) {
         List<StepTrace> steps = caller.trace.steps;
         callee.isAbandoned = caller.hasEnd || caller.lacksReplies;
         (callee.isAbandoned ? steps.getFirst() : steps.getLast()).callees().add(callee);

@@ -77,7 +77,7 @@ public final class DurableState {
         }
 
         @Override
-        public String getProblem() {
+        public String getError() {
             return "";
         }
 

@@ -121,7 +121,7 @@ public final class Replica<M extends ReplicatedStateMachine> implements Replicat
     }
 
     @Override
-    public String getProblem() {
+    public String getError() {
         return "";
     }
 

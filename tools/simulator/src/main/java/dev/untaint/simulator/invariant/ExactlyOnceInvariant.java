@@ -50,8 +50,8 @@ public final class ExactlyOnceInvariant implements Invariant {
 
     private static void checkCompensations(RunRecord run, Consumer<String> report) {
         // A later crash replaces the feed, so the end of a repair does not show that each feed was right.
-        run.administrator().getShardProblems().stream()
-                .filter(problem -> problem.matches("field .* has version \\d+, expected \\d+"))
+        run.administrator().getShardErrors().stream()
+                .filter(error -> error.matches("field .* has version \\d+, expected \\d+"))
                 .forEach(report);
         Set<List<Object>> applied = new HashSet<>();
         run.forEachRecord(StreamRecord.Compensated.class, (durable, compensated) -> {

@@ -51,7 +51,7 @@ public final class Administrator {
     private final List<Poll> polls = new ArrayList<>();
     private final Set<List<?>> shardStates = new HashSet<>();
 
-    private final Set<String> shardProblems = new TreeSet<>();
+    private final Set<String> shardErrors = new TreeSet<>();
     private final Map<String, Long> submissionMillis = new HashMap<>();
 
     private final Map<Long, Set<Confirmation>> confirmationsByRepair = new HashMap<>();
@@ -65,7 +65,7 @@ public final class Administrator {
             if (envelope.message() instanceof StreamMessage.ShardStatus status) {
                 shardStates.add(Arrays.asList(
                         envelope.sender(), status.feedId(), status.feedChunkCount(), status.repairProgress()));
-                shardProblems.add(status.problem());
+                shardErrors.add(status.error());
             }
             return envelope;
         });
@@ -172,8 +172,8 @@ public final class Administrator {
     }
 
     /** Returns each reason for which a shard has ever reported that it cannot apply a feed. */
-    public Set<String> getShardProblems() {
-        return shardProblems;
+    public Set<String> getShardErrors() {
+        return shardErrors;
     }
 
     public List<Poll> getPolls() {
@@ -218,7 +218,7 @@ public final class Administrator {
         private final LongFunction<MetadataCommand> createCommand;
         private final Consumer<CommandResult> onResult;
         private final boolean createsRepair;
-        private boolean isAnswered;
+        private boolean hasResponse;
 
         Submission(LongFunction<MetadataCommand> createCommand, Consumer<CommandResult> onResult) {
             this(createCommand, onResult, false);
@@ -234,7 +234,7 @@ public final class Administrator {
 
         @Override
         public void run() {
-            if (isAnswered) {
+            if (hasResponse) {
                 return;
             }
             events.schedule(RETRY_MICROS, this);
@@ -259,7 +259,7 @@ public final class Administrator {
         }
 
         private void submitTo(LogNode leader, long timeMillis) {
-            if (!isAnswered && isLeading(leader)) {
+            if (!hasResponse && isLeading(leader)) {
                 MetadataCommand command = createCommand.apply(timeMillis);
                 events.log(() -> "administrator submits " + command + " to " + leader.getNodeId());
                 leader.getCoordinator().submit(command, this::complete);
@@ -267,8 +267,8 @@ public final class Administrator {
         }
 
         private void complete(CommandResult result) {
-            if (!isAnswered && !(result instanceof CommandResult.Unavailable)) {
-                isAnswered = true;
+            if (!hasResponse && !(result instanceof CommandResult.Unavailable)) {
+                hasResponse = true;
                 pendingCount--;
                 onResult.accept(result);
             }

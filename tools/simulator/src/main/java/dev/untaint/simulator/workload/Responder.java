@@ -72,11 +72,11 @@ public final class Responder {
     }
 
     /** Contains a contained principal from the present time, without a confirmation. It must release nothing. */
-    public void containAgain(String principal, Runnable onAnswered) {
+    public void containAgain(String principal, Runnable onResponded) {
         administrator.submit(
                 nowMillis -> new MetadataCommand.Contain(
                         principal, nowMillis, nowMillis, true, cluster.getRetentionMillis()),
-                _ -> onAnswered.run());
+                _ -> onResponded.run());
     }
 
     public void liftContainment(String principal) {

@@ -1,4 +1,4 @@
-package dev.untaint.benchmarks.figures;
+package dev.untaint.benchmarks.metrics;
 
 /** From {@code startNanos} to just before {@code endNanos}, on the clock of {@link System#nanoTime}. */
 public record Interval(long startNanos, long endNanos) {

@@ -1,4 +1,4 @@
-package dev.untaint.benchmarks.figures;
+package dev.untaint.benchmarks.metrics;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -9,7 +9,7 @@ import dev.untaint.benchmarks.workload.RequestKind;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class FiguresTest {
+class MetricsTest {
     private static final long MEMBER_ID = 7;
     private static final long CLEAN_ID = 8;
 
@@ -48,15 +48,15 @@ class FiguresTest {
         addCommands(1_000, 3_000, 2, Sample.OK, CLEAN_ID);
         addCommands(1_000, 2_000, 1, 429, CLEAN_ID);
 
-        var figures = BaselineFigures.compute(
+        var metrics = BaselineMetrics.compute(
                 samples, createInterval(1_000, 3_000), new Usage(2_000, 100_000_000, 20_000_000), 3_000, 150_000);
 
-        assertThat(figures.offeredRate()).isEqualTo(150);
-        assertThat(figures.achievedRate()).isEqualTo(100);
-        assertThat(figures.commandP99Millis()).isEqualTo(2);
-        assertThat(figures.cpuMicrosPerCall()).isEqualTo(60);
-        assertThat(figures.logBytesPerCall()).isEqualTo(50);
-        assertThat(figures.callsPerUserRequest()).isEqualTo(10);
+        assertThat(metrics.offeredRate()).isEqualTo(150);
+        assertThat(metrics.achievedRate()).isEqualTo(100);
+        assertThat(metrics.commandP99Millis()).isEqualTo(2);
+        assertThat(metrics.cpuMicrosPerCall()).isEqualTo(60);
+        assertThat(metrics.logBytesPerCall()).isEqualTo(50);
+        assertThat(metrics.callsPerUserRequest()).isEqualTo(10);
     }
 
     @Test

@@ -1,4 +1,4 @@
-package dev.untaint.benchmarks.figures;
+package dev.untaint.benchmarks.metrics;
 
 /**
  * Counters summed over the processes of a cluster.

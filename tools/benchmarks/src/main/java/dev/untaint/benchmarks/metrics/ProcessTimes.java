@@ -1,4 +1,4 @@
-package dev.untaint.benchmarks.figures;
+package dev.untaint.benchmarks.metrics;
 
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;

@@ -24,8 +24,8 @@ import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Turns what a reader answers from timelines and from the write column into values that tests can compare. */
-final class ColumnAnswers {
-    private ColumnAnswers() {}
+final class ColumnResponses {
+    private ColumnResponses() {}
 
     /** Returns the projected steps by request id. */
     static Map<Long, List<String>> listRows(WriteCursor steps, StepColumn column, LongUnaryOperator offsetMapping) {

@@ -1,4 +1,4 @@
-package dev.untaint.benchmarks.figures;
+package dev.untaint.benchmarks.metrics;
 
 import dev.untaint.benchmarks.load.SampleLog;
 import java.util.List;

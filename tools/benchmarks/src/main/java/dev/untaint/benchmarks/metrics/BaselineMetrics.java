@@ -1,4 +1,4 @@
-package dev.untaint.benchmarks.figures;
+package dev.untaint.benchmarks.metrics;
 
 import dev.untaint.benchmarks.load.Sample;
 import dev.untaint.benchmarks.load.SampleLog;
@@ -9,7 +9,7 @@ import dev.untaint.benchmarks.load.SampleLog;
  * @param achievedRate the requests per second that were due and succeeded within the measured window
  * @param callsPerUserRequest as the shards counted them, with child requests
  */
-public record BaselineFigures(
+public record BaselineMetrics(
         double offeredRate,
         double achievedRate,
         double queryP50Millis,
@@ -31,7 +31,7 @@ public record BaselineFigures(
      * @param phaseCallCount the calls of the whole phase
      * @param phaseLogBytes the growth of the sealed history over the whole phase
      */
-    public static BaselineFigures compute(
+    public static BaselineMetrics compute(
             SampleLog samples, Interval window, Usage windowUsage, long phaseCallCount, long phaseLogBytes) {
         Latencies latencies = Latencies.measure(samples, window);
         long achievedCount = samples.stream()
@@ -41,7 +41,7 @@ public record BaselineFigures(
                 .count();
         double serviceMicros = windowUsage.serviceCpuNanos() / 1e3 / windowUsage.calls();
         double logMicros = windowUsage.logCpuNanos() / 1e3 / windowUsage.calls();
-        return new BaselineFigures(
+        return new BaselineMetrics(
                 latencies.getCount() / window.getSeconds(),
                 achievedCount / window.getSeconds(),
                 latencies.getQueryMillis(50),
