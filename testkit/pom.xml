@@ -44,5 +44,11 @@
       <groupId>dev.untaint</groupId>
       <artifactId>untaint-faults</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.networknt</groupId>
+      <artifactId>json-schema-validator</artifactId>
+      <version>3.0.9</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -27,6 +27,7 @@ import dev.untaint.server.admin.http.ConsoleFiles;
 import dev.untaint.server.admin.http.HeadRequests;
 import dev.untaint.server.admin.http.ListLimiter;
 import dev.untaint.server.admin.http.ResponseFraming;
+import dev.untaint.server.admin.http.RouteList;
 import dev.untaint.server.admin.repair.ContainmentEndpoints;
 import dev.untaint.server.admin.repair.PlanEndpoints;
 import dev.untaint.server.admin.repair.RepairEndpoints;
@@ -92,6 +93,7 @@ public final class AdminServer implements AutoCloseable {
         reports = new Reports(services);
         refusals = new RefusalAudit(services);
         server = Javalin.create(config -> {
+            RouteList.register(config, AccessControl.INTERNAL_PATH + "routes");
             configureNodeServer(config, cluster.get(), cluster.get().getNode(replicas.getNodeName()), report);
             ConsoleFiles.register(config);
             ResponseFraming.register(config, replicas.getDataDirectory());

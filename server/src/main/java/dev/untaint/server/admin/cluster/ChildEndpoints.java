@@ -13,6 +13,7 @@ import dev.untaint.protocol.message.InspectionMessage.ListChildren;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Lists;
+import dev.untaint.server.admin.format.QueryCheck;
 import dev.untaint.server.admin.routing.AdminServices;
 import dev.untaint.server.admin.routing.LeaderClient;
 import io.javalin.config.RoutesConfig;
@@ -57,7 +58,7 @@ public final class ChildEndpoints {
     }
 
     public void register(RoutesConfig routes) {
-        routes.get("/v1/children", this::listChildren);
+        routes.get("/v1/children", this::listChildren, QueryCheck.accept("format"));
         routes.post(
                 "/v1/children/dismissals",
                 services.routing().onCoordinator(LeaderClient.LONG_TIMEOUT, this::dismissChildren));

@@ -4,6 +4,7 @@ import io.javalin.http.Context;
 import io.javalin.security.RouteRole;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.eclipse.jetty.util.MultiMap;
 import org.eclipse.jetty.util.UrlEncoded;
@@ -27,6 +28,13 @@ public record QueryCheck(List<String> names) implements RouteRole {
                 Stream.concat(names.stream(), Stream.of(otherNames)).toList());
     }
 
+    /** Returns the parameters that a route with {@code roles} accepts. */
+    public static List<String> listNames(Set<? extends RouteRole> roles) {
+        return roles.stream()
+                .flatMap(role -> role instanceof QueryCheck check ? check.names.stream() : Stream.<String>empty())
+                .toList();
+    }
+
     /** Throws 400 unless each parameter of the call is well-formed, given once, and accepted by its route. */
     public static void checkCall(Context context) {
         String query = Objects.requireNonNullElse(context.queryString(), "");
@@ -37,9 +45,7 @@ public record QueryCheck(List<String> names) implements RouteRole {
             throw ApiException.createInvalid(
                     "the query " + query + " is not percent-encoded UTF-8; write a percent sign as %25");
         }
-        List<String> accepted = context.routeRoles().stream()
-                .flatMap(role -> role instanceof QueryCheck check ? check.names.stream() : Stream.<String>empty())
-                .toList();
+        List<String> accepted = listNames(context.routeRoles());
         parameters.forEach((name, values) -> {
             if (!accepted.contains(name)) {
                 throw ApiException.createInvalid("unknown parameter " + name
