@@ -38,7 +38,7 @@ A resumable request uses no confirmations. These are the commits that it waits f
 | request_payout | 4 | 5 |
 | 12 reading calls of command handlers | 1 | 27 |
 
-A child pays the same. It now also waits for a step without operations, if that is its call's first or last, or precedes a command callee. Otherwise changed code could call another target
+A child pays the same. It now also waits for a step without operations, if that is its call's first or last, or precedes a callee. Otherwise changed code could call another target
 under the same call path, unnoticed.
 
 ## Result
@@ -52,5 +52,10 @@ ran 4,955 times, for 4,955 acknowledged commands.
 - A callee replied before a last record without operations was durable. In 1 of 1,000 seeds, a crash lost it, and a late attempt recorded it again, with a timestamp
   after its caller's end. It now waits.
 - A callee without the handler answered 400 without a record, and a late attempt ran after a deployment. That failure is now recorded.
+- A step without operations called query handlers before it was durable, since those only read. In 1 of 23,000 seeds (3101124, `small`), a failover lost it, and the next attempt recorded it
+  after the callees' records, from which it got its replies. Waiting only for the steps that have a record anyway would miss an attempt that takes another path to the same call, as after a timeout.
+  So each step before a call is now recorded and durable. That costs one commit for a step that has no operation, is not its call's first, and calls only query handlers. No shape of `CommitCountTest` has one.
+- A repeated delivery read a child's spilled marker before the store had the outcome, and the journal after the store had deleted it. The finished child was listed as interrupted
+  (seed 3102996, `small`; no failover is needed). An attempt that finds no journal now reads the marker again, since one write changes both.
 - A call that had ever used `callOverHttp` delayed a stop for 35 s.
 - A changed schedule exposed an older bug: after an accepted loss, a split's new shard could serve from the previous copy. Its fetches now name their copy.

@@ -1,12 +1,14 @@
-# The keys `abc` and `"abc"` are two commands (open)
+# The keys `abc` and `"abc"` were two commands
 
 This file is model-written.
 
-**Symptom.** A client that sends an `Idempotency-Key` once as a token and once as a quoted string runs its command twice.
+**Symptom.** A client that sent an `Idempotency-Key` once as a token and once as a quoted string ran its command twice.
 
-**Not fixed.** Shards store a digest of the key as it was sent, for 24 hours. Removing the quotes would run a command twice for each client that always quotes, and retries across the upgrade.
-That is more likely than a client that changes its form between two attempts. A fix must look up both digests for one release.
+**Cause.** Shards store a digest of the key as it was sent, for 24 hours. Removing the quotes would have run a command twice for each client that always quotes, and retries across the upgrade.
 
-**Test.** `IdempotencyKeyTest.quotedKeyEqualsTheUnquotedOne` is expected to fail.
+**Fix.** The stored digest is unchanged. An attempt locks the digests of both spellings, looks up its own and then the other, and continues under the one that has a record.
+So a key that an earlier release has run in both spellings keeps both responses.
 
-**Fixed with it.** A call with a missing or repeated `Host` gets 400, which `IngressTest` tests.
+**Cost.** A second SHA-256 for each keyed command, and a second prefix scan of the store for a new key.
+
+**Tests.** `IdempotencyKeyTest`. `IngressTest` checks that a missing or repeated `Host` gets 400.

@@ -36,5 +36,3 @@ The report lists it as stopped.
 | seed | symptom | diagnosis so far |
 |---|---|---|
 | 3103212, `small` | A resubmit runs a new child of a forger for the first time. The selector of an unreverted repair covers its send's time. | The engine matches a selector only with the send before this repair. The oracle also uses that of the pass. The definition does not decide this. |
-| 3101124, `small` | A resumed caller's step has a later timestamp than its callees. | The caller's owner was cut off, and lost steps whose callees had durable records. The next owner repeated those steps. No repair is involved, but a replay would order the callees after them. |
-| 3102996, `small` | A child that has finished with `OK` is listed as interrupted, with "no record to resume from". | Its sender gets `OUTCOME_UNKNOWN` 0.6 s after `ChildFinished`. A repeated delivery probably finds the marker, but no journal entry. No repair is involved. |

@@ -6,7 +6,7 @@ import static dev.untaint.shard.FakeService.createCall;
 import static dev.untaint.shard.FakeService.createReturn;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.untaint.faults.ExpectedFailure;
+import dev.untaint.model.record.CallOwner;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.StreamRecord;
@@ -20,6 +20,7 @@ import dev.untaint.shard.call.PendingReplies;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -62,15 +63,42 @@ class IdempotencyKeyTest extends ShardFixture {
         assertValue("k", 11);
     }
 
-    @Test
-    @ExpectedFailure(message = "the steps of both attempts")
-    void quotedKeyEqualsTheUnquotedOne() {
-        submit("k", "increment", "alice", NO_INPUT, "abc");
-        submit("k", "increment", "alice", NO_INPUT, "\"abc\"");
+    @ParameterizedTest
+    @CsvSource({"abc, \"abc\"", "\"abc\", abc"})
+    void quotedKeyEqualsTheUnquotedOne(String firstKey, String otherKey) {
+        submit("k", "pay", "alice", NO_INPUT, firstKey);
+        PendingResponse concurrent = submit("k", "pay", "alice", NO_INPUT, otherKey);
+        advance(200);
+        crashAfterNextAppend();
+        PendingResponse later = submit("k", "pay", "alice", NO_INPUT, otherKey);
 
-        assertThat(getSteps().stream().map(step -> step.request().id()).distinct())
-                .as("the steps of both attempts")
-                .hasSize(1);
+        assertThat(List.of(getBody(concurrent), getBody(later))).containsOnly("paid");
+        assertValue("k", 11);
+        // Earlier releases have stored the same digest.
+        assertThat(Objects.requireNonNull(getSteps().getFirst().details().resumePoint())
+                        .owner())
+                .isEqualTo(
+                        CallOwner.Client.create(firstKey, "alice", "k", "pay", CallOwner.Client.digestInput(NO_INPUT)));
+    }
+
+    @Test
+    void newRunWithTheOtherSpellingIsFoundByBoth() {
+        service.define("pay", _ -> new StepResult.Fail(Outcome.UNAVAILABLE, "no"));
+        submit("k", "pay", "alice", NO_INPUT, "abc");
+        service.define("pay", createAdd(1, DONE));
+        for (String key : List.of("\"abc\"", "abc", "\"abc\"")) {
+            assertThat(getOutcome(submit("k", "pay", "alice", NO_INPUT, key))).isEqualTo(Outcome.OK);
+        }
+
+        assertValue("k", 1);
+    }
+
+    @Test
+    void keysWithOtherQuotesAreDistinct() {
+        List<String> keys = List.of("abc", "\"abc", "abc\"", "\"\"abc\"\"", "\"\\\"abc\\\"\"", "\"", "\"\"");
+        keys.forEach(key -> submit("k", "increment", "alice", NO_INPUT, key));
+
+        assertValue("k", keys.size());
     }
 
     @Test

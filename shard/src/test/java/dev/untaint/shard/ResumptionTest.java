@@ -15,7 +15,9 @@ import dev.untaint.model.record.Value;
 import dev.untaint.model.step.CallOutput;
 import dev.untaint.model.step.CallTarget;
 import dev.untaint.model.step.StepResult;
+import dev.untaint.protocol.environment.Leases;
 import dev.untaint.protocol.message.CallMessage;
+import dev.untaint.shard.stream.ShardOptions;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +25,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The calls of child requests continue after their last durable step. */
@@ -86,6 +89,52 @@ class ResumptionTest extends ShardFixture {
 
         assertThat(repeated.callPath()).isEqualTo("1");
         assertValue("k", 11);
+    }
+
+    /** Otherwise a later attempt could repeat the step, with a later timestamp than its callee's record. */
+    @Test
+    void stepWithoutOpsIsDurableBeforeItCallsAQueryHandler() {
+        StepResult query = createCall("remote", "r", "query");
+        service.define("child", _ -> query, _ -> query, createAdd(1, DONE));
+        receiveFromRemote(delivery);
+        CallMessage.Invoke first = takeAttempt();
+        group.stalled = true;
+        reply(first, Outcome.OK, 0, true);
+        assertThat(takeMessages(CallMessage.ResumableInvoke.class)).isEmpty();
+
+        resumeLog();
+        CallMessage.Invoke second = takeAttempt();
+        assertThat(getSteps()).hasSize(2).allMatch(step -> step.timestamp() <= second.timestamp());
+        crashAndDeliver();
+        assertThat(takeAttempt().callPath()).isEqualTo(second.callPath());
+        assertThat(getSteps()).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"OK", "HANDLER_FAILED"})
+    void deliveryThatReadsASpilledMarkerBeforeTheStoreHasItsEndGetsTheOutcome(Outcome outcome) {
+        options = new ShardOptions(options.limits(), true, 1, options.timeoutMillis());
+        service.define(
+                "child", createAdd(1, CALL), _ -> outcome == Outcome.OK ? DONE : new StepResult.Fail(outcome, "no"));
+        receiveFromRemote(delivery);
+        crashAndDeliver();
+        CallMessage.Invoke attempt = takeAttempt();
+        store.full = true;
+        reply(attempt, Outcome.OK, 0, true);
+        assertThat(takeMessage(CallMessage.ChildEnded.class).outcome()).isEqualTo(outcome);
+
+        // The delivery waits for the lease, and the store gets the child's end meanwhile.
+        group.stalled = true;
+        advance(Leases.DURATION_MILLIS + 100);
+        receiveFromRemote(delivery);
+        store.full = false;
+        advance(1_500);
+        assertThat(takeMessages(CallMessage.ChildEnded.class)).isEmpty();
+        resumeLog();
+        advance(100);
+
+        assertThat(takeMessage(CallMessage.ChildEnded.class).outcome()).isEqualTo(outcome);
+        assertValue("k", 1);
     }
 
     @Test

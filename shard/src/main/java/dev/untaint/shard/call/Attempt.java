@@ -11,13 +11,17 @@ import org.jspecify.annotations.Nullable;
 
 /** What one attempt of a resumable call needs beyond its {@link Call}. Owner thread only. */
 final class Attempt {
-    final CallOwner owner;
+    /** One of {@link #storedOwners}: the one with a record, or else the first. */
+    CallOwner owner;
+
+    /** The owners that an earlier attempt may have recorded. A client has one per spelling of its idempotency key. */
+    final List<? extends CallOwner> storedOwners;
     /** See {@link CallMessage.ResumableInvoke#attemptTimestamp}. */
     long timestamp;
     /** The marker of a child request shows that an earlier attempt has recorded a step. */
     boolean repeated;
-    /** The call's key among those that {@link Resumption} has active, once it is that one. */
-    @Nullable Object activeKey;
+    /** The call's keys among those that {@link Resumption} has active, once it is that one. */
+    List<Object> activeKeys = List.of();
 
     boolean loaded;
     /** What earlier attempts have recorded, until this one has taken it over. */
@@ -64,7 +68,12 @@ final class Attempt {
     private boolean hasUnavailableReply;
 
     Attempt(CallOwner owner) {
-        this.owner = owner;
+        this(List.of(owner));
+    }
+
+    Attempt(List<? extends CallOwner> storedOwners) {
+        this.storedOwners = storedOwners;
+        owner = storedOwners.getFirst();
     }
 
     /** Takes the replies that a step gets, in its first run or a later one. */

@@ -174,7 +174,9 @@ public final class Call {
     /** Makes the root call of a client's command resumable. */
     public void setIdempotencyKey(String idempotencyKey, long inputDigest, boolean resent) {
         long digest = inputDigest != 0 ? inputDigest : CallOwner.Client.digestInput(input);
-        attempt = new Attempt(CallOwner.Client.create(idempotencyKey, request.principal(), key, handler, digest));
+        attempt = new Attempt(IdempotencyKeys.listSpellings(idempotencyKey).stream()
+                .map(spelling -> CallOwner.Client.create(spelling, request.principal(), key, handler, digest))
+                .toList());
         attempt.resent = resent;
     }
 

@@ -351,10 +351,10 @@ public final class CallRunner {
 
     /** Ends the attempt of a resumable call whose key may move. This shard makes the next attempt for a client. */
     void suspendForSplit(Call call) {
-        if (call.attempt != null && call.attempt.owner instanceof CallOwner.Client client) {
+        if (call.attempt != null && call.attempt.owner instanceof CallOwner.Client) {
             var request = new RequestInfo(Ids.NONE, Ids.NONE, call.request.principal(), call.request.traceId());
             Call next = new Call(call.origin, request, Call.NO_EPOCH, "", call.key, call.handler, call.input, false);
-            next.attempt = new Attempt(client);
+            next.attempt = new Attempt(call.attempt.storedOwners);
             next.attempt.resent = true;
             next.pausedMillis = call.pausedMillis;
             remove(call);

@@ -26,6 +26,9 @@ import org.slf4j.LoggerFactory;
  * and delivers it again without limit. If its marker has no outcome, that delivery resumes it.
  */
 public final class Inbox {
+    /** A marker has only the outcome of a failure. */
+    static final String FAILURE_MESSAGE = "its handler has failed";
+
     private static final Logger LOG = LoggerFactory.getLogger(Inbox.class);
     private static final long LOG_INTERVAL_MILLIS = 1_000;
     private static final int MAX_REASON_LENGTH = 300;
@@ -108,7 +111,7 @@ public final class Inbox {
             return;
         }
         if (outcome != null && outcome != Outcome.OUTCOME_UNKNOWN) {
-            reportEnd(childId, CallOutput.createFailure(outcome, "its handler has failed"), false);
+            reportEnd(childId, CallOutput.createFailure(outcome, FAILURE_MESSAGE), false);
         } else if (delivery.dueMillis() >= watermarkMillis) {
             startChild(delivery, outcome != null);
         } else if (context.ownsKey(delivery.key())) {

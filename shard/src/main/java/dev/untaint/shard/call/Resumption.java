@@ -19,9 +19,11 @@ import dev.untaint.shard.stream.Counter;
 import dev.untaint.shard.stream.SessionScope;
 import dev.untaint.shard.stream.ShardContext;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,9 +70,11 @@ public final class Resumption {
         if (!session.isServing(context.getMonotonicMillis()) || !context.ownsKey(key)) {
             return true;
         }
-        CallOwner.Client client = CallOwner.Client.create(idempotencyKey, principal, key, handler, 0);
         try {
-            return activeKeys.contains(new CallJournal.KeyDigest(client)) || parts.journal.findCommand(client) != null;
+            return IdempotencyKeys.listSpellings(idempotencyKey).stream()
+                    .map(spelling -> CallOwner.Client.create(spelling, principal, key, handler, 0))
+                    .anyMatch(client -> activeKeys.contains(new CallJournal.KeyDigest(client))
+                            || parts.journal.findCommand(client) != null);
         } catch (RuntimeException error) {
             session.onStoreError(error);
             return true;
@@ -84,24 +88,33 @@ public final class Resumption {
     /** Reads what earlier attempts have recorded. Returns false if the call must wait, or has ended. */
     boolean loadJournal(Call call, Attempt attempt) {
         CallId id = new CallId(call.request.id(), call.path);
-        if (attempt.activeKey == null) {
-            Object key = createActiveKey(id, attempt.owner);
-            if (!activeKeys.add(key)) {
+        if (attempt.activeKeys.isEmpty()) {
+            List<Object> keys = attempt.storedOwners.stream()
+                    .map(owner -> createActiveKey(id, owner))
+                    .toList();
+            if (keys.stream().anyMatch(activeKeys::contains)) {
                 return false;
             }
-            attempt.activeKey = key;
+            activeKeys.addAll(keys);
+            attempt.activeKeys = keys;
         }
         if (!call.isRoot() && attempt.timestamp <= parts.cleaner.getAttemptWatermark()) {
             parts.runner.abort(call, Outcome.UNAVAILABLE, "the attempt may be a late duplicate");
             return false;
         }
         CallJournal.Entry entry;
+        Outcome childOutcome;
         try {
-            entry = attempt.owner instanceof CallOwner.Client client
-                    ? parts.journal.findCommand(client)
-                    : parts.journal.findCall(id);
+            entry = attempt.owner instanceof CallOwner.Client ? findCommand(attempt) : parts.journal.findCall(id);
+            childOutcome =
+                    entry == null && attempt.repeated ? parts.inbox.markers.readStoredOutcome(id.requestId()) : null;
         } catch (RuntimeException error) {
             parts.runner.abortOnStoreError(call, error);
+            return false;
+        }
+        if (childOutcome != null) {
+            // The delivery has read the marker before the store had the child's end.
+            parts.runner.reject(call, childOutcome, Inbox.FAILURE_MESSAGE);
             return false;
         }
         if (attempt.abortTargetId != Ids.NONE
@@ -111,6 +124,18 @@ public final class Resumption {
         }
         attempt.loaded = entry == null ? checkFirstAttempt(call, attempt) : adoptEntry(call, attempt, entry);
         return attempt.loaded;
+    }
+
+    /** Makes the digest with a record the attempt's owner, so that all runs of a command have the same one. */
+    private CallJournal.@Nullable Entry findCommand(Attempt attempt) {
+        for (CallOwner owner : attempt.storedOwners) {
+            CallJournal.Entry entry = parts.journal.findCommand((CallOwner.Client) owner);
+            if (entry != null) {
+                attempt.owner = owner;
+                return entry;
+            }
+        }
+        return null;
     }
 
     private boolean checkFirstAttempt(Call call, Attempt attempt) {
@@ -270,9 +295,7 @@ public final class Resumption {
     }
 
     void onAttemptEnded(Call call, Attempt attempt) {
-        if (attempt.activeKey != null) {
-            activeKeys.remove(attempt.activeKey);
-        }
+        attempt.activeKeys.forEach(activeKeys::remove);
         if (call.committed && (!call.isRoot() || (call.aborted && call.isInChildRequest()))) {
             parts.cleaner.add(new CallId(call.request.id(), call.path), attempt.owner);
         }

@@ -13,7 +13,6 @@ import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.Suspension;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.step.CallOutput;
-import dev.untaint.model.step.CallTarget;
 import dev.untaint.model.step.DefaultMembers;
 import dev.untaint.model.step.Limits;
 import dev.untaint.model.step.RecordedStep;
@@ -209,7 +208,8 @@ final class StepRecorder {
 
     /**
      * Returns whether a step without recorded ops must be durable before its resumable call goes on. Any other step
-     * follows from the earlier records and from the callees' journals, and causes nothing but reads.
+     * follows from the earlier records and from the callees' journals, and starts no call. So no callee has a record
+     * for a step that a later attempt repeats.
      */
     private static boolean isNeededToResume(ActiveStep step, StepResult result, @Nullable CallOutput output) {
         Call call = step.call;
@@ -221,8 +221,7 @@ final class StepRecorder {
                 || !step.executor.getOps().isEmpty()
                 || call.transcript.recordCount == 0
                 || result instanceof StepResult.Await
-                || (result instanceof StepResult.Call(List<CallTarget> targets)
-                        && !targets.stream().allMatch(CallTarget::queryHandler));
+                || result instanceof StepResult.Call;
     }
 
     /** Returns whether a step without ops gets a record, for which nothing waits. */

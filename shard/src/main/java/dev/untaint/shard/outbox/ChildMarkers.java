@@ -100,6 +100,15 @@ public final class ChildMarkers implements DueQueueGroup.Owner<ChildMarkers.Mark
         return marker == null ? null : marker.outcome;
     }
 
+    /**
+     * Returns the outcome in the store, or null. The store deletes a child's journal in the write that saves its
+     * outcome, so this is current once the journal has no entry. Throws what a read of the store throws.
+     */
+    public @Nullable Outcome readStoredOutcome(long childId) {
+        Marker marker = readMarker(context.store, childId);
+        return marker == null || marker.outcome == Outcome.OUTCOME_UNKNOWN ? null : marker.outcome;
+    }
+
     public void add(long childId, long dueMillis, Outcome outcome) {
         Marker marker = new Marker(childId, dueMillis, outcome);
         marker.spillPosition = session.stream.getLastPosition();

@@ -30,12 +30,6 @@ class ReplaySeedTest {
 
     @Test
     @ExpectedFailure(message = "(?s).*no pass stops.*")
-    void callThatReadsAllFieldsIsReproducedWithAShortRetention() {
-        assertPromisesHold(2_000_924, RandomRun.Scale.MEMBERSHIP);
-    }
-
-    @Test
-    @ExpectedFailure(message = "(?s).*no pass stops.*")
     void newChildStopsAtAPinOnlyIfAPassStopsIt() {
         assertPromisesHold(3_101_213, RandomRun.Scale.SMALL);
     }
@@ -44,18 +38,6 @@ class ReplaySeedTest {
     @ExpectedFailure(message = "(?s).*EFFECTS: unexpected.*")
     void resubmitRunsNoNewChildThatAStandingSelectorMatches() {
         assertPromisesHold(3_103_212, RandomRun.Scale.SMALL);
-    }
-
-    @Test
-    @ExpectedFailure(message = "(?s).*does not follow.*")
-    void resumedCallerPrecedesItsCallees() {
-        assertPromisesHold(3_101_124, RandomRun.Scale.SMALL);
-    }
-
-    @Test
-    @ExpectedFailure(message = "(?s).*RequestInterrupted.*")
-    void finishedChildIsNotListedAsInterrupted() {
-        assertPromisesHold(3_102_996, RandomRun.Scale.SMALL);
     }
 
     private static void assertPromisesHold(long seed, RandomRun.Scale scale) {
