@@ -37,15 +37,15 @@ record ReopenedRows(ConnectionOptions options, AdminClient admin) {
                     line -> reopenedCount[0] += AdminClient.parseLine(line).hasNonNull("sign_off") ? 1 : 0);
         }
         boolean isIncomplete = !summary.path("incomplete_reasons").isEmpty();
-        if (reopenedCount[0] == 0 && !isIncomplete) {
-            return false;
+        String command = options.formatCommand("repair worklist", id);
+        if (reopenedCount[0] > 0) {
+            options.printNote("Signed-off effects of repair %s that are open again: %s%,d. To list them: %s"
+                    .formatted(id, isIncomplete ? "at least " : "", reopenedCount[0], command));
+        } else if (isIncomplete) {
+            options.printNote(("The worklist of repair %s is incomplete, so this repair may rely on an effect that it"
+                            + " lacks. For the reasons: %s")
+                    .formatted(id, command));
         }
-        options.printNote("Signed-off effects of repair %s that are open again: %s%,d. To list them: %s"
-                .formatted(
-                        id,
-                        isIncomplete ? "at least " : "",
-                        reopenedCount[0],
-                        options.formatCommand("repair worklist", id)));
-        return true;
+        return reopenedCount[0] > 0 || isIncomplete;
     }
 }

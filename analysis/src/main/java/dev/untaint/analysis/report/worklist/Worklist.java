@@ -95,7 +95,8 @@ public final class Worklist {
     private final ReportMemory.Allocation allocation;
     private final Long2ObjectOpenHashMap<RowVersion> versionsById = new Long2ObjectOpenHashMap<>();
     private long eventCount;
-    private long truncatedLossMillis = -1;
+    private long lossMillis;
+    private boolean truncated;
 
     public Worklist(ReportMemory memory) {
         storage = new EffectIdStorage(memory);
@@ -129,9 +130,18 @@ public final class Worklist {
         }
     }
 
-    /** A group whose last accepted loss was at {@code lossMillis} may have dropped rows when their records expired. */
-    public void markTruncated(long lossMillis) {
-        truncatedLossMillis = Math.max(truncatedLossMillis, lossMillis);
+    /** A group may have dropped rows when their records expired. */
+    public void markTruncated() {
+        truncated = true;
+    }
+
+    /** A loss that a group has accepted at {@code timeMillis} may have replaced rows by others. */
+    public void addLoss(long timeMillis) {
+        lossMillis = Math.max(lossMillis, timeMillis);
+    }
+
+    boolean hasLossSince(long timeMillis) {
+        return lossMillis >= timeMillis;
     }
 
     /** An effect has a second row only if a reconciler has failed for it after its repair. */
@@ -167,7 +177,7 @@ public final class Worklist {
 
     /** Returns whether rows may have been dropped, and no accepted loss has added any since {@code timeMillis}. */
     boolean isOnlyTruncatedSince(long timeMillis) {
-        return truncatedLossMillis >= 0 && truncatedLossMillis < timeMillis;
+        return truncated && !hasLossSince(timeMillis);
     }
 
     Rows getRows(Category category) {

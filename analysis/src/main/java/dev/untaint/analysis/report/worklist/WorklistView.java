@@ -86,7 +86,9 @@ public final class WorklistView {
         Worklist.Rows rows = worklist.getRows(signed.category());
         SignOff.RowSet signedRows = signed.rows();
         boolean isUnversioned = signed.versions() == null && signed.effectIds().length == 0;
-        if (isUnversioned && rows.canGrow) {
+        // An equal count does not prove equal rows after an accepted loss.
+        boolean isCountValid = !worklist.hasLossSince(initial.signOff.timeMillis());
+        if (isUnversioned && rows.canGrow && isCountValid) {
             // Schema version 3 has only a count. It covers the rows from before its time if they are that many.
             long[] earlierIds = rows.ids
                     .streamIds()
@@ -97,7 +99,7 @@ public final class WorklistView {
         } else if (signedRows != null || isUnversioned) {
             boolean isValid = signedRows != null
                     ? hasNoNewRow(rows, signedRows, initial.signOff.timeMillis())
-                    : !hasGrownSince(signed);
+                    : isCountValid && !hasGrownSince(signed);
             Entry entry = isValid ? initial : new Entry(initial.index, initial.signOff, VOID_VERSION);
             entriesByCategory
                     .computeIfAbsent(signed.category(), _ -> new ArrayList<>())

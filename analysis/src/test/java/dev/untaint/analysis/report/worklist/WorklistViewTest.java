@@ -77,7 +77,8 @@ class WorklistViewTest {
         signOff(createWorklist(EXECUTED, 1, rowCount), EXECUTED, Review.DIGEST);
 
         Worklist afterLoss = createWorklist(EXECUTED, 3, rowCount + 1);
-        afterLoss.markTruncated(Ids.START_MILLIS + 2);
+        afterLoss.markTruncated();
+        afterLoss.addLoss(Ids.START_MILLIS + 2);
 
         assertThat(afterLoss.createView(signOffs).isOpen(createId(rowCount + 1), EXECUTED))
                 .isTrue();
@@ -88,7 +89,7 @@ class WorklistViewTest {
         signOff(createWorklist(EXECUTED, 1, 2_000), EXECUTED, Review.NONE);
 
         Worklist truncated = createWorklist(EXECUTED, 500, 2_000);
-        truncated.markTruncated(0);
+        truncated.markTruncated();
 
         assertThat(countOpen(truncated)).isZero();
     }
@@ -110,6 +111,21 @@ class WorklistViewTest {
         signOffs.add(createUnversioned(EXECUTED, 3, 10, null));
 
         assertThat(countOpen(createWorklist(EXECUTED, 1, rowCount))).isEqualTo(expectedOpenCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"irreversible, 9, 0", "irreversible, 11, 3", "changed_effect, 9, 0", "changed_effect, 11, 3"})
+    void storedSignOffWithOnlyACountCoversNoRowAfterALaterLoss(String status, int lossMillis, int expectedOpenCount) {
+        var category = new SignOff.Category("ledger", "payout", status);
+        signOffs.add(createUnversioned(category, 3, 10, null));
+        Worklist worklist = createWorklist(category, 2, 4);
+
+        worklist.addLoss(Ids.START_MILLIS + lossMillis);
+
+        assertThat(countOpen(worklist)).isEqualTo(expectedOpenCount);
+        assertThat(worklist.createView(signOffs).isAmbiguous(createId(4), category)).isEqualTo(expectedOpenCount > 0);
+        signOff(worklist, category, Review.DIGEST);
+        assertThat(countOpen(worklist)).isZero();
     }
 
     @Test

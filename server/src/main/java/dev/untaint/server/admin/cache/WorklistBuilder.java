@@ -59,8 +59,10 @@ public final class WorklistBuilder {
     /** Names a shard whose held children are missing. */
     public static final String UNRESPONSIVE_MEMBER = "unresponsive_shard";
 
-    /** In {@link #EXPIRED_PART}, if the group may lack rows: the time of its last accepted loss. */
+    /** In {@link #EXPIRED_PART}, if the group may lack rows. */
     public static final String INCOMPLETE_MEMBER = "incomplete";
+    /** In {@link #CHANGES_PART}: the time of the group's last accepted loss, or 0. */
+    public static final String LOSS_MEMBER = "loss_millis";
 
     public static final String RELEASED_STATUS = "released";
 
@@ -162,7 +164,7 @@ public final class WorklistBuilder {
 
     private void addRetainedRow(ObjectNode row) {
         if (row.has(INCOMPLETE_MEMBER)) {
-            worklist.markTruncated(row.path(INCOMPLETE_MEMBER).asLong());
+            worklist.markTruncated();
             gaps.addReason("the records of repair " + subject.repairId()
                     + " have expired, and a log group may not have kept all its effects");
         } else {
@@ -174,6 +176,8 @@ public final class WorklistBuilder {
         if (row.has(UNRESPONSIVE_MEMBER)) {
             String shardName = Json.getText(row, UNRESPONSIVE_MEMBER);
             gaps.addUnresponsiveShard(shardName, "shard " + shardName + " has not listed its held child requests");
+        } else if (row.has(LOSS_MEMBER)) {
+            worklist.addLoss(row.path(LOSS_MEMBER).asLong());
         } else if (row.has(EVENT_MEMBER)) {
             RowEvent event = Json.MAPPER.treeToValue(row.path(EVENT_MEMBER), RowEvent.class);
             long effectId = WorklistSection.getEffectId(row);

@@ -72,6 +72,8 @@ final class WorklistParts {
                     streamEvents(record, epoch).forEach(row -> Json.writeLine(json, row));
                 });
                 heldChildren.forEachRow(epoch, row -> Json.writeLine(json, row));
+                long lossMillis = services.local().readGroup(LogGroup::getLossMillis);
+                Json.writeLine(json, Json.createObject().put(WorklistBuilder.LOSS_MEMBER, lossMillis));
             };
         }));
         routes.get(getPath(WorklistBuilder.EXPIRED_PART), services.routing().asGroupList(context -> {
@@ -82,8 +84,7 @@ final class WorklistParts {
                         epoch,
                         (shard, record, _) -> forEachRow(shard, record, row -> Json.writeLine(json, row)));
                 if (services.local().readGroup(group -> group.mayLackWorklistRecords(epoch))) {
-                    long lossMillis = services.local().readGroup(LogGroup::getLossMillis);
-                    Json.writeLine(json, Json.createObject().put(WorklistBuilder.INCOMPLETE_MEMBER, lossMillis));
+                    Json.writeLine(json, Json.createObject().put(WorklistBuilder.INCOMPLETE_MEMBER, true));
                 }
             };
         }));
