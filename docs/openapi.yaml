@@ -569,6 +569,29 @@ paths:
         '202': {$ref: '#/components/responses/NotReady'}
         default: {$ref: '#/components/responses/Error'}
 
+  /v1/repairs/{id}/orphans:
+    get:
+      tags: [Reports]
+      description: "The kept child requests whose sender's step is among an accepted loss. No trace reaches them, so remove a tainted one by its id. It has no pages."
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - $ref: '#/components/parameters/service'
+        - $ref: '#/components/parameters/handler'
+        - $ref: '#/components/parameters/principal'
+        - {name: parent_undone, in: query, schema: {type: boolean}}
+        - $ref: '#/components/parameters/compression'
+        - $ref: '#/components/parameters/group'
+        - $ref: '#/components/parameters/limit'
+        - $ref: '#/components/parameters/cursor'
+        - $ref: '#/components/parameters/format'
+      responses:
+        '200':
+          description: One row per line
+          content:
+            application/jsonl: {schema: {$ref: '#/components/schemas/Orphan'}}
+            text/csv: {}
+        default: {$ref: '#/components/responses/Error'}
+
   /v1/repairs/{id}/timed-out:
     get:
       tags: [Reports]
@@ -1681,6 +1704,13 @@ components:
         input: {}
         due_at: {type: [string, 'null'], format: date-time}
         status: {enum: [ran, held]}
+
+    Orphan:
+      $ref: '#/components/schemas/Request'
+      required: [input, parent_undone]
+      properties:
+        input: {}
+        parent_undone: {type: boolean, description: This repair or an earlier one undoes the sender.}
 
     PinnedWrite:
       description: A removed request's write that a pin keeps.

@@ -78,7 +78,9 @@ class AcceptLossTest {
         String repairId = admin.createRepair(Selector.ofPrincipal("user"), false);
         admin.awaitRepair(repairId, RepairStatus::isPlanned);
         assertThatThrownBy(() -> admin.applyRepair(repairId, ApplyBound.NONE))
-                .hasMessageContaining("allow_history_gaps");
+                .hasMessageContainingAll("allow_history_gaps", "orphans");
+        assertThatThrownBy(() -> admin.getList(AdminClient.getRepairPath(repairId) + "/orphans"))
+                .hasMessageContaining("is incomplete: log group 0 may have lost records");
         admin.applyRepair(repairId, ApplyBound.NONE, ApplyOption.ALLOW_HISTORY_GAPS);
         admin.awaitRepair(repairId, RepairStatus::isDone);
         String repairPath = "/v1/repairs/" + repairId;

@@ -12,6 +12,7 @@ import dev.untaint.analysis.report.change.ChangeScan;
 import dev.untaint.analysis.report.exposed.ExposedScan;
 import dev.untaint.analysis.report.honest.HonestScan;
 import dev.untaint.analysis.report.lost.LostReplyScan;
+import dev.untaint.analysis.report.lost.OrphanList;
 import dev.untaint.analysis.report.member.MemberScan;
 import dev.untaint.analysis.report.revision.RemovalFilter;
 import dev.untaint.analysis.report.scan.ClosureScan;
@@ -51,11 +52,12 @@ public enum ReportPart {
     EXPOSED_COUNT,
     LOST_REPLIES,
     /** What selects among the part before it. */
-    CORRUPTED_KEYS;
+    CORRUPTED_KEYS,
+    ORPHANS;
 
     /** Returns whether the part reads much of the log, which may take far longer than the trace. */
     public boolean readsLog() {
-        return this == UNDONE || this == EXPOSED || this == EXPOSED_COUNT;
+        return this == UNDONE || this == EXPOSED || this == EXPOSED_COUNT || this == ORPHANS;
     }
 
     /** Returns whether the part takes enough work to need threads of its own. */
@@ -76,6 +78,8 @@ public enum ReportPart {
                     source.closure().engineRun() == null ? source : RemovalFilter.selectRemoved(source, scan.memory());
             if (this == LOST_REPLIES) {
                 LostReplyScan.listReplies(source, removed.closure(), output);
+            } else if (this == ORPHANS) {
+                OrphanList.writePart(source, removed.closure(), output);
             }
             runScan(removed, removed.createScan(scan.tasks(), scan.memory()), shards, output);
             if (this != MEMBER_IDS && source.mayHaveLostMemberSteps()) {
@@ -100,7 +104,7 @@ public enum ReportPart {
                             "records of the oldest requests have expired in log group " + source.group()));
                 }
             }
-            case LOST_REPLIES -> {} // It also needs the requests that the repair restores.
+            case LOST_REPLIES, ORPHANS -> {} // They also need the requests that the repair restores.
             case CORRUPTED_KEYS -> LostReplyScan.listCorruptedKeys(scan, output);
             case TIMED_OUT -> listTimedOut(source, shards, output);
             case CHANGES -> new ChangeScan(source, scan, shards, Set.of(RowBlock.Kind.CHANGE), output).run();

@@ -17,7 +17,8 @@ import picocli.CommandLine.Parameters;
         description = "Exports a whole list of a repair, as JSON Lines or CSV. Exits with 3 if it may lack rows.")
 final class ExportCommand implements Callable<Integer> {
     private static final String LIST_NAMES = "requests, undone, replayed, responses, stopped, moved, "
-            + "new-children, pinned-writes, changes, effects, violations, exposed, lost-replies, worklist, timed-out";
+            + "new-children, pinned-writes, changes, effects, violations, exposed, lost-replies, orphans, "
+            + "worklist, timed-out";
 
     @Mixin
     ConnectionOptions options;

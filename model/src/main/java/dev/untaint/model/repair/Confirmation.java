@@ -16,7 +16,7 @@ public enum Confirmation {
             + " while an emit of their type is held or changed," + " or a child request is held"),
     ALLOW_MOVED_REQUESTS("%d requests would move to other keys"),
     ALLOW_HISTORY_GAPS("%d shards may have lost records of the repair's requests in an accepted loss, so the repair"
-            + " may miss tainted requests, such as the children of a lost step"),
+            + " may miss tainted requests. Its list `orphans` has the child requests whose sender's step is lost"),
     ALLOW_LEGACY_OPERATIONS("%d fields would repeat operations on JSON that an earlier release has recorded. If their"
             + " types have changed since, a set can get another order, and readers of equal values can be undone");
 

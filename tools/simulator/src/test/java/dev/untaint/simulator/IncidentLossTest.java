@@ -9,6 +9,9 @@ import static dev.untaint.simulator.Scenario.call;
 import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.analysis.report.ReportPart;
+import dev.untaint.analysis.report.block.ReportRow;
+import dev.untaint.analysis.report.lost.OrphanList;
 import dev.untaint.control.coordinator.Repair;
 import dev.untaint.control.coordinator.RepairStatus;
 import dev.untaint.control.group.LogGroup;
@@ -22,6 +25,7 @@ import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.GroupBackup;
 import dev.untaint.simulator.environment.SimulatedStore;
+import dev.untaint.simulator.invariant.SimulatedReports;
 import dev.untaint.simulator.workload.Administrator;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.EffectSink;
@@ -30,9 +34,12 @@ import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.Responder;
 import dev.untaint.simulator.workload.ServiceKey;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A containment or a repair that survives an accepted loss. */
@@ -80,6 +87,32 @@ class IncidentLossTest {
         assertThat(administrator.getConfirmations(laterRepairId)).isEmpty();
         assertThat(administrator.getConfirmations(repairId)).containsExactly(Confirmation.ALLOW_HISTORY_GAPS);
         assertThat(scenario.readField(B)).isEqualTo(Value.ABSENT);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"REMOVE", "REPLAY"})
+    void repairListsTheChildrenOfLostSteps(RepairKind kind) throws Exception {
+        var childKey = new ServiceKey(A.service(), "child");
+        Instruction send = new Instruction.Send(Program.createCommand(childKey, Scenario.add(1)), 0);
+        scenario.runCommand(FORGER, A, set(999));
+        scenario.runCommand("intact", B, send);
+        scenario.runFor(1_000);
+        GroupBackup backup = GroupBackup.create(cluster, 1);
+        scenario.runCommand("tainted", A, GET, call(Program.createCommand(B, send)));
+        scenario.runCommand("lost", B, send);
+        scenario.runFor(1_000);
+        scenario.restoreAndAcceptLoss(backup);
+
+        scenario.runRepair(kind, FORGER);
+
+        var reports = new SimulatedReports(cluster.getDurableState());
+        Map<String, Boolean> parentUndoneByPrincipal = new HashMap<>();
+        OrphanList.forEachLine(
+                reports.readPart(ReportPart.ORPHANS, 1, false), SimulatedReports.createMemory(), line -> {
+                    var orphan = (ReportRow.Orphan) reports.decodeRow(line);
+                    parentUndoneByPrincipal.put(orphan.request().request().principal(), orphan.parentUndone());
+                });
+        assertThat(parentUndoneByPrincipal).isEqualTo(Map.of("tainted", true, "lost", false));
     }
 
     @ParameterizedTest

@@ -95,5 +95,8 @@ public sealed interface ReportRow {
 
     record LostReply(StreamRecord.ReplyLost lost) implements ReportRow {}
 
+    /** A child request whose send may be lost. */
+    record Orphan(FoundRequest request, boolean parentUndone) implements ReportRow {}
+
     record TimedOut(long requestId, String service) implements ReportRow {}
 }

@@ -64,7 +64,11 @@ public record RowBlock(Category category, int rowCount, byte[] compressedLines, 
         /** In place of an id, each row has the hash of its call's key. */
         LOST_REPLY,
         /** Has such hashes, which may repeat, but no lines. */
-        CORRUPTED_KEY
+        CORRUPTED_KEY,
+        /** Surviving child requests with a first step. Has ids. */
+        STARTED_CHILD,
+        /** Child requests whose send is recorded. Has ids, but no lines. */
+        SENT_CHILD
     }
 
     /** What all rows of a block have in common. */

@@ -49,7 +49,7 @@ public final class LostReplyScan {
         return ByteSlice.computeHash(service.hashCode(), key) >>> 1 | 1;
     }
 
-    private static boolean survives(GroupClosure source, Closure removed, long requestId) {
+    static boolean survives(GroupClosure source, Closure removed, long requestId) {
         return !removed.contains(requestId)
                 && (source.closure().contains(requestId)
                         || Closure.findRemoval(source.earlierClosures(), requestId) == null);

@@ -123,7 +123,8 @@ class WorklistViewTest {
         worklist.addLoss(Ids.START_MILLIS + lossMillis);
 
         assertThat(countOpen(worklist)).isEqualTo(expectedOpenCount);
-        assertThat(worklist.createView(signOffs).isAmbiguous(createId(4), category)).isEqualTo(expectedOpenCount > 0);
+        assertThat(worklist.createView(signOffs).isAmbiguous(createId(4), category))
+                .isEqualTo(expectedOpenCount > 0);
         signOff(worklist, category, Review.DIGEST);
         assertThat(countOpen(worklist)).isZero();
     }

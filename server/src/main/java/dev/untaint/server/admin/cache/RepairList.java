@@ -32,6 +32,10 @@ public enum RepairList {
             String.join(" ", RequestRows.COLUMNS) + " status due_at input",
             "service handler principal status"),
     LOST_REPLIES("lost-replies", "request_id principal time service key handler", "service principal"),
+    ORPHANS(
+            "orphans",
+            String.join(" ", RequestRows.COLUMNS) + " parent_undone input",
+            "service handler principal parent_undone"),
     TIMED_OUT("timed-out", "request_id service", "service");
 
     private static final String OUTPUT_COLUMNS = "outcome_before output_before outcome_after output_after";

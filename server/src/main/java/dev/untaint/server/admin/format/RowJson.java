@@ -142,6 +142,8 @@ public final class RowJson {
                         .put("service", lost.service())
                         .put("key", lost.key())
                         .put("handler", lost.handler());
+            case ReportRow.Orphan(FoundRequest request, boolean parentUndone) ->
+                RequestRows.createRow(request, true).put("parent_undone", parentUndone);
             case ReportRow.TimedOut(long requestId, String service) ->
                 createRequestRow(requestId).put("service", service);
         };

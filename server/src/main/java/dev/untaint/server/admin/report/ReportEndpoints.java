@@ -7,6 +7,7 @@ import dev.untaint.analysis.report.block.ReportRow;
 import dev.untaint.analysis.report.exposed.ExposedList;
 import dev.untaint.analysis.report.honest.StoppedList;
 import dev.untaint.analysis.report.lost.LostReplyList;
+import dev.untaint.analysis.report.lost.OrphanList;
 import dev.untaint.analysis.report.member.MemberList;
 import dev.untaint.analysis.report.scan.ReportMemory;
 import dev.untaint.model.record.EffectStatus;
@@ -159,6 +160,7 @@ public final class ReportEndpoints {
                 && Routing.isGroupCall(context)
                 && list != RepairList.EXPOSED
                 && list != RepairList.LOST_REPLIES
+                && list != RepairList.ORPHANS
                 && list != RepairList.UNDONE;
         boolean hasMembers = list == RepairList.UNDONE || (list == RepairList.REQUESTS && !isGroupPart);
         ReportPart part = list == RepairList.REQUESTS && !hasMembers ? ReportPart.MEMBER_IDS : list.getPart();
@@ -181,6 +183,8 @@ public final class ReportEndpoints {
                     ExposedList.forEachLine(blocks, memory, sink);
                 } else if (list == RepairList.LOST_REPLIES) {
                     LostReplyList.forEachLine(blocks, memory, sink);
+                } else if (list == RepairList.ORPHANS) {
+                    OrphanList.forEachLine(blocks, memory, sink);
                 } else if (hasMembers) {
                     boolean withInputs = list == RepairList.UNDONE;
                     new MemberList(
