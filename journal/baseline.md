@@ -9,7 +9,7 @@ bin/untaint bench --profile profiles/medium.yaml --output result.json
 ## Against 0.1.0: `full.yaml` with a short history
 
 Release 0.1.0 (`ed70d2c`) alternated with commit `88cccf8`, three runs each, on one idle 32-core AMD EPYC virtual machine, with the command in
-[Performance](../docs/performance.md#the-cost-of-tracking). Every run was verified. Figures are the median and the range. Each commit ran its own
+[Performance](measurements-to-0.2.md#the-cost-of-tracking). Every run was verified. Figures are the median and the range. Each commit ran its own
 `full.yaml`: the workload is the same, but `88cccf8` has larger initial heaps, which it pre-touches.
 
 | member | 0.1.0 | `88cccf8` |

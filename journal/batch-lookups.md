@@ -31,7 +31,7 @@ Not built:
 
 ## On real machines
 
-[Performance](../docs/performance.md#scaling-with-log-groups) has the method. The plans also include the [counter path](tracer-counters.md).
+[Performance](measurements-to-0.2.md#scaling-with-log-groups) has the method. The plans also include the [counter path](tracer-counters.md).
 
 | | 2 groups | 4 groups | 8 groups | growth |
 |---|---|---|---|---|
@@ -75,7 +75,7 @@ Each further group costs 1.4 s, or 0.7 µs per member, with its share of the war
 
 ## On one machine, with pinned groups
 
-`ScalingBenchmark` gave a growth of 2.3 ([the figures](../docs/performance.md#scaling-with-log-groups)), and the first profile of real leaders.
+`ScalingBenchmark` gave a growth of 2.3 ([the figures](measurements-to-0.2.md#scaling-with-log-groups)), and the first profile of real leaders.
 It covers 12 plans on 8 groups, of which the first compiles.
 
 | part of the busiest tracer, whose group has the counter | share of its 3.9 CPU s per plan |

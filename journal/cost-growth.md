@@ -1,7 +1,7 @@
 # How the cost of a repair grows
 
 The goal: ten times more history on untouched fields costs at most 1.3 times as much, also with a cold page cache. The figures
-are in [Performance](../docs/performance.md#how-the-cost-grows). The interleaved history is the worst case: nine untouched commands
+are in [Performance](measurements-to-0.2.md#how-the-cost-grows). The interleaved history is the worst case: nine untouched commands
 follow each command of the incident, so members' records are spread over ten times as many pages.
 
 ## A wrong first result

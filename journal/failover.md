@@ -16,7 +16,7 @@ So an assignment is only advice, and losing one stops nothing.
 ## A standby, or loading keys on demand
 
 One shard with 10 million fields. `TakeoverBenchmark DIR 1000000 10` ran twice, on a shared 32-core machine with a load average above 70. The
-figures are CPU time of one thread, without a network. The times until the first response are from [a cluster of processes](../docs/performance.md#failover).
+figures are CPU time of one thread, without a network. The times until the first response are from [a cluster of processes](measurements-to-0.2.md#failover).
 
 | design | until the first response | first use of a key | log leader's part | while nothing fails |
 |---|---|---|---|---|

@@ -1,7 +1,7 @@
 # Losing machines among 1,000 shards
 
 **Problem.** Placement, standbys and failover had never run with 1,000 shards. The target: `thousand.yaml` loses a log machine and 1% of its service machines in
-mid-repair, is at most 3 s slower, and keeps 90% of its throughput. [Performance](../docs/performance.md#on-1000-shards) has the method.
+mid-repair, is at most 3 s slower, and keeps 90% of its throughput. [Performance](measurements-to-0.2.md#on-1000-shards) has the method.
 
 **Result.** Both runs are verified, at a third of the load. The repair was 6.1 s slower, and kept 88.5%. So all three figures are **missed**.
 

@@ -4,7 +4,7 @@
 tracking, which has a budget of 1 and 5 ms. [The always-on cost](always-on-cost.md) had left this stall unexplained.
 
 All runs are `full.yaml` with 200,000 commands of history, on 30 or 32 cores of one machine, with `-Xlog:deoptimization=debug,gc,safepoint`.
-Each variant ran once, and three of the runs without the AOT cache. [Performance](../docs/performance.md#one-machine) has the repeated runs of the result.
+Each variant ran once, and three of the runs without the AOT cache. [Performance](measurements-to-0.2.md#one-machine) has the repeated runs of the result.
 
 ## The stall
 
