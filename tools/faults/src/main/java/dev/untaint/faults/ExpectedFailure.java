@@ -7,7 +7,7 @@ import java.lang.annotation.Target;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
- * Marks a test of a known issue in the README. The test is reported as skipped while it fails for that issue's reason.
+ * Marks a test of a known issue in the manual. The test is reported as skipped while it fails for that issue's reason.
  * It fails if it passes, or if it fails for another reason.
  */
 @Target(ElementType.METHOD)

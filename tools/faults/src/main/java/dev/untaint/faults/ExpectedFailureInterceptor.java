@@ -37,6 +37,7 @@ final class ExpectedFailureInterceptor implements InvocationInterceptor {
             }
             throw failure;
         }
-        throw new AssertionError("the test passes: remove @ExpectedFailure, and its known issue from the README");
+        throw new AssertionError(
+                "the test passes: remove @ExpectedFailure, and its known issue from docs/known-issues.md");
     }
 }
