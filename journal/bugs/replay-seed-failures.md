@@ -17,7 +17,7 @@ An error of the oracle is not excluded, except where the records show the fault.
 | seed | symptom | diagnosis so far |
 |---|---|---|
 | 3103492, `small` | A final value is 40011 instead of 40009, and responses differ. | A new child adds -1 to a field in repair 1, is unsent in repair 2, and runs again in repair 3. The engine reruns the child, but has no revision in repair 3 for request 264543186767053824, which reads that field. Its add probably counts as no change against the history of repair 1. |
-| 3204345, `growing` | In the first replay, changed and held payloads and responses differ. | Not diagnosed. The retention is 1.2 s, so the values of fields with expired writes are the first suspect. |
+| 3204345, `growing` | In the first replay, changed and held payloads and responses differ. | Fixed. A child's send was past the retention, and the child started 6.5 s later and was aborted. Its replacement ran at the send if the sender's record was still stored, and so before the covered history, and otherwise at the child's first step. The retention [now decides](../replay-expired-sender.md), in the engine and in the oracle. `AbortedChildRetentionTest` |
 | 3206165, `growing` | Repair 2 keeps request 264543146619176960, which the oracle stops as not reproducible. Later values differ. | Not diagnosed. |
 
 ## A request is removed that no pass of the oracle stops
@@ -26,8 +26,8 @@ The report lists it as stopped.
 
 | seed | symptom | diagnosis so far |
 |---|---|---|
-| 2000924, `membership` | Request 264543193754768384 is `not_reproducible`, although the code is unchanged. | Its root applies an operation and calls `get_all`, with a retention of 2.6 s. The recorded value of a field with expired writes is probably wrong. That could also explain 3204345. |
-| 3303958, `membership` | Repair 2 removes at least four such requests. | Not diagnosed. The retention is 1.7 s. |
+| 2000924, `membership` | Request 264543193754768384 is `not_reproducible`, although the code is unchanged. | Fixed. The engine read the stream's snapshot only if its own group had expired something. A stream that is copied to a new group hides its expired records, so fields without a retained write counted as absent. A new `get` also got a wrong value from that. The snapshot is now always read. `RecordVisibilityTest` |
+| 3303958, `membership` | Repair 2 removes at least four such requests. | Fixed, and unrelated to the retention. A pass stopped a keyed command at the record of an aborted attempt of a step. The step then ran again without a difference, which supersedes that record, but only the end of a call repeated the pass. `RecordVisibilityTest` |
 | 3101213, `small` | A new child stops with `pinned_field` in pass 1. | In the oracle it only reads. The stop may remain from a provisional value. |
 | 3205246, `growing` | A callee with a changed input stops with `pinned_field` in pass 3. | Probably the same. |
 

@@ -3,6 +3,7 @@ package dev.untaint.analysis.replay;
 import dev.untaint.analysis.replay.call.CallScope;
 import dev.untaint.analysis.replay.message.EngineMessage;
 import dev.untaint.analysis.replay.read.LoadedRecord;
+import dev.untaint.analysis.replay.read.RecordReader;
 import dev.untaint.analysis.replay.read.ReplayContext;
 import dev.untaint.analysis.replay.request.RequestTable;
 import dev.untaint.analysis.replay.state.CallState;
@@ -13,6 +14,8 @@ import dev.untaint.model.replay.PassState;
 import dev.untaint.model.replay.Removal;
 import dev.untaint.model.replay.StepOrder;
 import dev.untaint.model.replay.StopReason;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -84,21 +87,44 @@ final class Passes {
         scope.refutedTimestamp = Long.MAX_VALUE;
     }
 
-    /** Notes if {@code record} may refute why its request was removed. Any thread of a phase may call. */
-    void checkRecord(LoadedRecord record) {
-        StreamRecord.Step step = record.getStep();
-        long id = step.request().id();
-        Removal join = requests.findJoin(id);
-        if (join != null
-                && join.pass() > 0
-                && Objects.requireNonNull(join.stopReason()).isProvisional()
-                && record.offset >= Objects.requireNonNull(endOffsets.get(join.pass()))
-                && step.details().callOutcome() != null
-                && (step.callPath().isEmpty() || !requests.hasObstacle(id, StopReason.STILL_RUNNING))) {
+    /**
+     * Notes if {@code record} may refute why its request was removed: it ends a call, or supersedes a record that the
+     * pass has seen. Any thread of a phase may call, with its own {@code reader}.
+     */
+    void checkRecord(LoadedRecord record, RecordReader reader) {
+        Removal join = requests.findJoin(record.getStep().request().id());
+        if (join == null || join.pass() == 0) {
+            return;
+        }
+        long passEndOffset = Objects.requireNonNull(endOffsets.get(join.pass()));
+        if (record.offset >= passEndOffset
+                && (endsProvisionalStop(record, join) || supersedesAttempt(record, passEndOffset, reader))) {
             synchronized (this) {
                 invalidPass = Math.min(invalidPass, join.pass());
             }
         }
+    }
+
+    private boolean endsProvisionalStop(LoadedRecord record, Removal join) {
+        StreamRecord.Step step = record.getStep();
+        return Objects.requireNonNull(join.stopReason()).isProvisional()
+                && step.details().callOutcome() != null
+                && (step.callPath().isEmpty()
+                        || !requests.hasObstacle(step.request().id(), StopReason.STILL_RUNNING));
+    }
+
+    /** Returns whether the last record of {@code record}'s call before {@code endOffset} is an aborted attempt. */
+    private static boolean supersedesAttempt(LoadedRecord record, long endOffset, RecordReader reader) {
+        StreamRecord.Step step = record.getStep();
+        LongArrayList offsets = step.details().keyedRun() == null
+                ? null
+                : reader.getIndex(step.request().id()).offsetsByPath().get(record.getCallPath());
+        if (offsets == null) {
+            return false;
+        }
+        int index = Arrays.binarySearch(offsets.elements(), 0, offsets.size(), endOffset);
+        int seenCount = index < 0 ? ~index : index;
+        return seenCount > 0 && reader.getRecord(offsets.getLong(seenCount - 1)).isAbortedAttempt();
     }
 
     PassState createState() {

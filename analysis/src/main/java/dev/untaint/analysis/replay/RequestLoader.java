@@ -182,7 +182,7 @@ final class RequestLoader {
             Candidates startTimes = new Candidates();
             retention.collectStartTime(view, startTimes);
             retention.addFound(startTimes);
-            passes.checkRecord(records.getRecord(offset));
+            passes.checkRecord(records.getRecord(offset), records);
         }
     }
 
@@ -237,7 +237,7 @@ final class RequestLoader {
                     || context.earlier.hasRevisionsAfter(first.order.epoch());
             for (int element = 0; element < offsets.size(); element++) {
                 LoadedRecord record = reader.getRecord(offsets.getLong(element));
-                passes.checkRecord(record);
+                passes.checkRecord(record, reader);
                 isNeeded |= record.hasOutputs();
             }
             if (isNeeded) {

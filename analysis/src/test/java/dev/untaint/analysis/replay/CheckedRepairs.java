@@ -163,7 +163,8 @@ final class CheckedRepairs {
                 (service, field) -> pins.contains(new Pin(service, field)),
                 code,
                 removedIds,
-                stops);
+                stops,
+                cluster.retainedFromMillis);
     }
 
     private void checkFields(TestRepair repair, RepairResult expected, String description) {

@@ -10,6 +10,7 @@ import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RecordedOutput;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.StepDetails;
+import dev.untaint.model.record.StoredStream;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.Suspension;
 import dev.untaint.model.record.TraceId;
@@ -132,6 +133,12 @@ final class LiveCluster {
 
     /** By the id under which a repair holds them. */
     final Map<Long, HeldEntry> heldChildren = new LinkedHashMap<>();
+
+    /** The streams that were copied to their groups, which hides the records that had expired. */
+    final List<StoredStream> copiedStreams = new ArrayList<>();
+
+    /** The start of the retention of the next repair. */
+    long retainedFromMillis;
 
     int epoch;
     long nowMillis = Ids.START_MILLIS + 100_000;

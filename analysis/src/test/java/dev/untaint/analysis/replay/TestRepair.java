@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.untaint.analysis.history.MemoryHistory;
+import dev.untaint.analysis.history.OwnedHistory;
 import dev.untaint.analysis.replay.job.EncodedRevision;
 import dev.untaint.analysis.replay.job.ExecutorPayload;
 import dev.untaint.analysis.replay.job.PeerBatch;
@@ -129,13 +130,23 @@ final class TestRepair {
         for (MemoryHistory history : cluster.histories) {
             List<Closure> closures = List.copyOf(cluster.closures[groups.size()]);
             var job = new ReplayJob(
-                    new TraceJob(selector, cluster.epoch + 1, closures, 0, 0, Long.MAX_VALUE, false, scope, false),
+                    new TraceJob(
+                            selector,
+                            cluster.epoch + 1,
+                            closures,
+                            0,
+                            cluster.retainedFromMillis,
+                            Long.MAX_VALUE,
+                            false,
+                            scope,
+                            false),
                     setup,
                     groups.size(),
                     RestoredRequests.listCandidates(closures, setup),
                     this.pins);
+            var owned = new OwnedHistory(history, cluster.topology, cluster.copiedStreams, _ -> true);
             groups.add(new Group(new ReplayEngine(
-                    job, history, cluster.topology, new Workers(null), budget.createReservation(), limits)));
+                    job, owned, cluster.topology, new Workers(null), budget.createReservation(), limits)));
         }
     }
 

@@ -198,7 +198,7 @@ public record Repair(
     }
 
     /** Returns the time from which the repair needs the history. A later change of the setting does not move it. */
-    long getRetainedFromMillis(long configuredRetentionMillis) {
+    public long getRetainedFromMillis(long configuredRetentionMillis) {
         return createdMillis - (retentionMillis > 0 ? retentionMillis : configuredRetentionMillis);
     }
 

@@ -17,12 +17,6 @@ class ReplaySeedTest {
     }
 
     @Test
-    @ExpectedFailure(message = "(?s).*expected Pair.*")
-    void replayWithAShortRetentionComputesTheOraclesPayloads() {
-        assertPromisesHold(3_204_345, RandomRun.Scale.GROWING);
-    }
-
-    @Test
     @ExpectedFailure(message = "(?s).*CLOSED_UNDER_OBSERVATION.*")
     void replayKeepsNoRequestThatStops() {
         assertPromisesHold(3_206_165, RandomRun.Scale.GROWING);

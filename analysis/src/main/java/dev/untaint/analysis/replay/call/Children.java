@@ -3,8 +3,10 @@ package dev.untaint.analysis.replay.call;
 import dev.untaint.analysis.replay.message.CallOrigin;
 import dev.untaint.analysis.replay.message.EngineMessage;
 import dev.untaint.analysis.replay.message.SendBinding;
+import dev.untaint.analysis.replay.read.NewChildIndex;
 import dev.untaint.analysis.replay.state.CallData;
 import dev.untaint.analysis.replay.state.CallLinks;
+import dev.untaint.analysis.trace.closure.TraceJob;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.Op;
@@ -130,21 +132,39 @@ final class Children {
     }
 
     /**
-     * Returns the send of {@code data}, or null unless that is the root of an aborted child request. A sender whose
-     * record has expired never binds its child, so the send then takes the order of the child's first step.
+     * Returns the send of {@code data}, or null unless that is the root of an aborted child request. A send that is
+     * past the retention takes the order of the child's first step, which the history covers.
      */
     @Nullable ChildBinding findAbortedSend(CallData data) {
         if (!data.isChildRoot() || !scope.requests.isAborted(data.call.requestId)) {
             return null;
         }
         ChildBinding binding = data.findChildBinding();
-        if (binding != null
-                || data.original.records.isEmpty()
-                || scope.requests.isRemoved(data.origin.request().parentId())) {
+        if (data.original.records.isEmpty()
+                || (binding == null
+                        && scope.requests.isRemoved(data.origin.request().parentId()))) {
             return binding;
         }
         StepOrder start = ChildOrders.computeStart(data.original.records.getFirst().order, new long[0], 0, 0);
-        return new ChildBinding(data.call.getAddress(), data.original.findInput(), start, null);
+        if (binding == null) {
+            return new ChildBinding(data.call.getAddress(), data.original.findInput(), start, null);
+        }
+        return binding.input() != null && binding.getDueOrder().isBefore(start) && isPastRetention(data, binding)
+                ? new ChildBinding(data.call.getAddress(), binding.input(), start, null)
+                : binding;
+    }
+
+    /** The repair that first runs the replacement decides this, so that no later one moves it. */
+    private boolean isPastRetention(CallData data, ChildBinding send) {
+        NewChildIndex.Entry replacement =
+                scope.context.newChildren.findEntry(DerivedIds.deriveReplacementId(data.call.requestId));
+        ChildBinding stored = data.revision == null ? null : data.revision.binding();
+        if (replacement != null && replacement.hasRun() && stored != null) {
+            return stored.sender().equals(data.call.getAddress());
+        }
+        TraceJob job = scope.context.job.trace();
+        return Timestamps.getTimeMillis(send.start().timestamp())
+                < Math.max(job.retainedFromMillis(), job.coveredFromMillis());
     }
 
     /** {@code baseInput} is the child's input before this repair, or null if it was not sent. */

@@ -32,7 +32,7 @@ public final class KeyVersions {
     public KeyVersions(ReplayContext context, RecordReader records, KeyName key) {
         this.key = key;
         // The snapshot is read first, so that any write that it has is found afterwards.
-        Map<String, Value> latest = context.mayHaveExpired() ? context.expiredFields.listFields(key) : Map.of();
+        Map<String, Value> latest = context.expiredFields.listFields(key);
         loadWrites(records, context.history.getEndOffset());
         latest.forEach(this::getVersions);
     }

@@ -106,4 +106,13 @@ public final class LoadedRecord {
         }
         return false;
     }
+
+    /**
+     * Returns whether this has the reads of an aborted step of a keyed command, which runs that step again. The next
+     * record of the call supersedes it.
+     */
+    public boolean isAbortedAttempt() {
+        StepDetails details = getStep().details();
+        return details.keyedRun() != null && details.resumePoint() == null && details.incomplete();
+    }
 }

@@ -61,8 +61,6 @@ public final class RecordedValues {
         FieldVersions.FieldVersion version = versions.findVersionBefore(offset);
         if (version != null) {
             return StoredField.create(version.position(), version.value());
-        } else if (!context.mayHaveExpired()) {
-            return StoredField.ABSENT;
         }
         // The snapshot is read first, so that any write that it has is found afterwards.
         StoredField latest = context.expiredFields.getField(key, field);

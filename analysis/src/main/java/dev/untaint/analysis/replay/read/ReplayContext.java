@@ -69,10 +69,6 @@ public final class ReplayContext {
         return Objects.requireNonNull(topology.findOwner(service, key), "the layout lacks a service that a call names");
     }
 
-    boolean mayHaveExpired() {
-        return job.trace().coveredFromMillis() > 0 || history.getStartOffset() > 0;
-    }
-
     /** Returns whether the selector of another repair keeps {@code request} removed. */
     public boolean isRetained(RequestInfo request) {
         for (Selector selector : standingSelectors) {

@@ -65,16 +65,12 @@ public final class Original {
         }
     }
 
-    /** A keyed command records the reads of an aborted step outside its journal, and then runs the step again. */
     private static List<LoadedRecord> omitRepeatedSteps(List<LoadedRecord> records) {
         if (records.size() < 2) {
             return records;
         }
         List<LoadedRecord> kept = new ArrayList<>(records);
-        kept.subList(0, records.size() - 1).removeIf(record -> {
-            StepDetails details = record.getStep().details();
-            return details.keyedRun() != null && details.resumePoint() == null && details.incomplete();
-        });
+        kept.subList(0, records.size() - 1).removeIf(LoadedRecord::isAbortedAttempt);
         return kept;
     }
 

@@ -1,6 +1,7 @@
 package dev.untaint.oracle.replay;
 
 import dev.untaint.oracle.OperationEvaluator;
+import dev.untaint.oracle.RequestIds;
 import dev.untaint.oracle.Value;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -90,6 +91,7 @@ final class Pass {
     private final Deque<CallRun> readyCalls = new ArrayDeque<>();
     private final List<Delivery> sentChildren = new ArrayList<>();
     private final Deque<Delivery> readyChildren = new ArrayDeque<>();
+    private final Map<Long, Long> abortedIdsByReplacement = new HashMap<>();
     private int pinnedWriteIndex;
 
     Pass(Setup setup, boolean isReplay, RemovedRequests removed, @Nullable StepListener listener) {
@@ -181,10 +183,10 @@ final class Pass {
             if (action instanceof Action.Write) {
                 overlay.runAction(action);
             } else if (action instanceof Action.Send send) {
+                Request child = resolveChild(request, send, order);
                 sentChildren.add(new Delivery(
-                        new RepairResult.Child(
-                                resolveChild(request, send, order), send.childId(), send.target(), send.input()),
-                        setup.outbox.computeDueOrder(order, send.delayMillis())));
+                        new RepairResult.Child(child, send.childId(), send.target(), send.input()),
+                        computeDueOrder(child.id(), order, send.delayMillis())));
             } else if (action instanceof Action.Emit emit) {
                 emits.add(new RepairResult.Emit(request.id(), key, emit.type(), emit.payload(), emit.delayMillis()));
             }
@@ -266,8 +268,29 @@ final class Pass {
                 return child;
             }
             sentIds.add(child.id());
+            if (removed.isOnlyAborted(child)) {
+                abortedIdsByReplacement.put(nextId, child.id());
+            }
             child = sender.createChild(nextId, order);
         }
+    }
+
+    /**
+     * The replacement of an aborted child is due at that child's first step if its send is past the retention of the
+     * repair that first runs it.
+     */
+    private Order computeDueOrder(long childId, Order sendOrder, long delayMillis) {
+        Order dueOrder = setup.outbox.computeDueOrder(sendOrder, delayMillis);
+        Long abortedId = abortedIdsByReplacement.get(childId);
+        Originals.Entry aborted = abortedId == null ? null : setup.originals.findEntry(abortedId, setup.epoch);
+        if (aborted == null || dueOrder.isAfter(aborted.firstOrder)) {
+            return dueOrder;
+        }
+        CallTrace previous = setup.previousReplays.get(childId);
+        boolean isPastRetention = previous != null && !previous.steps.isEmpty()
+                ? aborted.firstOrder.equals(previous.steps.getFirst().order())
+                : RequestIds.getTimeMillis(sendOrder.timestamp()) < setup.claim.retainedFromMillis();
+        return isPastRetention ? aborted.firstOrder : dueOrder;
     }
 
     private void deliverChild(Delivery delivery, Order now) {

@@ -15,6 +15,7 @@ import java.util.function.Predicate;
  * @param isPinned gets a service and a field, and covers the pins of earlier repairs too
  * @param removedIds R after the repair, with the members of earlier ones. It may hold children that are not sent.
  * @param stops the requests that this repair's passes stopped, as far as they are reported
+ * @param retainedFromMillis the replacement of an aborted child that was sent earlier starts at that child's first step
  */
 public record RepairClaim(
         Kind kind,
@@ -24,7 +25,21 @@ public record RepairClaim(
         BiPredicate<String, String> isPinned,
         Application application,
         LongSet removedIds,
-        Map<Long, Stop> stops) {
+        Map<Long, Stop> stops,
+        long retainedFromMillis) {
+    /** Creates the claim of a repair whose retention covers the whole history. */
+    public RepairClaim(
+            Kind kind,
+            int undoneEpoch,
+            long cutoverTimestamp,
+            Predicate<Request> isMarked,
+            BiPredicate<String, String> isPinned,
+            Application application,
+            LongSet removedIds,
+            Map<Long, Stop> stops) {
+        this(kind, undoneEpoch, cutoverTimestamp, isMarked, isPinned, application, removedIds, stops, 0);
+    }
+
     public enum Kind {
         REMOVE,
         /** A removal that must be closed, but whose members need no reason. {@code Oracle} can justify them. */

@@ -73,9 +73,11 @@ public final class CorrectedHistories {
     private final DurableState state;
     private final IntFunction<Application> createApplication;
     private final Deployment deployment;
+    private final long retentionMillis;
 
     public CorrectedHistories(Cluster cluster, CallRegistry registry, Deployment deployment) {
         this.deployment = deployment;
+        retentionMillis = cluster.getOptions().retentionMillis();
         state = cluster.getDurableState();
         records = new OriginalRecords(state);
         Limits limits = cluster.getOptions().shardOptions().limits();
@@ -223,7 +225,8 @@ public final class CorrectedHistories {
                 (service, field) -> closure.pins().contains(new Pin(service, field)),
                 createApplication.apply(deployment.getVersion(closure.epoch())),
                 new LongOpenHashSet(removedIds),
-                stops);
+                stops,
+                repair.getRetainedFromMillis(retentionMillis));
     }
 
     public Repair getRepair(long repairId) {
