@@ -22,7 +22,7 @@ A version reproduces a call if it gives the recorded writes, sends, emits, calls
 - **Further reads.** The executor has only the values that the record names. It guesses that any other field is absent, goes on, and returns all such reads. The engine repeats the item with their values.
   A result on a guess never counts: a fee of 3 that is guessed as absent reproduces the original, and the real one does not. After 64 rounds the call stops, since a handler may choose fields at random.
   Sending the whole key was rejected: one large key would refuse the repair.
-- **A step without a record** gets the values and the time after its call's previous record. A callee without any record that has ops has lost that record, unless another version ran it.
+- **A step without a record** gets the values and the time after its call's previous record. A callee without any record that has ops has lost that record. Accepting them from another version was wrong: that version also repeats the reply of a query whose record a crash has lost.
 - **Added members.** A member with its default value is no difference, as for resumed calls. Where the rerun repeats such bytes, it gets the recorded ones. Otherwise each reader of the field would see a difference, and each effect would be `changed`.
   This does not cover a call's input outside a resumable request, whose record has only a digest of the exact bytes.
 - **Earlier versions.** `Service.Builder.earlierVersion` takes a whole `Service`, so it needs no second set of builder methods. The shard's `CodeDeployed` records say which version ran a step.

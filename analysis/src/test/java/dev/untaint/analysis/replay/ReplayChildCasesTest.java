@@ -1,5 +1,8 @@
 package dev.untaint.analysis.replay;
 
+import java.util.SplittableRandom;
+import dev.untaint.model.step.StepResult;
+import dev.untaint.model.step.StepContext;
 import static dev.untaint.oracle.replay.EffectPairing.Status.UNCHANGED;
 import static dev.untaint.oracle.replay.EffectPairing.Status.UNPAIRED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -294,6 +297,88 @@ class ReplayChildCasesTest extends ReplayCaseTestBase {
         revert(1);
 
         assertThat(findValue("k", "sum")).isEqualTo(6);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+    void childThatIsSentAgainCorrectsItsReaders(int seed) {
+        boolean readsCount = seed % 2 == 0;
+        define("decrement", (step, locals) -> {
+            if (locals.input.equals("read")) {
+                return setNumber(step, "count", getNumber(step, "count") - 1);
+            }
+            step.add("count", -1);
+            return DONE;
+        });
+        define("sendIfOff", (step, _) -> getNumber(step, "switch") == 0
+                ? send(step, "counter", "decrement", readsCount ? "read" : "", 0)
+                : DONE);
+        define("copy", (step, _) -> setNumber(step, "copy", getNumber(step, "count")));
+        run("counter", "set", "count=3");
+        forge("counter", "decrement", "");
+        finish(start("bob", "k", "set", "switch=1"));
+        finish(start("eve", "k", "set", "switch=0"));
+        forge("k", "set", "switch=1");
+        run("k", "sendIfOff", "");
+        run("counter", "copy", "");
+        // The revert restores this request first, so the fold has started when the child is placed.
+        finish(start("eve", "counter", "get", "count"));
+
+        replay();
+        assertThat(findValue("counter", "copy")).isEqualTo(2);
+        // The seed decides whether the closure keeps its fold bases. With them, the next fold starts at the child.
+        var selector = new Selector("eve", 0, cluster.nowMillis, null, null);
+        repairs.commit(repairs.createRepair(new SplittableRandom(seed), RepairKind.REPLAY, 0, selector, limits));
+        assertThat(findValue("counter", "copy")).isEqualTo(3);
+        revert(2);
+        assertThat(findValue("counter", "copy")).isEqualTo(2);
+        assertThat(findValue("counter", "count")).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 100})
+    void newChildStaysRemovedWhileAnEarlierSelectorMatchesItsSend(long delayUnits) {
+        long sendMillis = skipLateSendOfBob(delayUnits);
+        repairs.commit(createRepair(RepairKind.REMOVE, 0, new Selector("bob", sendMillis, cluster.nowMillis, null, null)));
+
+        replay();
+        assertThat(findValue("k", "s")).isNull();
+        assertThat(listHeldInputs()).isEmpty();
+
+        revert(1);
+        assertThat(findValue("k", "s")).isEqualTo(delayUnits == 0 ? Long.valueOf(1) : null);
+        assertThat(listHeldInputs()).hasSize(delayUnits == 0 ? 0 : 1);
+    }
+
+    @Test
+    void replayMarksANewChildWhoseSendItsSelectorMatches() {
+        define("sendLater", (_, _) -> SLEEP, ReplayChildCasesTest::sendUnlessFlagged);
+        long senderId = start("mallory", "k", "sendLater", "0");
+        advanceClock(1);
+        long fromMillis = cluster.nowMillis;
+        forge("k", "set", "flag=1");
+        finish(senderId);
+
+        repairs.commit(createRepair(RepairKind.REPLAY, 0, new Selector("mallory", fromMillis, cluster.nowMillis, null, null)));
+
+        assertThat(getLastRepair().findRemoval(senderId)).isNull();
+        assertThat(getLastRepair().getCounts().markedRequests()).isEqualTo(2);
+        assertThat(findValue("k", "s")).isNull();
+    }
+
+    /** Returns a time between the start of the sender and its skipped send. */
+    private long skipLateSendOfBob(long delayUnits) {
+        define("sendLater", (_, _) -> SLEEP, ReplayChildCasesTest::sendUnlessFlagged);
+        forge("k", "set", "flag=1");
+        long senderId = start("bob", "k", "sendLater", Long.toString(delayUnits));
+        advanceClock(1);
+        long sendMillis = cluster.nowMillis;
+        finish(senderId);
+        return sendMillis;
+    }
+
+    private static StepResult sendUnlessFlagged(StepContext step, Locals locals) {
+        return step.atLeast("flag", 1) ? DONE : send(step, "k", "set", "s=1", Long.parseLong(locals.input));
     }
 
     private void skipChildAfterForgedFlag(String handler) {

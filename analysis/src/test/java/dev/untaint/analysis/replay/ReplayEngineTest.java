@@ -1,5 +1,7 @@
 package dev.untaint.analysis.replay;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.fail;
@@ -117,6 +119,27 @@ class ReplayEngineTest extends ReplayEngineTestBase {
         long id = run("ada", "pay");
 
         assertStopped(StopReason.RECORD_INCOMPLETE, id, replay());
+        assertEquals(Value.ABSENT, getValue("balance"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void removesRequestWhoseLostQueryALaterVersionRepeats(boolean registersOriginalVersion) {
+        define("pay", step -> {
+            addRate(step);
+            return call("s0", "k", "query");
+        }, _ -> DONE);
+        cluster.recordFilter = step -> step.handler().equals("query") ? null : step;
+        long id = run("ada", "pay");
+        if (registersOriginalVersion) {
+            TestCode original = new TestCode();
+            original.handlers.putAll(cluster.code.handlers);
+            cluster.code.earlierVersions.add(original);
+        }
+        cluster.code.version = "v2";
+
+        assertStopped(
+                registersOriginalVersion ? StopReason.RECORD_INCOMPLETE : StopReason.NOT_REPRODUCIBLE, id, replay());
         assertEquals(Value.ABSENT, getValue("balance"));
     }
 

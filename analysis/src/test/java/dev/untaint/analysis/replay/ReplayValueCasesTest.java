@@ -252,6 +252,27 @@ class ReplayValueCasesTest extends ReplayCaseTestBase {
         assertThat(findValue("k", "sum")).isEqualTo(34);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"pinned", "other"})
+    void stepWhoseAddFailsDoesNotStopAtItsPinnedWrite(String overflowingField) {
+        repairs.pins.add(new Pin(SERVICE, "pinned"));
+        define("addUnlessFlagged", (step, _) -> {
+            if (!step.atLeast("flag", 1)) {
+                step.add("pinned", 1);
+                step.add("other", 1);
+            }
+            return DONE;
+        });
+        run("k", "set", overflowingField + "=" + Long.MAX_VALUE);
+        forge("k", "set", "flag=1");
+        long id = run("k", "addUnlessFlagged", "");
+
+        replay();
+
+        assertThat(findStopReason(id)).isNull();
+        assertThat(findValue("k", overflowingField)).isEqualTo(Long.MAX_VALUE);
+    }
+
     private void creditAtForgedRate() {
         define("credit", (_, _) -> call("k", "get", "rate"), (step, _) -> {
             step.add("balance", getReply(step));

@@ -1,5 +1,8 @@
 package dev.untaint.analysis.replay;
 
+import dev.untaint.model.step.HandlerCode;
+import java.util.ArrayList;
+import java.util.List;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.step.Execution;
 import dev.untaint.model.step.HandlerInfo;
@@ -26,6 +29,18 @@ final class TestCode implements ServiceCode {
     }
 
     final Map<String, Function<Invocation, Steps>> handlers = new HashMap<>();
+    final List<HandlerCode> earlierVersions = new ArrayList<>();
+    String version = "";
+
+    @Override
+    public String getVersion() {
+        return version;
+    }
+
+    @Override
+    public List<HandlerCode> listEarlierVersions() {
+        return earlierVersions;
+    }
 
     @Override
     public @Nullable HandlerInfo findHandler(String name) {

@@ -75,8 +75,8 @@ final class OriginalRun extends HandlerRun {
 
     private final Set<TaskItem.FurtherRead> knownReads;
 
-    /** A callee without a record that does anything has lost its record, unless another version has run it. */
-    private final boolean mustBeEmpty;
+    /** If the version that ran has an op or reads the time, a callee without a record has lost that record. */
+    private final boolean isOriginalVersion;
 
     private RecordedStep view = new RecordedStep(List.of(), List.of());
 
@@ -89,7 +89,7 @@ final class OriginalRun extends HandlerRun {
         super(context, call, version, recorded.input());
         this.recorded = recorded;
         knownReads = Set.copyOf(recorded.furtherReads());
-        mustBeEmpty = recorded.outcome() == null && version.getVersion().equals(originalVersion);
+        isOriginalVersion = version.getVersion().equals(originalVersion);
     }
 
     OriginalOutline createOutline() {
@@ -134,8 +134,12 @@ final class OriginalRun extends HandlerRun {
     void closeStep(StepExecutor ended, List<Op> ops, @Nullable StepResult result) {
         TaskItem.OriginalStep record = getRecord();
         boolean hasRecord = record.timestamp() != Timestamps.NONE;
+        // No version may have ops in a callee without a record: a lost read is indistinguishable from an added one.
+        boolean mustBeEmpty = recorded.outcome() == null;
+        StopReason mismatchReason =
+                mustBeEmpty && isOriginalVersion ? StopReason.RECORD_INCOMPLETE : StopReason.NOT_REPRODUCIBLE;
         if (mustBeEmpty && (!ops.isEmpty() || ended.hasReadTime())) {
-            stopReason = StopReason.RECORD_INCOMPLETE;
+            stopReason = mismatchReason;
             return;
         }
         addUnknownReads(record.ops(), ops);
@@ -146,7 +150,7 @@ final class OriginalRun extends HandlerRun {
             stopReason = StopReason.SEED_MISSING;
             return;
         } else if (!encodings.matchOps(record.ops(), ops) || !hasRecordedEnd(result)) {
-            stopReason = mustBeEmpty ? StopReason.RECORD_INCOMPLETE : StopReason.NOT_REPRODUCIBLE;
+            stopReason = mismatchReason;
             return;
         } else if (output != null && !recorded.matchesReply(output)) {
             stopReason = StopReason.NOT_REPRODUCIBLE;

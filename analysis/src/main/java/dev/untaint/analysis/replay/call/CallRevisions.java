@@ -129,7 +129,7 @@ final class CallRevisions {
                 && data.original.records.isEmpty()
                 && (data.revision != null
                         ? data.revision.isNewChildRoot()
-                        : sent != null && (sent.isNew() || (join != null && join.pass() > 0)));
+                        : sent != null && (sent.isNew() || sent.isSelected() || (join != null && join.pass() > 0)));
     }
 
     private static boolean hasChangedStatus(CallData root) {

@@ -1,5 +1,7 @@
 package dev.untaint.analysis.replay.call;
 
+import dev.untaint.model.record.RequestInfo;
+import java.util.function.Predicate;
 import dev.untaint.analysis.replay.message.ChildStatus;
 import dev.untaint.analysis.replay.message.EngineMessage;
 import dev.untaint.analysis.replay.message.SendBinding;
@@ -65,6 +67,10 @@ final class ChildRoots {
     private ChildStatus decideStatus(CallData data, @Nullable ChildBinding binding) {
         if (binding != null && binding.input() == null) {
             return ChildStatus.UNSENT;
+        } else if (matchesSend(data, scope.context::isRetained)) {
+            return ChildStatus.RETAINED;
+        } else if (matchesSend(data, scope.context.job.trace()::marks)) {
+            return ChildStatus.MARKED;
         } else if (binding == null || hasStarted(data) || isWaiting(data)) {
             return ChildStatus.SENT;
         } else if (!scope.context.replays) {
@@ -77,6 +83,16 @@ final class ChildRoots {
                     + " or more new child requests without a delay; use the mode `remove`");
         }
         return binding.getDueOrder().timestamp() < scope.context.cutTimestamp ? ChildStatus.DUE : ChildStatus.HELD;
+    }
+
+    /** Returns whether {@code selector} matches a child with a derived id, at the time of its send in this pass. */
+    private boolean matchesSend(CallData data, Predicate<RequestInfo> selector) {
+        SendBinding received = data.links.sendBinding;
+        RequestInfo request = data.origin.request();
+        return scope.context.replays
+                && received != null
+                && Ids.isDerived(request.id())
+                && (selector.test(request) || selector.test(received.binding().toSelectable(request)));
     }
 
     private boolean hasStarted(CallData data) {

@@ -208,14 +208,16 @@ final class StepWalk {
                 break;
             }
         }
-        KeyFields.FieldDifference found = data.fields.findDifference(step);
+        StopReason reason = changesPinnedField(step)
+                ? StopReason.PINNED_FIELD
+                : execution != null && validCount == steps.size() - 1 ? execution.stopReason() : null;
+        KeyFields.FieldDifference found =
+                reason == null ? data.fields.findDifference(step) : data.fields.findDifferenceWithoutCounters(step);
         if (found != null) {
             difference = found.toDifference(validCount);
             return Result.DIFFERENT;
         }
-        stopReason = changesPinnedField(step)
-                ? StopReason.PINNED_FIELD
-                : execution != null && validCount == steps.size() - 1 ? execution.stopReason() : null;
+        stopReason = reason;
         return stopReason == null ? null : Result.STOPPED;
     }
 

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class FieldState extends FoldTask {
     static final int BYTES = 400;
 
+    /** A record has the serial 0, and any other step a positive one. */
+    private static final int START_SERIAL = -1;
+
     private static final int MAX_NODES_PER_TURN = 1_024;
     private static final int MAX_SPECULATED_LINKS = 1_024;
     private static final int MAX_SPECULATED_BYTES = 1 << 20;
@@ -289,7 +292,7 @@ public final class FieldState extends FoldTask {
     }
 
     /** Makes the fold cover {@code order}, and ends a counter. */
-    private void startFold(StepOrder order) {
+    void startFold(StepOrder order) {
         if (!order.isBefore(start)) {
             return;
         }
@@ -314,10 +317,13 @@ public final class FieldState extends FoldTask {
         }
     }
 
-    /** The step whose order a base has may no longer be in the history. */
+    /**
+     * Adds the node that receives {@link #startValue}. It precedes every step with {@code order}, also one that is
+     * placed later, so each other node of the fold has a predecessor whose exit is its entry.
+     */
     private void addStartNode(StepOrder order) {
         FieldNode node = nodes.findCeiling(order);
-        if (node != null && node.order.equals(order)) {
+        if (node != null && node.order.equals(order) && node.serial <= 0) {
             return;
         }
         RecordReader.Location location = key.locate(order);
@@ -325,7 +331,7 @@ public final class FieldState extends FoldTask {
             getNode(scope.records.getRecord(location.offset()));
         } else {
             insertNode(
-                    new FieldNode(order, Integer.MAX_VALUE, Ids.NONE, null, true),
+                    new FieldNode(order, START_SERIAL, Ids.NONE, null, true),
                     location.offset(),
                     location.position());
         }

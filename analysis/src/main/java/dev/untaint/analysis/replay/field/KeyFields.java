@@ -157,6 +157,16 @@ public final class KeyFields {
                 : findScanDifference(site, getScanDigest(placed, excluded), excluded);
     }
 
+    /** Like {@link #findDifference}, for a step that will not be placed, so that no counter checks its adds. */
+    public @Nullable FieldDifference findDifferenceWithoutCounters(PlacedStep placed) {
+        placed.accesses().fields().forEach((field, access) -> {
+            if (Access.hasPart(access.access(), Access.Add.class)) {
+                getField(field).startFold(placed.site().order());
+            }
+        });
+        return findDifference(placed);
+    }
+
     /** Returns whether {@link #findDifference} has checked {@code placed} on a value that awaits an operation. */
     public boolean hasUncertainValue(PlacedStep placed) {
         StepAccesses accesses = placed.accesses();

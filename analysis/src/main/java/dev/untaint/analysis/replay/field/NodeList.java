@@ -46,7 +46,7 @@ final class NodeList {
 
     /** Returns the first node whose order is not before {@code order}. */
     @Nullable FieldNode findCeiling(StepOrder order) {
-        FieldNode lower = findFloor(order, -1);
+        FieldNode lower = findFloor(order, Integer.MIN_VALUE);
         return lower == null ? getFirst() : lower.next;
     }
 

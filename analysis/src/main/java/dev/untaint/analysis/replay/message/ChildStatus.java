@@ -8,5 +8,9 @@ public enum ChildStatus {
     /** It is a new child that is due before the cutover, and runs in the pass. */
     DUE,
     /** It is a new child that this repair holds. */
-    HELD
+    HELD,
+    /** It would be a new child, but the selector of this repair matches its send. */
+    MARKED,
+    /** It would be a new child, but the selector of an earlier, unreverted repair matches its send. */
+    RETAINED
 }

@@ -93,6 +93,11 @@ public sealed interface EngineMessage {
         public boolean isNew() {
             return status == ChildStatus.DUE || status == ChildStatus.HELD;
         }
+
+        /** Unlike a {@link Join}, this is withdrawn if the send gets another timestamp. */
+        public boolean isSelected() {
+            return status == ChildStatus.MARKED || status == ChildStatus.RETAINED;
+        }
     }
 
     /** One call has found a reason why its request cannot run again, or takes it back. */

@@ -21,7 +21,7 @@ public final class MemberChanges {
         UNSENT,
         TAINTED,
         RESTORED,
-        /** It was removed before, or only its delivery is dropped. */
+        /** An earlier repair has removed or selected it, or only its delivery is dropped. */
         UNCOUNTED
     }
 
@@ -60,7 +60,7 @@ public final class MemberChanges {
             return Category.MARKED;
         } else if (removal.pass() > 0 || (removal.cause() == MemberBatch.ABORTED && context.replays)) {
             return Category.STOPPED;
-        } else if (wasRemoved) {
+        } else if (wasRemoved || removal.cause() == MemberBatch.RETAINED) {
             return Category.UNCOUNTED;
         }
         return removal.cause() == MemberBatch.UNSENT ? Category.UNSENT : Category.TAINTED;

@@ -101,7 +101,8 @@ public final class RequestTable {
     /** Returns whether the request is removed even if it is sent. */
     public boolean isExcluded(long requestId) {
         Status status = statuses.get(requestId);
-        return (status != null && status.join != null) || isExcludedEarlier(requestId);
+        return (status != null && (status.join != null || (status.sent != null && status.sent.isSelected())))
+                || isExcludedEarlier(requestId);
     }
 
     private boolean isExcludedEarlier(long requestId) {
@@ -118,6 +119,10 @@ public final class RequestTable {
             return status.join.cause() == MemberBatch.STOPPED && hasObstacle(requestId, StopReason.STILL_RUNNING)
                     ? new Removal(MemberBatch.ABORTED, StopReason.STILL_RUNNING, status.join.pass())
                     : status.join;
+        } else if (status.sent != null && status.sent.isSelected() && !isExcludedEarlier(requestId)) {
+            return status.sent.status() == ChildStatus.MARKED && !context.earlier.isRemoved(requestId)
+                    ? Removal.MARKED
+                    : new Removal(MemberBatch.RETAINED, null, 0);
         } else if (status.sent == null
                 || status.sent.status() != ChildStatus.UNSENT
                 || !status.sent.existed()
