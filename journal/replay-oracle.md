@@ -124,7 +124,7 @@ The test of 507e7431 that added a read after an upgrade no longer stops a reques
 
 ### Result
 
-Of 23,000 new seeds, [10 still fail](bugs/replay-seed-failures.md).
+Of 23,000 new seeds, [10 failed](bugs/replay-seed-failures.md), and those are fixed.
 
 ### Not covered
 

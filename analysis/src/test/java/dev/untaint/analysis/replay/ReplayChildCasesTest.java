@@ -1,8 +1,5 @@
 package dev.untaint.analysis.replay;
 
-import java.util.SplittableRandom;
-import dev.untaint.model.step.StepResult;
-import dev.untaint.model.step.StepContext;
 import static dev.untaint.oracle.replay.EffectPairing.Status.UNCHANGED;
 import static dev.untaint.oracle.replay.EffectPairing.Status.UNPAIRED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,8 +11,11 @@ import dev.untaint.model.replay.Removal;
 import dev.untaint.model.replay.StepOrder;
 import dev.untaint.model.replay.StopReason;
 import dev.untaint.model.selector.Selector;
+import dev.untaint.model.step.StepContext;
+import dev.untaint.model.step.StepResult;
 import dev.untaint.oracle.replay.RepairResult;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -310,9 +310,11 @@ class ReplayChildCasesTest extends ReplayCaseTestBase {
             step.add("count", -1);
             return DONE;
         });
-        define("sendIfOff", (step, _) -> getNumber(step, "switch") == 0
-                ? send(step, "counter", "decrement", readsCount ? "read" : "", 0)
-                : DONE);
+        define(
+                "sendIfOff",
+                (step, _) -> getNumber(step, "switch") == 0
+                        ? send(step, "counter", "decrement", readsCount ? "read" : "", 0)
+                        : DONE);
         define("copy", (step, _) -> setNumber(step, "copy", getNumber(step, "count")));
         run("counter", "set", "count=3");
         forge("counter", "decrement", "");
@@ -339,7 +341,8 @@ class ReplayChildCasesTest extends ReplayCaseTestBase {
     @ValueSource(longs = {0, 100})
     void newChildStaysRemovedWhileAnEarlierSelectorMatchesItsSend(long delayUnits) {
         long sendMillis = skipLateSendOfBob(delayUnits);
-        repairs.commit(createRepair(RepairKind.REMOVE, 0, new Selector("bob", sendMillis, cluster.nowMillis, null, null)));
+        repairs.commit(
+                createRepair(RepairKind.REMOVE, 0, new Selector("bob", sendMillis, cluster.nowMillis, null, null)));
 
         replay();
         assertThat(findValue("k", "s")).isNull();
@@ -359,7 +362,8 @@ class ReplayChildCasesTest extends ReplayCaseTestBase {
         forge("k", "set", "flag=1");
         finish(senderId);
 
-        repairs.commit(createRepair(RepairKind.REPLAY, 0, new Selector("mallory", fromMillis, cluster.nowMillis, null, null)));
+        repairs.commit(
+                createRepair(RepairKind.REPLAY, 0, new Selector("mallory", fromMillis, cluster.nowMillis, null, null)));
 
         assertThat(getLastRepair().findRemoval(senderId)).isNull();
         assertThat(getLastRepair().getCounts().markedRequests()).isEqualTo(2);

@@ -1,7 +1,5 @@
 package dev.untaint.analysis.replay;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.fail;
@@ -24,6 +22,8 @@ import dev.untaint.model.step.StepResult;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the generated programs do not cover: code and records that cannot be replayed, and later repairs. */
 class ReplayEngineTest extends ReplayEngineTestBase {
@@ -125,10 +125,13 @@ class ReplayEngineTest extends ReplayEngineTestBase {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void removesRequestWhoseLostQueryALaterVersionRepeats(boolean registersOriginalVersion) {
-        define("pay", step -> {
-            addRate(step);
-            return call("s0", "k", "query");
-        }, _ -> DONE);
+        define(
+                "pay",
+                step -> {
+                    addRate(step);
+                    return call("s0", "k", "query");
+                },
+                _ -> DONE);
         cluster.recordFilter = step -> step.handler().equals("query") ? null : step;
         long id = run("ada", "pay");
         if (registersOriginalVersion) {

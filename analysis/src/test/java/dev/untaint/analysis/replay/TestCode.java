@@ -1,17 +1,17 @@
 package dev.untaint.analysis.replay;
 
-import dev.untaint.model.step.HandlerCode;
-import java.util.ArrayList;
-import java.util.List;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.step.Execution;
+import dev.untaint.model.step.HandlerCode;
 import dev.untaint.model.step.HandlerInfo;
 import dev.untaint.model.step.Invocation;
 import dev.untaint.model.step.ServiceCode;
 import dev.untaint.model.step.StepContext;
 import dev.untaint.model.step.StepException;
 import dev.untaint.model.step.StepResult;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;

@@ -1,17 +1,17 @@
 package dev.untaint.analysis.replay.call;
 
-import dev.untaint.model.record.RequestInfo;
-import java.util.function.Predicate;
 import dev.untaint.analysis.replay.message.ChildStatus;
 import dev.untaint.analysis.replay.message.EngineMessage;
 import dev.untaint.analysis.replay.message.SendBinding;
 import dev.untaint.analysis.replay.read.ReplayRefusedException;
 import dev.untaint.analysis.replay.state.CallData;
 import dev.untaint.model.id.Ids;
+import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.replay.ChildBinding;
 import dev.untaint.model.replay.Removal;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The child's side of a send: decides from its binding whether the child request runs, waits, or is held. */

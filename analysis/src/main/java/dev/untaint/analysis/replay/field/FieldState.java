@@ -331,9 +331,7 @@ public final class FieldState extends FoldTask {
             getNode(scope.records.getRecord(location.offset()));
         } else {
             insertNode(
-                    new FieldNode(order, START_SERIAL, Ids.NONE, null, true),
-                    location.offset(),
-                    location.position());
+                    new FieldNode(order, START_SERIAL, Ids.NONE, null, true), location.offset(), location.position());
         }
     }
 
