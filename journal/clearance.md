@@ -22,8 +22,23 @@ Only the chosen ones were built. The others were rejected by reasoning.
 The listings are not atomic. A command can start after its shard's listing, and be read by one that ends before its own shard's. So each command with a step since the start of the
 clearance counts as unfinished too.
 
+## Late calls
+
+A call that was in transit during both listings, and whose caller had timed out or crashed, could taint a cleared request. Now a call first asks whether its command is running, and is in its shard's listing meanwhile.
+
+| option | verdict |
+|---|---|
+| Refuse a call that is older than a bound | Needs clocks that agree, and each clearance would wait for that bound. |
+| Hold a request with a lost reply | A crash records no lost reply, and nothing ends the hold. |
+| Ask the direct caller | Right for a resumable call, whose caller has a durable record. Any other caller can start after its shard's first listing and end before the second, without a record. |
+| **Ask the root, or the caller of a resumable call** | Chosen. A root that runs after its shard's first listing is listed, or is newer. If it was asked earlier, the call precedes its own shard's second listing. |
+| Skip the round trip for a call that carries the current clearance's id | Not built. It would save most round trips, for a further component in each call. |
+
+Two further conditions make this exact. A clearance starts only once all shards know the containment. And a listing waits for the lease of a closed stream, whose owner could still respond to a check.
+
 ## Costs
 
+- During a containment, each call of a command waits for one round trip, and fails if its root's shard is unreachable. The checks of one event share a message. This was not measured.
 - Under traffic, each clearance traces the containment's closure again, with a second tracer's memory. Such runs use at most half of the time.
 - If each request reads a write of its successor, their dependents wait until that chain ends. [No design can release them safely](bugs/released-effect-tainted-later.md).
   `HeldWorkTest` had required the release. It now requires it only for overlapping requests that do not read their successors.
@@ -31,9 +46,7 @@ clearance counts as unfinished too.
 
 ## Next steps
 
-1. A call that is in transit during both listings, and whose caller has timed out or crashed, can still taint a cleared request.
-   `ContainmentHoldTest.failedEffectIsNotRetriedOnceItsRequestIsTainted` has that schedule. The callee would have to refuse such a call.
-2. Measure the delay of effects on real processes, with a large closure. If it is too long, give the joint run the containment's members as it gets an earlier closure's,
+1. Measure the delay of effects on real processes, with a large closure. If it is too long, give the joint run the containment's members as it gets an earlier closure's,
    so that it folds only the fields of the unfinished commands.
-3. Open data of `4a12fc92` with a containment and unfinished commands in a test, and test `ResumableRequestReader` with expiry and several snapshot pages.
-4. `StepDetails.mayHaveOrphans` has no reader any more.
+2. Open data of `4a12fc92` with a containment and unfinished commands in a test, and test `ResumableRequestReader` with expiry and several snapshot pages.
+3. `StepDetails.mayHaveOrphans` has no reader any more.

@@ -188,6 +188,7 @@ final class Session extends SessionScope {
             calls.runner.checkDeadlines(nowMillis);
 
             calls.incomingCalls.repeatConfirmRequests();
+            calls.callerChecks.repeatChecks();
         }
         calls.admission.retryParkedCalls();
         calls.pendingReplies.onTick(nowMillis);
@@ -246,6 +247,8 @@ final class Session extends SessionScope {
             case CallMessage.MissingCalls(long[] callIds) ->
                 calls.outgoingAttempts.onMissingCalls(senderNodeId, callIds);
             case CallMessage.Deferred deferred -> calls.outgoingAttempts.onDeferred(senderNodeId, deferred);
+            case CallMessage.CheckCallers check -> calls.callerChecks.onCheck(senderNodeId, check);
+            case CallMessage.CallersChecked response -> calls.callerChecks.onChecked(senderNodeId, response);
             case CallMessage.CheckOwners check -> calls.cleaner.onCheckOwners(senderNodeId, check.calls());
             case CallMessage.OwnersEnded ended -> calls.cleaner.onOwnersEnded(senderNodeId, ended);
             case CallMessage.FindUnpairedEffects query -> calls.effectLookups.onQuery(senderNodeId, query);

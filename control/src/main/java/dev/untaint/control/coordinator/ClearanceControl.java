@@ -72,10 +72,18 @@ final class ClearanceControl {
             backoff.reset();
         } else if (clearance == null
                 && !runs.isEmpty()
+                && isPolicyInForce()
                 && nowMillis >= Math.max(nextStartMillis, backoff.retryMillis)) {
             clearance = new Clearance(term.createStamp(), Phase.START);
             nextStartMillis = nowMillis + MIN_INTERVAL_MILLIS;
         }
+    }
+
+    /** A shard refuses the calls of finished commands only once it knows of the containment. */
+    private boolean isPolicyInForce() {
+        long version = term.state.getPolicies().getPolicy().version();
+        return groups.allMatch(report -> report.policy().version() >= version
+                && report.policy().laggingShards().isEmpty());
     }
 
     private void advanceTraces(Clearance current, long nowMillis) {

@@ -118,8 +118,13 @@ final class UnfinishedRequests {
         for (ShardSession session : sessions) {
             StreamState stream = session.getStream().getState();
             Long writerEpoch = current.pendingWriterEpochs.get(session.getId());
-            if (writerEpoch == null || !stream.open() || stream.writerEpoch() != writerEpoch) {
+            if (writerEpoch == null || stream.writerEpoch() != writerEpoch) {
                 current.pendingWriterEpochs.remove(session.getId());
+            } else if (!stream.open()) {
+                // Until its lease ends, the owner can tell a callee that its root is running.
+                if (!session.getStream().mayHoldLease()) {
+                    current.pendingWriterEpochs.remove(session.getId());
+                }
             } else if (isResendDue && nowMillis - current.startMillis > RESPONSE_TIMEOUT_MILLIS) {
                 LOG.warn(
                         "Closing the stream of {}, which has not listed its running commands within {} ms",

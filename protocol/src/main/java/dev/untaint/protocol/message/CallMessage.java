@@ -210,6 +210,13 @@ public sealed interface CallMessage extends ShardMessage {
     @Tag(78)
     record CheckOwners(List<OwnedCall> calls) implements Request {}
 
+    /** Asks which of these calls are not running on the receiver. */
+    @Tag(192)
+    record CheckCallers(long checkId, List<CallId> ids) implements Request {}
+
+    @Tag(193)
+    record CallersChecked(long checkId, List<CallId> endedIds) implements CallMessage {}
+
     record OwnedCall(CallId id, int callerSplitHash) {}
 
     @Tag(79)

@@ -88,7 +88,10 @@ public final class MessagePolicy {
                     CallMessage.CheckOwners _,
                     CallMessage.OwnersEnded _ -> true;
             // A response counts only as that of its sender.
-            case CallMessage.FindUnpairedEffects _, CallMessage.UnpairedEffects _ -> true;
+            case CallMessage.FindUnpairedEffects _,
+                    CallMessage.UnpairedEffects _,
+                    CallMessage.CheckCallers _,
+                    CallMessage.CallersChecked _ -> true;
             // These carry a client's principal, or name another node as the sender.
             case CallMessage.Forward _, CallMessage.RedirectedForward _, CallMessage.RedirectedInvoke _ ->
                 isSameService(senderId, nodeId);

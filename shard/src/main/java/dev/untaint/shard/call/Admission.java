@@ -136,7 +136,7 @@ public final class Admission {
                         : Ids.getTimeMillis(id) > context.getDueClockMillis() + MAX_ID_LEAD_MILLIS);
     }
 
-    private void retryStep(Call call) {
+    void retryStep(Call call) {
         if (!call.hasEnded()) {
             tryStep(call, context.getMonotonicMillis());
         }
@@ -164,6 +164,8 @@ public final class Admission {
                             + " ms ahead of the cluster time");
         } else if (parts.handover.holdsCall(call)) {
             parked.add(call);
+        } else if (parts.callerChecks.needsCheck(call)) {
+            parts.callerChecks.startCheck(call);
         } else if (isHeldChild(call)) {
             parts.runner.abort(call, Outcome.PRINCIPAL_CONTAINED, "the child request's principal is contained");
         } else if (call.attempt != null && !call.attempt.loaded && !parts.resumption.loadJournal(call, call.attempt)) {

@@ -114,6 +114,12 @@ public final class Call {
     /** Why a callee of this call of a child request does not answer. */
     @Nullable String waitReason;
 
+    /** {@link CallerChecks} has the call among its anchors. */
+    boolean isAnchor;
+
+    /** {@link CallerChecks} has found the call's anchor running. */
+    boolean hasCheckedAnchor;
+
     int unconfirmedCalleeCount;
 
     /** The records of the steps that led to this call are durable. */

@@ -30,6 +30,7 @@ public final class CallComponents {
     public final Reconciliations reconciliations;
     public final Resumption resumption;
     public final CommandAborts aborts;
+    public final CallerChecks callerChecks;
 
     final SessionScope session;
     final ShardContext context;
@@ -76,6 +77,7 @@ public final class CallComponents {
         journal = new CallJournal(session, context);
         resumption = new Resumption(this);
         aborts = new CommandAborts(this);
+        callerChecks = new CallerChecks(this);
         effectLookups = new EffectLookups(this);
         deferredEffects = new DeferredEffects(this);
         crashGuard = new CrashLoopGuard(this);

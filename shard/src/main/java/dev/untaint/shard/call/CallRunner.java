@@ -426,6 +426,7 @@ public final class CallRunner {
         call.enterState(Call.State.ENDED);
         call.confirmationWait = null;
         parts.holds.endHold(call);
+        parts.callerChecks.onCallEnded(call);
         Call last = calls.removeLast();
         if (call.index < calls.size()) {
             last.index = call.index;

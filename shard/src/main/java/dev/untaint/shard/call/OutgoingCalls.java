@@ -196,6 +196,7 @@ public final class OutgoingCalls {
     }
 
     void dispatch(Call caller, List<CallTarget> targets) {
+        parts.callerChecks.addCaller(caller);
         Join join = new Join(caller, targets.size());
         join.callerConfirmed = parts.confirmations.isConfirmed(caller);
         session.stream.requestDurable(caller.readPosition);

@@ -47,6 +47,8 @@ class MessagePolicyTest {
                         CallMessage.MissingCalls.class,
                         CallMessage.ResumableInvoke.class,
                         CallMessage.CheckOwners.class,
+                        CallMessage.CheckCallers.class,
+                        CallMessage.CallersChecked.class,
                         CallMessage.Deferred.class,
                         CallMessage.OwnersEnded.class,
                         CallMessage.FindUnpairedEffects.class,

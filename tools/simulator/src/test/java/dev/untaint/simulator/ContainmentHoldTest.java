@@ -19,12 +19,10 @@ import dev.untaint.model.record.Value;
 import dev.untaint.model.selector.Selector;
 import dev.untaint.model.spill.MemoryBudget;
 import dev.untaint.model.topology.LayoutChange;
-import dev.untaint.protocol.message.CallMessage;
 import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.cluster.DurableState;
 import dev.untaint.simulator.cluster.Node;
 import dev.untaint.simulator.environment.SimulatedStore;
-import dev.untaint.simulator.invariant.Violation;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.EffectSink;
 import dev.untaint.simulator.workload.EffectType;
@@ -292,27 +290,18 @@ class ContainmentHoldTest {
     void failedEffectIsNotRetriedOnceItsRequestIsTainted() {
         startScenario(ClusterOptions.LONG_RETENTION_MILLIS);
         runAsForger(A, set(99));
-        containPrincipal(FORGER);
+        containPrincipal(ACCOMPLICE);
         EffectSink sink = scenario.getSimulation().getSink();
         sink.setFailureProbability(1);
-        Scenario.Hold calls = scenario.holdMessages(envelope -> envelope.message() instanceof CallMessage.Invoke);
-        scenario.waitForOutcome(scenario.startCommand(USER, B, EMIT, GET_A));
+        scenario.runCommand(USER, B, EMIT, GET_A);
         scenario.runFor(2_000);
-        calls.release();
-        scenario.runFor(100);
+        containPrincipal(FORGER);
         int attemptCount = sink.getDeliveries().size();
         sink.setFailureProbability(0);
 
         assertThat(attemptCount).isPositive();
         assertEffects(attemptCount, 1);
-        containedPrincipals.forEach(responder::liftContainment);
-        // The first attempts are those of DependencyCheckTest.effectWaitsForACallThatArrivesAfterItsCallerHasTimedOut.
-        assertThat(scenario.getSimulation().finish())
-                .map(Violation::description)
-                .singleElement()
-                .asString()
-                .startsWith("the tainted effect");
-        assertThat(sink.getDeliveries()).hasSize(attemptCount + 1);
+        liftAndVerify(attemptCount + 1);
     }
 
     @Test

@@ -8,12 +8,12 @@ import static dev.untaint.simulator.Scenario.B;
 import static dev.untaint.simulator.Scenario.FORGER;
 import static dev.untaint.simulator.Scenario.GET;
 import static dev.untaint.simulator.Scenario.USER;
+import static dev.untaint.simulator.Scenario.call;
 import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.control.coordinator.ContainmentStatus;
 import dev.untaint.control.coordinator.MetadataCommand;
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.id.NodeIds;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.StreamRecord;
@@ -368,14 +368,70 @@ class DependencyCheckTest {
     }
 
     @Test
-    @ExpectedFailure(message = "(?s).*executed effects.*")
-    void effectWaitsForACallThatArrivesAfterItsCallerHasTimedOut() {
-        Scenario.Hold calls = scenario.holdMessages(envelope -> envelope.message() instanceof CallMessage.Invoke);
+    void callThatArrivesAfterItsCallerHasTimedOutIsRefused() {
+        Scenario.Hold calls = holdCallsFor(C);
         scenario.waitForOutcome(scenario.startCommand(USER, A, EMIT, callKey(C, GET)));
+
+        assertLateCallIsRefused(calls);
+    }
+
+    @Test
+    void callThatArrivesAfterItsCallerHasCrashedIsRefused() {
+        Scenario.Hold calls = holdCallsFor(C);
+        scenario.startCommand(USER, A, EMIT, callKey(C, GET));
+        scenario.runFor(500);
+        scenario.getShard(A).getProcess().crash();
+        restartShard(A);
+
+        assertLateCallIsRefused(calls);
+    }
+
+    @Test
+    void attemptThatArrivesAfterItsKeyedCommandHasEndedIsRefused() {
+        Scenario.Hold calls = holdCallsFor(C);
+        var query = new Instruction.Call(List.of(Program.createQuery(C, GET)), true);
+        assertThat(scenario.waitForOutcome(submitWithKey(Program.createCommand(A, EMIT, query))))
+                .isEqualTo(Outcome.OK);
+
+        assertLateCallIsRefused(calls);
+    }
+
+    /** A caller without a record can start and end between two listings, so it does not vouch for its callee. */
+    @Test
+    void callIsRefusedIfItsCallerRunsAndItsRootHasEnded() {
+        Scenario.Hold calls = holdCallsFor(C);
+        scenario.startCommand(USER, A, EMIT, callKey(B, callKey(C, GET)));
+        scenario.runFor(500);
+        scenario.getShard(A).getProcess().crash();
+        restartShard(A);
+
+        assertLateCallIsRefused(calls);
+    }
+
+    @Test
+    void effectWaitsForALateCallWhoseCheckPrecedesTheEndOfItsRoot() {
+        Scenario.Hold responses =
+                scenario.holdMessages(envelope -> envelope.message() instanceof CallMessage.CallersChecked);
+        scenario.startCommand(USER, A, EMIT, call(Program.createQuery(C, GET)));
+        scenario.runFor(500);
+        scenario.getShard(A).getProcess().crash();
+        restartShard(A);
         scenario.runFor(2_000);
-        calls.release();
+        responses.release();
 
         assertExecutedCount(0);
+        assertThat(scenario.listDurableRecords(C, StreamRecord.Step.class)).hasSize(2);
+    }
+
+    @Test
+    void lostCheckIsRepeated() {
+        Scenario.Hold checks =
+                scenario.holdMessages(envelope -> envelope.message() instanceof CallMessage.CheckCallers);
+        ClientRequest request = scenario.startCommand(USER, A, callKey(B, set(1)));
+        checks.waitForMessage();
+        checks.discard();
+
+        assertThat(scenario.waitForOutcome(request)).isEqualTo(Outcome.OK);
     }
 
     @Test
@@ -394,6 +450,22 @@ class DependencyCheckTest {
         scenario.runCommand(USER, A, EMIT);
 
         assertExecutedCount(1);
+    }
+
+    private Scenario.Hold holdCallsFor(ServiceKey key) {
+        int nodeId = scenario.getShard(key).getNodeId();
+        return scenario.holdMessages(
+                envelope -> envelope.receiver() == nodeId && envelope.message() instanceof CallMessage.Request);
+    }
+
+    private void assertLateCallIsRefused(Scenario.Hold calls) {
+        scenario.runFor(2_000);
+        calls.release();
+
+        assertExecutedCount(1);
+        assertThat(scenario.listDurableRecords(C, StreamRecord.Step.class))
+                .extracting(step -> step.request().principal())
+                .containsExactly(FORGER);
     }
 
     private void runDependentCommand() {
