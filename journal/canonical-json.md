@@ -46,9 +46,24 @@ The first version took 8.5 µs for the small write, without JMH. It wrote each v
 needs, and asked Jackson for each name, scalar and type id. These were removed together, so their single gains are not known. A flat record is now verified by its constructor alone.
 The small record stays slower: `4a12fc92` never checked it, and read it with `PlainJson`, which keeps no sources. The effect on a whole request was not measured.
 
+## Member types
+
+With names alone, a `List` that became a `Set` gave a repeated operation another order, a `long` that became a `Long` read its 0 as null, and a member that no longer parsed
+made the operation fail as if by its own choice. Each gave a wrong value without notice.
+
+| decision | rejected | why |
+|---|---|---|
+| One more entry per member of the value and the argument, with its path and declared type | The type in the name's entry | A changed type would look like an added and a removed member, and old records would need a second format. Now they only lack entries. |
+| | One digest of all types | It cannot be computed once a member is removed. |
+| Any changed type blocks, before the operation runs | Only the members that it writes, or only other encodings | Its reads change too, and a widened integer overflows elsewhere. |
+| Records without type entries are repeated as before | A confirmation for each | Every repair of such a field would need it for one retention after the upgrade, with nothing to show the operator. |
+
+A record with n members grows by 8(n + 2) bytes, and by 8 for each member of its argument. The effect on throughput was not measured.
+
 ## What is left
 
-- The schema has names only. It misses a changed member type, and subtypes or classes under one member name share their entries.
+- Classes under one member name share their entries, so two that exchange the types of a member go unnoticed. So does a changed type in a subtype that is renamed with it.
+- The operations of `ea9fb750` have no type entries, and are checked by their names alone. An operation whose value and argument are both scalars has no schema.
 - The operations of a failed step have no schema, so repeating an earlier release's needs no confirmation.
 - A forged write of an equal value over an earlier release's bytes taints its readers.
 - A resumed handler diverges if it has caught the refusal of a call's input, and has then ended the step without another op.

@@ -1,5 +1,9 @@
 package dev.untaint.json;
 
+import java.util.Collections;
+import java.util.TreeMap;
+import java.util.SortedSet;
+import java.util.SortedMap;
 import dev.untaint.json.StoredClass.Member;
 import java.util.HashSet;
 import java.util.List;
@@ -10,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JavaType;
 
 /**
- * The member names of a stored type and of the types in it. An entry has the hash of a member's name in its low half,
- * and that of the member that holds its object in its high half, so renaming a class changes nothing. Immutable.
+ * The members of a stored type and of the types in it. An entry has the hash of a member's name in its low half, and
+ * that of the member that holds its object in its high half, so renaming a class changes nothing. Immutable.
  */
 public final class StoredSchema {
     private record Position(JavaType type, @Nullable Member parent) {}
@@ -28,10 +32,12 @@ public final class StoredSchema {
     /** The entries of the members that annotations declare as removed. */
     private final Set<Long> ignoredEntries = new HashSet<>();
 
+    private final SortedMap<String, SortedSet<String>> typesByPath = new TreeMap<>();
     private final List<Long> entryList;
 
     private StoredSchema(Class<?> type) {
         JavaType root = JsonCodec.MAPPER.constructType(type);
+        addType("", StoredType.describeRoot(type));
         if (StoredKind.classifyType(root) != StoredKind.SCALAR) {
             entries.add(computeEntry("", ""));
             addEntries(root, null, new HashSet<>());
@@ -42,6 +48,15 @@ public final class StoredSchema {
     /** Returns the sorted entries of {@code type}. Only a scalar type has none. */
     public static List<Long> listEntries(Class<?> type) {
         return SCHEMAS.get(type).entryList;
+    }
+
+    /**
+     * Returns the declared types of the root and of each member. A path has the member that holds an object, the
+     * object's subtype and its member's name. Classes under members of one name share their paths. The hashes of these
+     * texts are part of the stored format.
+     */
+    public static SortedMap<String, SortedSet<String>> getTypesByPath(Class<?> type) {
+        return Collections.unmodifiableSortedMap(SCHEMAS.get(type).typesByPath);
     }
 
     /**
@@ -59,7 +74,7 @@ public final class StoredSchema {
     }
 
     /** The empty {@code name} stands for the object itself, and the empty {@code parentName} for the root. */
-    static long computeEntry(String parentName, String name) {
+    public static long computeEntry(String parentName, String name) {
         return ((long) parentName.hashCode() << Integer.SIZE) | Integer.toUnsignedLong(name.hashCode());
     }
 
@@ -76,11 +91,37 @@ public final class StoredSchema {
                     && visited.add(new Position(subtype, parent))) {
                 StoredClass storedClass = StoredClass.describeType(subtype);
                 storedClass.ignoredNames.forEach(name -> ignoredEntries.add(computeEntry(parentName, name)));
+                String subtypeName = subtype.hasRawClass(type.getRawClass()) ? "" : subtype.getRawClass().getSimpleName();
                 for (Member member : storedClass.members) {
                     entries.add(computeEntry(parentName, member.name()));
+                    addType(parentName + "/" + subtypeName + "/" + member.name(), member.type());
                     addEntries(member.type().javaType, member, visited);
                 }
             }
         }
+    }
+
+    private void addType(String path, StoredType type) {
+        typesByPath.computeIfAbsent(path, _ -> new TreeSet<>()).add(formatType(type));
+    }
+
+    private static String formatType(StoredType type) {
+        String name = (type.isPolymorphic ? "polymorphic " : "") + formatClass(type.rawClass);
+        return switch (type.kind) {
+            case SCALAR, OBJECT -> name;
+            case REFERENCE, ARRAY, COLLECTION -> name + "<" + formatType(type.getContentType()) + ">";
+            case MAP ->
+                name + "<" + formatClass(type.javaType.getKeyType().getRawClass()) + ","
+                        + formatType(type.getContentType()) + ">";
+        };
+    }
+
+    /** The names of a service's records, classes and enums are not stored, so it may change them. */
+    private static String formatClass(Class<?> type) {
+        return switch (StoredKind.classifyClass(type)) {
+            case OBJECT -> "object";
+            case ARRAY -> "array";
+            case SCALAR, REFERENCE, COLLECTION, MAP -> type.isEnum() ? "enum" : type.getSimpleName();
+        };
     }
 }

@@ -50,8 +50,8 @@ public sealed interface Op {
      * An operation that the service defines.
      *
      * @param usesStoredOrder it has read sets and maps in their stored order; earlier releases used the hash order
-     * @param schema the hashed member names of the field's type, or none if {@code after} is not canonical JSON. See
-     *     also {@link #createNew}.
+     * @param schema the hashed names and types of the members of its value and its argument, or none if those are
+     *     scalars, or are not canonical JSON. See also {@link #createNew}.
      */
     @Tag(5)
     record Apply(

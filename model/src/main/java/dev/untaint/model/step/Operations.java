@@ -19,10 +19,13 @@ public interface Operations {
                 field, current, name, argument, applyOperation(name, current, argument), getSchema(name));
     }
 
-    /** Returns the hashed member names of a known operation's result, or none if that is not canonical JSON. */
+    /** Returns the hashed members of a known operation's value and argument, or none if both are scalars. */
     default List<Long> getSchema(String name) {
         return List.of();
     }
+
+    /** Throws {@link LaterVersionException} if a member had another type in the version with {@code recordedSchema}. */
+    default void checkTypes(String name, List<Long> recordedSchema) {}
 
     /**
      * Repeats an operation whose record has a schema. It throws {@link LaterVersionException} if the version with

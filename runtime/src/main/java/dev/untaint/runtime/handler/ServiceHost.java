@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 /** Presents a {@link Service} to its shard. {@link ServiceCode} says which thread calls what. */
 public final class ServiceHost implements ServiceCode {
     private final Service service;
+    private final Map<String, OperationSchema> schemas = new HashMap<>();
     private final NodeEventLoop loop;
     private final HandlerScheduler scheduler;
     private final ContextTickets tickets;
@@ -101,7 +102,7 @@ public final class ServiceHost implements ServiceCode {
         earlierVersions = service.earlierVersions().stream()
                 .<HandlerCode>map(earlier -> new ReplayedHandlers(service, earlier, tickets, callMemory, replayInvoker))
                 .toList();
-        service.operations().keySet().forEach(this::getSchema); // Refuses an unstorable type at the start.
+        service.operations().forEach((name, operation) -> schemas.put(name, new OperationSchema(operation)));
         this.effects = new EffectRunner(service, loop, scheduler, EffectRunner.ATTEMPT_TIMEOUT_MILLIS);
         reconciledTypes = service.effects().values().stream()
                 .filter(definition -> definition.reconciler() != null)
@@ -226,14 +227,18 @@ public final class ServiceHost implements ServiceCode {
 
     @Override
     public Value reapplyWithSchema(String name, Value current, Value argument, List<Long> recordedSchema) {
+        checkTypes(name, recordedSchema);
         return repeatOperation(() -> createRun(name, current, argument).repeatCanonical(recordedSchema));
     }
 
     @Override
     public List<Long> getSchema(String name) {
-        ValueType<?> type =
-                Objects.requireNonNull(service.operations().get(name)).valueType();
-        return type.encoding() == ValueType.Encoding.JSON ? StoredSchema.listEntries(type.javaType()) : List.of();
+        return Objects.requireNonNull(schemas.get(name)).getEntries();
+    }
+
+    @Override
+    public void checkTypes(String name, List<Long> recordedSchema) {
+        Objects.requireNonNull(schemas.get(name)).checkTypes(recordedSchema);
     }
 
     private static Value repeatOperation(Supplier<Value> evaluation) {

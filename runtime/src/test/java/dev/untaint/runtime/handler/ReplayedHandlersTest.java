@@ -76,6 +76,23 @@ class ReplayedHandlersTest {
     }
 
     @Test
+    void operationWhoseMemberHadAnotherTypeStopsTheCall() throws Exception {
+        record BoxedTotals(Long sum, int count) {}
+        var boxed = new Operation<BoxedTotals, Long>(
+                "add", ValueType.json(BoxedTotals.class), ValueType.INT64, (totals, _) -> totals);
+
+        assertThat(rerunRecordedBy(boxed).stopReason()).isEqualTo(StopReason.NOT_REPRODUCIBLE);
+        assertThat(getLastWrite(rerunRecordedBy(ADD)).after()).isEqualTo(createJson("{'sum':80} "));
+    }
+
+    private static CallExecution rerunRecordedBy(Operation<?, ?> version) throws Exception {
+        List<Long> schema = new OperationSchema(version).getEntries();
+        return rerun(
+                context -> context.apply(TOTALS, ADD, getRate(context)),
+                Op.Apply.createNew("totals", Value.ABSENT, "add", new Value.Int(99), createJson("{'sum':99} "), schema));
+    }
+
+    @Test
     void writeWithoutARecordIsCanonical() throws Exception {
         CallExecution rerun = rerun(createCorrectedPath(context -> context.set(TOTALS, new Totals(80, 0))));
 

@@ -101,6 +101,7 @@ final class CorrectedRun extends HandlerRun {
         if (current.equals(recorded.before()) && argument.equals(recorded.argument())) {
             return recorded.after();
         } else if (!recorded.schema().isEmpty()) {
+            context.code().checkTypes(recorded.operation(), recorded.schema());
             return null;
         }
         var changed = new Op.Apply(
