@@ -1,14 +1,14 @@
 package dev.untaint.json;
 
-import java.util.Collections;
-import java.util.TreeMap;
-import java.util.SortedSet;
-import java.util.SortedMap;
 import dev.untaint.json.StoredClass.Member;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JavaType;
@@ -91,7 +91,9 @@ public final class StoredSchema {
                     && visited.add(new Position(subtype, parent))) {
                 StoredClass storedClass = StoredClass.describeType(subtype);
                 storedClass.ignoredNames.forEach(name -> ignoredEntries.add(computeEntry(parentName, name)));
-                String subtypeName = subtype.hasRawClass(type.getRawClass()) ? "" : subtype.getRawClass().getSimpleName();
+                String subtypeName = subtype.hasRawClass(type.getRawClass())
+                        ? ""
+                        : subtype.getRawClass().getSimpleName();
                 for (Member member : storedClass.members) {
                     entries.add(computeEntry(parentName, member.name()));
                     addType(parentName + "/" + subtypeName + "/" + member.name(), member.type());

@@ -40,7 +40,10 @@ final class OperationSchema {
         addTypes("argument", operation.argumentType());
         List<Long> all = new ArrayList<>(listNameEntries(operation.valueType()));
         if (!all.isEmpty() || !listNameEntries(operation.argumentType()).isEmpty()) {
-            typesByPathHash.values().stream().map(MemberType::computeEntry).sorted().forEach(all::add);
+            typesByPathHash.values().stream()
+                    .map(MemberType::computeEntry)
+                    .sorted()
+                    .forEach(all::add);
         }
         entries = List.copyOf(all);
     }

@@ -1,18 +1,18 @@
 package dev.untaint.runtime.handler;
 
-import dev.untaint.transport.NodeEventLoop;
-import dev.untaint.model.record.Value;
-import dev.untaint.api.ValueType;
-import dev.untaint.api.Service;
-import dev.untaint.api.Operation;
-import dev.untaint.model.step.LaterVersionException;
-import dev.untaint.json.StoredSchema;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.untaint.api.Operation;
+import dev.untaint.api.Service;
+import dev.untaint.api.ValueType;
+import dev.untaint.json.StoredSchema;
+import dev.untaint.model.record.Value;
+import dev.untaint.model.step.LaterVersionException;
+import dev.untaint.transport.NodeEventLoop;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -103,7 +103,8 @@ class ChangedMemberTypeTest {
         var operation = createOperation(ValueType.INT64, ValueType.json(type));
         Value current = new Value.Int(1);
 
-        assertThat(repeatOperation(recorded, current, EMPTY_OBJECT, getSchema(recorded))).isEqualTo(current);
+        assertThat(repeatOperation(recorded, current, EMPTY_OBJECT, getSchema(recorded)))
+                .isEqualTo(current);
         assertThatThrownBy(() -> repeatOperation(operation, current, EMPTY_OBJECT, getSchema(recorded)))
                 .isInstanceOf(LaterVersionException.class)
                 .hasMessageContainingAll("argument.", expectedMessage);
@@ -123,7 +124,8 @@ class ChangedMemberTypeTest {
         List<Long> schema = getSchema(createOperation(ValueType.json(recordedType), ValueType.json(recordedType)));
         var operation = createOperation(ValueType.json(type), ValueType.json(type));
 
-        assertThat(repeatOperation(operation, EMPTY_OBJECT, EMPTY_OBJECT, schema)).isEqualTo(EMPTY_OBJECT);
+        assertThat(repeatOperation(operation, EMPTY_OBJECT, EMPTY_OBJECT, schema))
+                .isEqualTo(EMPTY_OBJECT);
     }
 
     @Test
@@ -131,7 +133,8 @@ class ChangedMemberTypeTest {
         var operation = new Operation<Primitive, Long>(
                 "update", ValueType.json(Primitive.class), ValueType.INT64, (_, amount) -> new Primitive(amount));
 
-        assertThat(repeatOperation(operation, EMPTY_OBJECT, new Value.Int(1), StoredSchema.listEntries(Primitive.class)))
+        assertThat(repeatOperation(
+                        operation, EMPTY_OBJECT, new Value.Int(1), StoredSchema.listEntries(Primitive.class)))
                 .isEqualTo(new Value.Bytes("{\"amount\":1} ".getBytes(UTF_8)));
     }
 
@@ -159,7 +162,11 @@ class ChangedMemberTypeTest {
         try (NodeEventLoop loop = new NodeEventLoop("test")) {
             Service service = Service.named("ledger").operation(operation).build();
             return new ServiceHost(
-                            service, loop, HandlerScheduler.create(), new ContextTickets(0, loop, null, _ -> null), false)
+                            service,
+                            loop,
+                            HandlerScheduler.create(),
+                            new ContextTickets(0, loop, null, _ -> null),
+                            false)
                     .reapplyWithSchema(operation.name(), current, argument, schema);
         }
     }

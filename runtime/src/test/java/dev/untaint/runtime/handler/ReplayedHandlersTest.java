@@ -89,7 +89,8 @@ class ReplayedHandlersTest {
         List<Long> schema = new OperationSchema(version).getEntries();
         return rerun(
                 context -> context.apply(TOTALS, ADD, getRate(context)),
-                Op.Apply.createNew("totals", Value.ABSENT, "add", new Value.Int(99), createJson("{'sum':99} "), schema));
+                Op.Apply.createNew(
+                        "totals", Value.ABSENT, "add", new Value.Int(99), createJson("{'sum':99} "), schema));
     }
 
     @Test
