@@ -1,4 +1,5 @@
 package dev.untaint.simulator;
+import java.util.SplittableRandom;
 
 import dev.untaint.model.step.Limits;
 import dev.untaint.shard.stream.ShardOptions;
@@ -37,6 +38,7 @@ public final class RandomRun {
     private static final int MAX_MILESTONE_BURSTS = 40;
     private static final long MAX_FAULTY_MILLIS = 40_000;
     private static final double LOG_ROLLBACK_PROBABILITY = 0.1;
+    private static final double HEAP_SHORTAGE_PROBABILITY = 0.2;
 
     /** A step can write one of the workload's large values, but not replace one with another. */
     private static final int SMALL_STEP_BYTES = 60_000;
@@ -78,6 +80,10 @@ public final class RandomRun {
         ClusterOptions options = drawOptions();
         events.log(options::toString);
         simulation = new Simulation(events, options);
+        var heapRandom = new SplittableRandom(~seed);
+        if (heapRandom.nextDouble() < HEAP_SHORTAGE_PROBABILITY) {
+            simulation.getHeapShortage().start(heapRandom.nextLong(), heapRandom.nextDouble(0.002, 0.02));
+        }
     }
 
     /** Gives a test the chance to plant a bug in the environment before {@link #run}. */
@@ -212,6 +218,7 @@ public final class RandomRun {
         isRepairedBeforeHealing = !simulation.hasUnfinishedRepair();
         growth.stop();
         faults.healAll();
+        simulation.getHeapShortage().stop();
         isHealed = true;
         if (rollback != null) {
             rollback.injectFault(workload::submitBurst);

@@ -1,4 +1,6 @@
 package dev.untaint.simulator;
+import java.util.TreeMap;
+import dev.untaint.simulator.workload.HeapShortage;
 
 import dev.untaint.control.coordinator.Repair;
 import dev.untaint.protocol.message.StreamSummary;
@@ -54,6 +56,7 @@ public final class Simulation {
     private final Administrator administrator;
     private final Responder responder;
     private final Deployment deployment = new Deployment();
+    private final HeapShortage heapShortage = new HeapShortage();
     private Map<String, Long> coverage = Map.of();
 
     public Simulation(EventQueue events, ClusterOptions options) {
@@ -62,11 +65,15 @@ public final class Simulation {
         cluster = new Cluster(
                 events,
                 options,
-                process -> new ProgramService(calls, sink, process, EnumSet.copyOf(deployedOperations), deployment));
+                process -> new ProgramService(calls, sink, process, EnumSet.copyOf(deployedOperations), deployment, heapShortage));
         cluster.getDurableState().addListener(calls::onDurable);
         clients = new Clients(events, calls);
         administrator = new Administrator(cluster);
         responder = new Responder(cluster, administrator);
+    }
+
+    public HeapShortage getHeapShortage() {
+        return heapShortage;
     }
 
     public Deployment getDeployment() {
@@ -123,7 +130,8 @@ public final class Simulation {
         }
         CorrectedHistories histories = new CorrectedHistories(cluster, calls, deployment);
         ReferenceModel model = new ReferenceModel(cluster, histories.getEpochs());
-        coverage = Coverage.countRules(histories, cluster.getDurableState());
+        coverage = new TreeMap<>(Coverage.countRules(histories, cluster.getDurableState()));
+        coverage.put("out of memory", (long) heapShortage.getErrorCount());
         List<ClientRequest> finalReads = readKeys(model.getWrittenKeys());
         if (!finalReads.stream().allMatch(ClientRequest::isAcknowledged)) {
             return List.of(new Violation(ExactlyOnceInvariant.PROMISE, "the final reads failed: " + finalReads));
@@ -141,7 +149,8 @@ public final class Simulation {
                 finalReads,
                 sink.getDeliveries(),
                 administrator,
-                responder);
+                responder,
+ heapShortage);
         List<Violation> violations = new ArrayList<>();
         for (Invariant invariant : Invariant.ALL) {
             invariant.check(run, description -> violations.add(new Violation(invariant.getPromise(), description)));

@@ -1,4 +1,6 @@
 package dev.untaint.simulator;
+import dev.untaint.model.record.Outcome;
+import dev.untaint.model.step.StepResult;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,10 +29,15 @@ class PlantedBugTest {
     /** {@code description} is a regular expression for a part of the violation's. */
     private static void assertDetected(
             String promise, String description, boolean hasReplays, Consumer<Cluster> plantBug) {
+        assertSimulationDetects(promise, description, hasReplays, simulation -> plantBug.accept(simulation.getCluster()));
+    }
+
+    private static void assertSimulationDetects(
+            String promise, String description, boolean hasReplays, Consumer<Simulation> plantBug) {
         Pattern pattern = Pattern.compile(description);
         boolean isDetected = LongStream.range(0, MAX_SEED_COUNT).anyMatch(seed -> {
             RandomRun run = new RandomRun(seed, RandomRun.Scale.SMALL, hasReplays, null);
-            plantBug.accept(run.getSimulation().getCluster());
+            plantBug.accept(run.getSimulation());
             return run.run().violations().stream()
                     .anyMatch(violation -> violation.promise().equals(promise)
                             && pattern.matcher(violation.description()).find());
@@ -239,6 +246,28 @@ class PlantedBugTest {
                 "CONFIRMATIONS: .* requires \\[], expected \\[ALLOW_",
                 true,
                 plantFilter(Tampering::hideFindings));
+    }
+
+    @Test
+    void handlerThatFailsOnAFullHeapBreaksProcessFaults() {
+        assertSimulationDetects("process faults", "ran out of memory, but has the result", false, simulation -> simulation
+                .getHeapShortage().setHandlerResult(new StepResult.Fail(Outcome.HANDLER_FAILED, "the handler threw")));
+    }
+
+    @Test
+    void operationThatFailsOnAFullHeapBreaksProcessFaults() {
+        assertSimulationDetects("process faults", "ran out of memory, but has the result", false, simulation -> simulation
+                .getHeapShortage().wrapErrors());
+    }
+
+    @Test
+    void inventedOfflineShardBreaksTheConfirmations() {
+        assertDetected("P2", "CONFIRMATIONS: .* as offline", true, plantFilter(Tampering::addOfflineShard));
+    }
+
+    @Test
+    void refusalOfACoveredReplayBreaksExactlyOnce() {
+        assertDetected("P3", "its selector is covered", true, plantFilter(Tampering::refuseCoveredRuns));
     }
 
     @Test

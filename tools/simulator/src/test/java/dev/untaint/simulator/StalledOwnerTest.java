@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StalledOwnerTest {
     private static final long REPORT_INTERVAL_MILLIS = 100;
     private static final long FAILOVER_MILLIS = 2_000;
+    private static final long MAX_STALL_MILLIS = 60_000;
 
     /** Measured for a step with 100,000 operations on starved cores, and rounded up. */
     private static final long STARVED_STALL_MILLIS = 11_700;
@@ -86,14 +87,16 @@ class StalledOwnerTest {
     @Test
     void standbyTakesOverFromAnOwnerThatStaysStalled() {
         home.getProcess().pause();
-        sendReports(home.getNodeId(), Leases.MAX_STALL_MILLIS + FAILOVER_MILLIS);
+        sendReports(home.getNodeId(), MAX_STALL_MILLIS + FAILOVER_MILLIS);
         assertThat(isServedByStandby()).isTrue();
     }
 
-    @Test
-    void standbyTakesOverSoonAfterTheLastReport() {
+    /** A process whose loop is blocked, or spins, reports for 10 s. */
+    @ParameterizedTest
+    @ValueSource(longs = {3_000, 10_000})
+    void standbyTakesOverSoonAfterTheLastReport(long reportMillis) {
         home.getProcess().pause();
-        sendReports(home.getNodeId(), 3_000);
+        sendReports(home.getNodeId(), reportMillis);
         scenario.runFor(FAILOVER_MILLIS);
         assertThat(isServedByStandby()).isTrue();
     }

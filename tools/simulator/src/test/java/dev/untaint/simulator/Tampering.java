@@ -1,4 +1,6 @@
 package dev.untaint.simulator;
+import dev.untaint.model.repair.Finding;
+import java.time.Instant;
 
 import dev.untaint.model.codec.ByteReader;
 import dev.untaint.model.codec.ByteWriter;
@@ -153,6 +155,22 @@ final class Tampering {
                 timestamp -> timestamp);
     }
 
+    static Envelope addOfflineShard(Envelope envelope) {
+        return rewriteRunReports(
+                envelope,
+                counts -> counts.plusFindings(List.of(new Finding(Finding.Kind.OFFLINE_SHARDS, "", 1))),
+                timestamp -> timestamp);
+    }
+
+    /** Makes each group refuse a run as if it lacked a record, although the history covers all times of the run. */
+    static Envelope refuseCoveredRuns(Envelope envelope) {
+        return rewriteRunReports(
+                envelope,
+                counts -> counts,
+                timestamp -> timestamp,
+                _ -> "the repair reaches back past retention: the oldest time that the history covers is " + Instant.EPOCH);
+    }
+
     /** Makes each group report no timestamp of its steps. */
     static Envelope hideTimestamps(Envelope envelope) {
         return rewriteRunReports(envelope, counts -> counts, _ -> Timestamps.NONE);
@@ -160,6 +178,11 @@ final class Tampering {
 
     private static Envelope rewriteRunReports(
             Envelope envelope, UnaryOperator<TraceCounts> rewriteCounts, LongUnaryOperator rewriteTimestamp) {
+        return rewriteRunReports(envelope, rewriteCounts, rewriteTimestamp, refusal -> refusal);
+    }
+
+    private static Envelope rewriteRunReports(
+            Envelope envelope, UnaryOperator<TraceCounts> rewriteCounts, LongUnaryOperator rewriteTimestamp, UnaryOperator<String> rewriteRefusal) {
         if (!(envelope.message() instanceof ControlMessage.GroupReport report)) {
             return envelope;
         }
@@ -171,7 +194,7 @@ final class Tampering {
                         run.batchCounts(),
                         rewriteCounts.apply(run.counts()),
                         run.oldestMemberMillis(),
-                        run.refusal(),
+                        rewriteRefusal.apply(run.refusal()),
                         run.unresponsiveMillis(),
                         rewriteTimestamp.applyAsLong(run.maxTimestamp()),
                         run.activity(),

@@ -1,4 +1,6 @@
 package dev.untaint.simulator.invariant;
+import dev.untaint.model.id.Timestamps;
+import dev.untaint.oracle.replay.RepairResult;
 
 import dev.untaint.control.coordinator.Repair;
 import dev.untaint.model.id.Ids;
@@ -65,13 +67,10 @@ record CancellationCheck(RunRecord run, Repair repair) {
                 + delayMillis * (1 + run.cluster().getOptions().maxClockDrift());
         if (coveredFromMillis > pinnedMillis - run.cluster().getOptions().retentionMillis()) {
             return "the retention covers an earlier time";
-        } else if (idText == null && needsAnyRecord) {
-            return hasStepBefore(coveredFromMillis) ? null : "all steps are retained";
         } else if (idText == null) {
-            boolean restoresExpiredMember = findFirstRestorableMillis() < coveredFromMillis;
-            return restoresExpiredMember || getSelector().getSearchStartMillis() < coveredFromMillis
-                    ? null
-                    : "its selector is covered";
+            boolean isJustified = Math.min(findFirstRestorableMillis(), getSelector().getSearchStartMillis()) < coveredFromMillis
+                    || (needsAnyRecord && hasPartlyCoveredNewChild(coveredFromMillis));
+            return isJustified ? null : "its selector is covered";
         }
         long requestId = Ids.parseRequestId(idText);
         if (!mayBeMember(requestId) && !mayBeReplayed(requestId, coveredFromMillis)) {
@@ -82,11 +81,17 @@ record CancellationCheck(RunRecord run, Repair repair) {
                 : null;
     }
 
-    /** The replay engine does not name the record that it lacks. A rerun can need that of any sender or caller. */
-    private boolean hasStepBefore(long timeMillis) {
-        return run.getDurableState().getRecords().stream()
-                .anyMatch(durable -> durable.record() instanceof StreamRecord.Step step
-                        && step.timeMillis() - MAX_CLOCK_SKEW_MILLIS < timeMillis);
+    /** A new child has no id with a time, so a refusal cannot name it. It needs a step that the repair can change. */
+    private boolean hasPartlyCoveredNewChild(long coveredFromMillis) {
+        return run.histories().getEpochs().stream()
+                .anyMatch(epoch -> epoch.result().newChildren().stream()
+                        .map(RepairResult.Child::request)
+                        .filter(child -> child.timeMillis() < coveredFromMillis)
+                        .anyMatch(child -> epoch.steps().stream()
+                                .anyMatch(durable -> durable.record() instanceof StreamRecord.Step step
+                                        && step.request().id() == child.id()
+                                        && Timestamps.getTimeMillis(step.timestamp()) + MAX_CLOCK_SKEW_MILLIS
+                                                >= coveredFromMillis)));
     }
 
     /** Returns the time of the oldest member of the target repair or a later one, or {@link Long#MAX_VALUE}. */

@@ -10,6 +10,7 @@ public interface Invariant {
             new OwnershipInvariant(),
             new TimestampInvariant(),
             new ResumptionInvariant(),
+            new ProcessFaultInvariant(),
             new IdempotencyInvariant(),
             new ExactnessInvariant(),
             new ExactlyOnceInvariant(),

@@ -61,7 +61,7 @@ final class ReplayInvariant implements Invariant {
             checkHeldChildren(run, epoch.result());
             checkResponses(run, epoch);
             checkPinnedWrites(run, epoch);
-            checkConfirmations(run, epoch, report);
+            new ConfirmationCheck(run, epoch).check(report);
         }
         for (ClientRequest read : run.finalReads()) {
             ServiceKey target = read.getProgram().target();
@@ -244,32 +244,6 @@ final class ReplayInvariant implements Invariant {
                 requestId,
                 reply.status(),
                 HexFormat.of().formatHex(Objects.requireNonNull(reply.body()).bytes()));
-    }
-
-    /** The counts at the commit require exactly the confirmations that the oracle does, and each was given. */
-    private static void checkConfirmations(RunRecord run, CorrectedHistories.Epoch epoch, Consumer<String> report) {
-        Repair repair = run.histories().getRepair(epoch.closure().repairId());
-        TraceCounts counts = Objects.requireNonNull(repair.findCommit()).counts();
-        List<Confirmation> required = Confirmation.listRequired(counts);
-        List<Confirmation> expected = epoch.result().listRisks().stream()
-                .map(risk -> switch (risk) {
-                    case KEEPS_PINNED_WRITE -> Confirmation.KEEP_PINNED_WRITES;
-                    case COMPENSATES_EFFECT -> Confirmation.ALLOW_COMPENSATIONS;
-                    case MOVES_REQUEST -> Confirmation.ALLOW_MOVED_REQUESTS;
-                })
-                .toList();
-        // The work of a shard that is down is unknown, so the confirmation may be needless.
-        boolean isConservative = counts.countFindings(Finding.Kind.OFFLINE_SHARDS) > 0;
-        if (!required.stream()
-                        .filter(confirmation -> expected.contains(confirmation)
-                                || !isConservative
-                                || confirmation != Confirmation.ALLOW_COMPENSATIONS)
-                        .toList()
-                        .equals(expected)
-                || !run.administrator().getConfirmations(repair.id()).containsAll(expected)) {
-            report.accept("CONFIRMATIONS: epoch " + epoch.closure().epoch() + " requires " + required + ", expected "
-                    + expected + ": " + counts);
-        }
     }
 
     private static void checkPinnedWrites(RunRecord run, CorrectedHistories.Epoch epoch) {

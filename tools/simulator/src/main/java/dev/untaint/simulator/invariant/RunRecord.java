@@ -1,4 +1,5 @@
 package dev.untaint.simulator.invariant;
+import dev.untaint.simulator.workload.HeapShortage;
 
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.StreamRecord;
@@ -31,7 +32,8 @@ public record RunRecord(
         List<ClientRequest> finalReads,
         List<EffectSink.Delivery> deliveries,
         Administrator administrator,
-        Responder responder) {
+        Responder responder,
+        HeapShortage heapShortage) {
 
     DurableState getDurableState() {
         return cluster.getDurableState();

@@ -1,4 +1,6 @@
 package dev.untaint.simulator.workload;
+import dev.untaint.model.repair.Finding;
+import dev.untaint.protocol.message.ControlMessage;
 
 import dev.untaint.control.coordinator.CommandResult;
 import dev.untaint.control.coordinator.MetadataCommand;
@@ -55,6 +57,7 @@ public final class Administrator {
     private final Map<String, Long> submissionMillis = new HashMap<>();
 
     private final Map<Long, Set<Confirmation>> confirmationsByRepair = new HashMap<>();
+    private final Map<Long, Set<Integer>> closedShardIdsByRepair = new HashMap<>();
     private double releaseProbability;
     private int pendingCount;
 
@@ -66,6 +69,8 @@ public final class Administrator {
                 shardStates.add(Arrays.asList(
                         envelope.sender(), status.feedId(), status.feedChunkCount(), status.repairProgress()));
                 shardErrors.add(status.error());
+            } else if (envelope.message() instanceof ControlMessage.GroupReport report) {
+                report.runs().forEach(this::recordClosedStreams);
             }
             return envelope;
         });
@@ -174,6 +179,19 @@ public final class Administrator {
     /** Returns each reason for which a shard has ever reported that it cannot apply a feed. */
     public Set<String> getShardErrors() {
         return shardErrors;
+    }
+
+    /** Returns the shards whose streams were durably closed when a group reported offline shards for the repair. */
+    public Set<Integer> getClosedShardIds(long repairId) {
+        return closedShardIdsByRepair.computeIfAbsent(repairId, _ -> new HashSet<>());
+    }
+
+    private void recordClosedStreams(ControlMessage.RunReport report) {
+        if (report.counts().countFindings(Finding.Kind.OFFLINE_SHARDS) > 0) {
+            cluster.getDurableState().getStreams().stream()
+                    .filter(stream -> !stream.open())
+                    .forEach(stream -> getClosedShardIds(report.repairId()).add(stream.shardId()));
+        }
     }
 
     public List<Poll> getPolls() {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** A live execution of a program, which takes simulated time, and records what each step observes and depends on. */
 final class ProgramExecution extends ProgramInterpreter {
     private final SimulatedProcess process;
+    private final HeapShortage heapShortage;
     private final CallId id;
     private final long executionNumber;
     private final List<ExecutedStep> knownSteps;
@@ -29,9 +30,10 @@ final class ProgramExecution extends ProgramInterpreter {
     private int calleeCount;
     private boolean isAborted;
 
-    ProgramExecution(CallRegistry registry, int version, SimulatedProcess process, Invocation invocation) {
+    ProgramExecution(CallRegistry registry, int version, SimulatedProcess process, HeapShortage heapShortage, Invocation invocation) {
         super(registry, version, invocation);
         this.process = process;
+        this.heapShortage = heapShortage;
         executionNumber = registry.createExecutionNumber();
         id = new CallId(invocation.request().id(), invocation.callPath());
         durableSteps = registry.listDurableSteps(invocation).iterator();
@@ -72,6 +74,7 @@ final class ProgramExecution extends ProgramInterpreter {
     void endStep(StepContext step, StepResult result) {
         if (!isAborted
                 && repeatedStep != null
+                && !heapShortage.getFailedSteps().contains(currentStep)
                 && !repeatedStep.getAccesses().equals(getCurrentStep().getAccesses())) {
             throw new IllegalStateException(repeatedStep + " ran again as " + currentStep);
         }
@@ -97,8 +100,10 @@ final class ProgramExecution extends ProgramInterpreter {
             instructions.addFirst(instruction);
             return new StepResult.AwaitConfirmations();
         }
-        getCurrentStep();
-        return super.executeOp(instruction, step);
+        StepResult error = heapShortage.drawHandlerError(getCurrentStep());
+        return error != null
+                ? error
+                : heapShortage.observeOperations(getCurrentStep(), () -> super.executeOp(instruction, step));
     }
 
     @Override

@@ -20,7 +20,8 @@ public record ProgramService(
         EffectSink sink,
         SimulatedProcess process,
         Set<ServiceOperation> operations,
-        Deployment deployment)
+        Deployment deployment,
+        HeapShortage heapShortage)
         implements ServiceCode {
     private record EarlierCode(ProgramService service, int version) implements HandlerCode {
         @Override
@@ -56,7 +57,7 @@ public record ProgramService(
 
     @Override
     public Execution createExecution(Invocation invocation) {
-        return new ProgramExecution(registry, deployment.getVersion(), process, invocation);
+        return new ProgramExecution(registry, deployment.getVersion(), process, heapShortage, invocation);
     }
 
     @Override
@@ -91,6 +92,7 @@ public record ProgramService(
 
     @Override
     public Value applyOperation(String name, Value current, Value argument) {
+        heapShortage.allocateInOperation();
         return ServiceOperation.valueOf(name).apply(current, argument);
     }
 

@@ -1,0 +1,97 @@
+package dev.untaint.simulator.invariant;
+import dev.untaint.oracle.replay.Key;
+import dev.untaint.model.topology.Topology;
+import java.util.stream.Collectors;
+import java.util.function.Consumer;
+import java.util.Set;
+import dev.untaint.oracle.replay.RepairResult;
+import dev.untaint.oracle.replay.Risk;
+import dev.untaint.model.repair.Confirmation;
+import dev.untaint.model.record.StreamRecord;
+import dev.untaint.simulator.replay.CorrectedHistories;
+import dev.untaint.control.coordinator.Repair;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import dev.untaint.model.repair.Finding;
+import dev.untaint.model.repair.TraceCounts;
+import dev.untaint.simulator.cluster.DurableState;
+
+/**
+ * Checks that the counts at the commit of {@code epoch} require the confirmations that the oracle does, for the same
+ * effect types, and that each was given. A shard that is down cannot report its effects, so it requires
+ * {@code allow_compensations} if it has work, and the repair holds or changes something, or could on that shard.
+ */
+record ConfirmationCheck(RunRecord run, CorrectedHistories.Epoch epoch) {
+    void check(Consumer<String> report) {
+        Repair repair = run.histories().getRepair(epoch.closure().repairId());
+        TraceCounts counts = Objects.requireNonNull(repair.findCommit()).counts();
+        String prefix = "CONFIRMATIONS: epoch " + epoch.closure().epoch();
+        Set<Confirmation> expected = EnumSet.noneOf(Confirmation.class);
+        epoch.result().listRisks().forEach(risk -> expected.add(convertRisk(risk)));
+
+        long offlineCount = counts.countFindings(Finding.Kind.OFFLINE_SHARDS);
+        if (offlineCount == 0) {
+            checkTypes(counts, error -> report.accept(prefix + error + ": " + counts));
+        } else if (offlineCount > countClosedShardsWithWork(repair)) {
+            report.accept(prefix + " counts a shard as offline that was open, or has no work: " + counts);
+        }
+        List<Confirmation> required = Confirmation.listRequired(counts);
+        if (offlineCount > 0 && mayHoldWork(repair) && required.contains(Confirmation.ALLOW_COMPENSATIONS)) {
+            expected.add(Confirmation.ALLOW_COMPENSATIONS);
+        }
+        if (!Set.copyOf(required).equals(expected)
+                || !run.administrator().getConfirmations(repair.id()).containsAll(expected)) {
+            report.accept(prefix + " requires " + required + ", expected " + expected + ": " + counts);
+        }
+    }
+
+    private static Confirmation convertRisk(Risk risk) {
+        return switch (risk) {
+            case KEEPS_PINNED_WRITE -> Confirmation.KEEP_PINNED_WRITES;
+            case COMPENSATES_EFFECT -> Confirmation.ALLOW_COMPENSATIONS;
+            case MOVES_REQUEST -> Confirmation.ALLOW_MOVED_REQUESTS;
+        };
+    }
+
+    private void checkTypes(TraceCounts counts, Consumer<String> report) {
+        Set<String> expected = epoch.result().effects().compensatedTypes().stream()
+                .map(type -> type.service() + "/" + type.name())
+                .collect(Collectors.toSet());
+        Set<String> counted = counts.findings().stream()
+                .filter(finding -> finding.kind() == Finding.Kind.COMPENSATED_EFFECTS)
+                .map(Finding::subject)
+                .collect(Collectors.toSet());
+        if (!counted.equals(expected)) {
+            report.accept(" compensates the types " + counted + ", expected " + expected);
+        }
+    }
+
+    /** Only a replay can hold or change more than earlier repairs have. */
+    private boolean mayHoldWork(Repair repair) {
+        RepairResult result = epoch.result();
+        return repair.kind().replays()
+                || !result.heldChildren().isEmpty()
+                || !result.effects().unexecutedTypes().isEmpty();
+    }
+
+    private long countClosedShardsWithWork(Repair repair) {
+        List<Key> keys = new ArrayList<>();
+        epoch.result().changes().forEach(change -> keys.add(change.key()));
+        epoch.reportedCalls().forEach(row -> keys.add(row.key()));
+        run.forEachRecord(StreamRecord.Step.class, (durable, step) -> {
+            if (epoch.closure().contains(step.request().id())) {
+                keys.add(new Key(durable.shard().service(), step.key()));
+            }
+        });
+        Topology topology = run.getDurableState().getTopology();
+        Set<Integer> closedIds = run.administrator().getClosedShardIds(repair.id());
+        return closedIds.stream()
+                .filter(id -> keys.stream()
+                        .anyMatch(key -> key.service().equals(topology.getShard(id).service())
+                                && topology.followSplits(id, key.name())
+                                        == Objects.requireNonNull(topology.findOwner(key.service(), key.name())).id()))
+                .count();
+    }
+}

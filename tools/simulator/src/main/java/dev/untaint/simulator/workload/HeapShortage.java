@@ -1,0 +1,90 @@
+package dev.untaint.simulator.workload;
+import java.util.random.RandomGenerator;
+import dev.untaint.model.step.StepResult;
+import java.util.SplittableRandom;
+import java.util.ArrayList;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+
+/**
+ * Gives service code an {@link OutOfMemoryError}: live handlers before an op, and service-defined operations wherever
+ * they run. It has its own random numbers, so a run without a shortage does not depend on it.
+ */
+public final class HeapShortage {
+    /** A child request is listed as interrupted after 6 failed attempts, and a timeout counts as one. */
+    private static final int MAX_ERROR_COUNT = 3;
+
+    private final List<ExecutedStep> failedSteps = new ArrayList<>();
+    private RandomGenerator random = new SplittableRandom(0);
+    private double errorProbability;
+    private int errorCount;
+    private StepResult handlerResult = StepResult.Defer.OUT_OF_MEMORY;
+    private boolean wrapsErrors;
+
+    /** Lets each op fail with {@code probability}. */
+    public void start(long seed, double probability) {
+        random = new SplittableRandom(seed);
+        errorProbability = probability;
+    }
+
+    public void stop() {
+        errorProbability = 0;
+    }
+
+    /** Plants a bug: a handler's error ends its step with {@code result}. */
+    public void setHandlerResult(StepResult result) {
+        handlerResult = result;
+    }
+
+    /** Plants a bug: an operation's error looks like an exception of its own. */
+    public void wrapErrors() {
+        wrapsErrors = true;
+    }
+
+    public int getErrorCount() {
+        return errorCount;
+    }
+
+    /** Returns the live steps that have had an error. */
+    public List<ExecutedStep> getFailedSteps() {
+        return failedSteps;
+    }
+
+    /** Returns what the SDK makes of an error in the handler, or null if {@code step} goes on. */
+    @Nullable StepResult drawHandlerError(ExecutedStep step) {
+        if (!drawError()) {
+            return null;
+        }
+        failedSteps.add(step);
+        return handlerResult;
+    }
+
+    /** Runs {@code action}, and counts {@code step} as failed if an operation has had an error meanwhile. */
+    <T> @Nullable T observeOperations(ExecutedStep step, Supplier<@Nullable T> action) {
+        int previousCount = errorCount;
+        try {
+            return action.get();
+        } finally {
+            if (errorCount > previousCount) {
+                failedSteps.add(step);
+            }
+        }
+    }
+
+    void allocateInOperation() {
+        if (drawError()) {
+            var error = new OutOfMemoryError("the simulated heap is full");
+            if (wrapsErrors) {
+                throw new IllegalStateException(error);
+            }
+            throw error;
+        }
+    }
+
+    private boolean drawError() {
+        boolean hasError = errorCount < MAX_ERROR_COUNT && errorProbability > 0 && random.nextDouble() < errorProbability;
+        errorCount += hasError ? 1 : 0;
+        return hasError;
+    }
+}
