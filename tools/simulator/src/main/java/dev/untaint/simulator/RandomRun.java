@@ -1,5 +1,4 @@
 package dev.untaint.simulator;
-import java.util.SplittableRandom;
 
 import dev.untaint.model.step.Limits;
 import dev.untaint.shard.stream.ShardOptions;
@@ -21,6 +20,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;

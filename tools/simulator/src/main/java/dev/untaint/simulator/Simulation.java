@@ -1,6 +1,4 @@
 package dev.untaint.simulator;
-import java.util.TreeMap;
-import dev.untaint.simulator.workload.HeapShortage;
 
 import dev.untaint.control.coordinator.Repair;
 import dev.untaint.protocol.message.StreamSummary;
@@ -23,6 +21,7 @@ import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.Clients;
 import dev.untaint.simulator.workload.Deployment;
 import dev.untaint.simulator.workload.EffectSink;
+import dev.untaint.simulator.workload.HeapShortage;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.ProgramService;
@@ -35,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -65,7 +65,8 @@ public final class Simulation {
         cluster = new Cluster(
                 events,
                 options,
-                process -> new ProgramService(calls, sink, process, EnumSet.copyOf(deployedOperations), deployment, heapShortage));
+                process -> new ProgramService(
+                        calls, sink, process, EnumSet.copyOf(deployedOperations), deployment, heapShortage));
         cluster.getDurableState().addListener(calls::onDurable);
         clients = new Clients(events, calls);
         administrator = new Administrator(cluster);
@@ -150,7 +151,7 @@ public final class Simulation {
                 sink.getDeliveries(),
                 administrator,
                 responder,
- heapShortage);
+                heapShortage);
         List<Violation> violations = new ArrayList<>();
         for (Invariant invariant : Invariant.ALL) {
             invariant.check(run, description -> violations.add(new Violation(invariant.getPromise(), description)));

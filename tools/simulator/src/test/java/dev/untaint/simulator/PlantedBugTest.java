@@ -1,12 +1,12 @@
 package dev.untaint.simulator;
-import dev.untaint.model.record.Outcome;
-import dev.untaint.model.step.StepResult;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.model.record.EffectStatus;
+import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.repair.FeedItem;
+import dev.untaint.model.step.StepResult;
 import dev.untaint.protocol.message.CallMessage;
 import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.simulator.cluster.Cluster;
@@ -29,13 +29,14 @@ class PlantedBugTest {
     /** {@code description} is a regular expression for a part of the violation's. */
     private static void assertDetected(
             String promise, String description, boolean hasReplays, Consumer<Cluster> plantBug) {
-        assertSimulationDetects(promise, description, hasReplays, simulation -> plantBug.accept(simulation.getCluster()));
+        assertSimulationDetects(
+                promise, description, hasReplays, simulation -> plantBug.accept(simulation.getCluster()));
     }
 
     private static void assertSimulationDetects(
             String promise, String description, boolean hasReplays, Consumer<Simulation> plantBug) {
         Pattern pattern = Pattern.compile(description);
-        boolean isDetected = LongStream.range(0, MAX_SEED_COUNT).anyMatch(seed -> {
+        boolean isDetected = LongStream.range(0, MAX_SEED_COUNT).parallel().anyMatch(seed -> {
             RandomRun run = new RandomRun(seed, RandomRun.Scale.SMALL, hasReplays, null);
             plantBug.accept(run.getSimulation());
             return run.run().violations().stream()
@@ -250,14 +251,22 @@ class PlantedBugTest {
 
     @Test
     void handlerThatFailsOnAFullHeapBreaksProcessFaults() {
-        assertSimulationDetects("process faults", "ran out of memory, but has the result", false, simulation -> simulation
-                .getHeapShortage().setHandlerResult(new StepResult.Fail(Outcome.HANDLER_FAILED, "the handler threw")));
+        assertSimulationDetects(
+                "process faults",
+                "ran out of memory, but has the result",
+                false,
+                simulation -> simulation
+                        .getHeapShortage()
+                        .setHandlerResult(new StepResult.Fail(Outcome.HANDLER_FAILED, "the handler threw")));
     }
 
     @Test
     void operationThatFailsOnAFullHeapBreaksProcessFaults() {
-        assertSimulationDetects("process faults", "ran out of memory, but has the result", false, simulation -> simulation
-                .getHeapShortage().wrapErrors());
+        assertSimulationDetects(
+                "process faults",
+                "ran out of memory, but has the result",
+                false,
+                simulation -> simulation.getHeapShortage().wrapErrors());
     }
 
     @Test

@@ -1,21 +1,22 @@
 package dev.untaint.simulator;
-import dev.untaint.simulator.workload.ProgramGenerator;
-import dev.untaint.simulator.workload.ClientRequest;
-import java.util.stream.Stream;
-import dev.untaint.simulator.workload.Instruction;
-import dev.untaint.simulator.workload.Program;
-import dev.untaint.simulator.fault.FaultInjector;
-import dev.untaint.simulator.environment.EventQueue;
-import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.untaint.simulator.workload.ServiceKey;
-import java.util.stream.IntStream;
-import java.util.List;
 
 import static dev.untaint.simulator.Scenario.FORGER;
 import static dev.untaint.simulator.Scenario.USER;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.simulator.environment.EventQueue;
+import dev.untaint.simulator.fault.FaultInjector;
+import dev.untaint.simulator.workload.ClientRequest;
+import dev.untaint.simulator.workload.Instruction;
+import dev.untaint.simulator.workload.Program;
+import dev.untaint.simulator.workload.ProgramGenerator;
+import dev.untaint.simulator.workload.ServiceKey;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Resubmits random programs that read the forged rate, and ignore it. A third of the runs have faults. */
 class RandomResubmitTest extends ResubmitTestBase {

@@ -6,7 +6,6 @@ import static dev.untaint.simulator.Scenario.add;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.model.record.Outcome;
-import dev.untaint.protocol.environment.Leases;
 import dev.untaint.protocol.message.CallMessage;
 import dev.untaint.shard.stream.ShardOptions;
 import dev.untaint.simulator.cluster.Cluster;

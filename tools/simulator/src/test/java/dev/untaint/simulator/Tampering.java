@@ -1,6 +1,4 @@
 package dev.untaint.simulator;
-import dev.untaint.model.repair.Finding;
-import java.time.Instant;
 
 import dev.untaint.model.codec.ByteReader;
 import dev.untaint.model.codec.ByteWriter;
@@ -9,12 +7,14 @@ import dev.untaint.model.record.Op;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.FeedItem;
+import dev.untaint.model.repair.Finding;
 import dev.untaint.model.repair.TraceCounts;
 import dev.untaint.protocol.message.CallMessage;
 import dev.untaint.protocol.message.ControlMessage;
 import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.simulator.environment.Envelope;
 import dev.untaint.simulator.workload.ReconcilerExecution;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
@@ -168,7 +168,8 @@ final class Tampering {
                 envelope,
                 counts -> counts,
                 timestamp -> timestamp,
-                _ -> "the repair reaches back past retention: the oldest time that the history covers is " + Instant.EPOCH);
+                _ -> "the repair reaches back past retention: the oldest time that the history covers is "
+                        + Instant.EPOCH);
     }
 
     /** Makes each group report no timestamp of its steps. */
@@ -182,7 +183,10 @@ final class Tampering {
     }
 
     private static Envelope rewriteRunReports(
-            Envelope envelope, UnaryOperator<TraceCounts> rewriteCounts, LongUnaryOperator rewriteTimestamp, UnaryOperator<String> rewriteRefusal) {
+            Envelope envelope,
+            UnaryOperator<TraceCounts> rewriteCounts,
+            LongUnaryOperator rewriteTimestamp,
+            UnaryOperator<String> rewriteRefusal) {
         if (!(envelope.message() instanceof ControlMessage.GroupReport report)) {
             return envelope;
         }

@@ -43,7 +43,7 @@ final class RemovedRequests {
     void beginRepair(int epoch, RepairClaim claim) {
         int undoneEpoch = claim.undoneEpoch();
         switch (claim.kind()) {
-            case REMOVE, REMOVE_UNJUSTIFIED, REPLAY -> selectorsByEpoch.put(epoch, claim.isMarked());
+            case REMOVE, REPLAY -> selectorsByEpoch.put(epoch, claim.isMarked());
             case RESUBMIT, REVERT ->
                 removals.values()
                         .removeIf(removal ->

@@ -42,8 +42,6 @@ public record RepairClaim(
 
     public enum Kind {
         REMOVE,
-        /** A removal that must be closed, but whose members need no reason. {@code Oracle} can justify them. */
-        REMOVE_UNJUSTIFIED,
         REPLAY,
         RESUBMIT,
         REVERT

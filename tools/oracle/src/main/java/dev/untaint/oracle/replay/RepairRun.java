@@ -43,7 +43,7 @@ final class RepairRun {
     /** Updates R, and returns the pass that is the corrected history. */
     Pass run() {
         Pass pass = switch (claim.kind()) {
-            case REMOVE, REMOVE_UNJUSTIFIED -> runRemoval();
+            case REMOVE -> runRemoval();
             case REPLAY, RESUBMIT, REVERT -> runReplay();
         };
         pass.stops.forEach(
@@ -131,11 +131,9 @@ final class RepairRun {
                         markedIds.add(request.id());
                     }
                 });
-        if (claim.kind() == RepairClaim.Kind.REMOVE) {
-            RemovalCheck check = new RemovalCheck(setup, removed, memberIds, markedIds);
-            new Pass(setup, false, removed, check).run();
-            check.reportViolations(violations);
-        }
+        RemovalCheck check = new RemovalCheck(setup, removed, memberIds, markedIds);
+        new Pass(setup, false, removed, check).run();
+        check.reportViolations(violations);
         removed.beginRepair(setup.epoch(), claim);
         memberIds.forEach(id -> removed.addMember(id, setup.epoch()));
         return new Pass(setup, false, removed, null).run();

@@ -1,15 +1,15 @@
 package dev.untaint.simulator.invariant;
-import dev.untaint.model.id.Timestamps;
-import dev.untaint.oracle.replay.RepairResult;
 
 import dev.untaint.control.coordinator.Repair;
 import dev.untaint.model.id.Ids;
+import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.repair.Pin;
 import dev.untaint.model.selector.Selector;
 import dev.untaint.model.spill.MemoryBudget;
 import dev.untaint.oracle.replay.Action;
+import dev.untaint.oracle.replay.RepairResult;
 import dev.untaint.simulator.cluster.DurableRecord;
 import dev.untaint.simulator.cluster.DurableState.RepairTimes;
 import dev.untaint.simulator.replay.RecordConverter;
@@ -68,8 +68,9 @@ record CancellationCheck(RunRecord run, Repair repair) {
         if (coveredFromMillis > pinnedMillis - run.cluster().getOptions().retentionMillis()) {
             return "the retention covers an earlier time";
         } else if (idText == null) {
-            boolean isJustified = Math.min(findFirstRestorableMillis(), getSelector().getSearchStartMillis()) < coveredFromMillis
-                    || (needsAnyRecord && hasPartlyCoveredNewChild(coveredFromMillis));
+            boolean isJustified =
+                    Math.min(findFirstRestorableMillis(), getSelector().getSearchStartMillis()) < coveredFromMillis
+                            || (needsAnyRecord && hasPartlyCoveredNewChild(coveredFromMillis));
             return isJustified ? null : "its selector is covered";
         }
         long requestId = Ids.parseRequestId(idText);

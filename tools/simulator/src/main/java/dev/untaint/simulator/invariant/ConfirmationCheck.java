@@ -1,22 +1,22 @@
 package dev.untaint.simulator.invariant;
-import dev.untaint.oracle.replay.Key;
+
+import dev.untaint.control.coordinator.Repair;
+import dev.untaint.model.record.StreamRecord;
+import dev.untaint.model.repair.Confirmation;
+import dev.untaint.model.repair.Finding;
+import dev.untaint.model.repair.TraceCounts;
 import dev.untaint.model.topology.Topology;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
-import java.util.Set;
+import dev.untaint.oracle.replay.Key;
 import dev.untaint.oracle.replay.RepairResult;
 import dev.untaint.oracle.replay.Risk;
-import dev.untaint.model.repair.Confirmation;
-import dev.untaint.model.record.StreamRecord;
 import dev.untaint.simulator.replay.CorrectedHistories;
-import dev.untaint.control.coordinator.Repair;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
-import dev.untaint.model.repair.Finding;
-import dev.untaint.model.repair.TraceCounts;
-import dev.untaint.simulator.cluster.DurableState;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Checks that the counts at the commit of {@code epoch} require the confirmations that the oracle does, for the same
@@ -89,9 +89,11 @@ record ConfirmationCheck(RunRecord run, CorrectedHistories.Epoch epoch) {
         Set<Integer> closedIds = run.administrator().getClosedShardIds(repair.id());
         return closedIds.stream()
                 .filter(id -> keys.stream()
-                        .anyMatch(key -> key.service().equals(topology.getShard(id).service())
-                                && topology.followSplits(id, key.name())
-                                        == Objects.requireNonNull(topology.findOwner(key.service(), key.name())).id()))
+                        .anyMatch(key ->
+                                key.service().equals(topology.getShard(id).service())
+                                        && topology.followSplits(id, key.name())
+                                                == Objects.requireNonNull(topology.findOwner(key.service(), key.name()))
+                                                        .id()))
                 .count();
     }
 }

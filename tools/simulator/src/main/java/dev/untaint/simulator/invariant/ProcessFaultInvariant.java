@@ -1,4 +1,5 @@
 package dev.untaint.simulator.invariant;
+
 import dev.untaint.simulator.workload.ExecutedStep;
 import java.util.function.Consumer;
 

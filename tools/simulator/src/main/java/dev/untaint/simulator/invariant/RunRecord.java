@@ -1,5 +1,4 @@
 package dev.untaint.simulator.invariant;
-import dev.untaint.simulator.workload.HeapShortage;
 
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.StreamRecord;
@@ -11,6 +10,7 @@ import dev.untaint.simulator.workload.Administrator;
 import dev.untaint.simulator.workload.CallRegistry;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.EffectSink;
+import dev.untaint.simulator.workload.HeapShortage;
 import dev.untaint.simulator.workload.Responder;
 import java.util.List;
 import java.util.function.BiConsumer;

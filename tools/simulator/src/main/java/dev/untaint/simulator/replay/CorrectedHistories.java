@@ -204,17 +204,8 @@ public final class CorrectedHistories {
                                 StopCause.listCauses(removal.stopReason().name().toLowerCase(Locale.ROOT))));
             }
         }
-        // The tracer cannot evaluate the operations that its previous repair replayed, which only Oracle models.
-        // Oracle also justifies all members if the tracer has computed every closure, without pins.
-        boolean followsTracer = closure.engineRun() == null
-                && (state.getClosures(0).stream()
-                                .allMatch(other -> other.engineRun() == null
-                                        && other.pins().isEmpty())
-                        || (!epochs.isEmpty() && epochs.getLast().closure().engineRun() == null));
         return new RepairClaim(
-                followsTracer
-                        ? RepairClaim.Kind.REMOVE_UNJUSTIFIED
-                        : RepairClaim.Kind.valueOf(repair.kind().name()),
+                RepairClaim.Kind.valueOf(repair.kind().name()),
                 repair.kind().hasTarget()
                         ? Objects.requireNonNull(
                                         getRepair(repair.targetRepairId()).findCommit())

@@ -1,6 +1,4 @@
 package dev.untaint.simulator.workload;
-import dev.untaint.model.repair.Finding;
-import dev.untaint.protocol.message.ControlMessage;
 
 import dev.untaint.control.coordinator.CommandResult;
 import dev.untaint.control.coordinator.MetadataCommand;
@@ -8,10 +6,12 @@ import dev.untaint.control.coordinator.Repair;
 import dev.untaint.control.coordinator.RepairStatus;
 import dev.untaint.control.group.LogGroup;
 import dev.untaint.model.repair.Confirmation;
+import dev.untaint.model.repair.Finding;
 import dev.untaint.model.repair.Pin;
 import dev.untaint.model.repair.RepairKind;
 import dev.untaint.model.selector.Selector;
 import dev.untaint.protocol.environment.ClusterClock;
+import dev.untaint.protocol.message.ControlMessage;
 import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.LogNode;

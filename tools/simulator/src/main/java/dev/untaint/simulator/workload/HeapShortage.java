@@ -1,11 +1,12 @@
 package dev.untaint.simulator.workload;
-import java.util.random.RandomGenerator;
+
 import dev.untaint.model.step.StepResult;
-import java.util.SplittableRandom;
 import java.util.ArrayList;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives service code an {@link OutOfMemoryError}: live handlers before an op, and service-defined operations wherever
@@ -14,6 +15,9 @@ import java.util.List;
 public final class HeapShortage {
     /** A child request is listed as interrupted after 6 failed attempts, and a timeout counts as one. */
     private static final int MAX_ERROR_COUNT = 3;
+
+    /** Operations are rarer than other ops. */
+    private static final int OPERATION_WEIGHT = 10;
 
     private final List<ExecutedStep> failedSteps = new ArrayList<>();
     private RandomGenerator random = new SplittableRandom(0);
@@ -53,7 +57,7 @@ public final class HeapShortage {
 
     /** Returns what the SDK makes of an error in the handler, or null if {@code step} goes on. */
     @Nullable StepResult drawHandlerError(ExecutedStep step) {
-        if (!drawError()) {
+        if (!drawError(errorProbability)) {
             return null;
         }
         failedSteps.add(step);
@@ -73,7 +77,7 @@ public final class HeapShortage {
     }
 
     void allocateInOperation() {
-        if (drawError()) {
+        if (drawError(OPERATION_WEIGHT * errorProbability)) {
             var error = new OutOfMemoryError("the simulated heap is full");
             if (wrapsErrors) {
                 throw new IllegalStateException(error);
@@ -82,8 +86,8 @@ public final class HeapShortage {
         }
     }
 
-    private boolean drawError() {
-        boolean hasError = errorCount < MAX_ERROR_COUNT && errorProbability > 0 && random.nextDouble() < errorProbability;
+    private boolean drawError(double probability) {
+        boolean hasError = errorCount < MAX_ERROR_COUNT && random.nextDouble() < probability;
         errorCount += hasError ? 1 : 0;
         return hasError;
     }

@@ -30,7 +30,12 @@ final class ProgramExecution extends ProgramInterpreter {
     private int calleeCount;
     private boolean isAborted;
 
-    ProgramExecution(CallRegistry registry, int version, SimulatedProcess process, HeapShortage heapShortage, Invocation invocation) {
+    ProgramExecution(
+            CallRegistry registry,
+            int version,
+            SimulatedProcess process,
+            HeapShortage heapShortage,
+            Invocation invocation) {
         super(registry, version, invocation);
         this.process = process;
         this.heapShortage = heapShortage;
