@@ -1,5 +1,6 @@
 package dev.untaint.analysis.replay;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.fail;
@@ -21,6 +22,7 @@ import dev.untaint.model.step.CallTarget;
 import dev.untaint.model.step.StepResult;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -97,6 +99,34 @@ class ReplayEngineTest extends ReplayEngineTestBase {
         assertNull(repair.findRemoval(earlyId));
         assertStopped(StopReason.HTTP_CALL, lateId, repair);
         assertEquals(new Value.Int(87), getValue("balance"));
+    }
+
+    /** The executor's first run checks the original, the second is the rerun, and the third repeats its new path. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void repeatsARunThatWasOutOfMemoryOnce(int failingRunNumber) {
+        AtomicInteger runNumber = new AtomicInteger(-1);
+        define("pay", step -> {
+            if (runNumber.incrementAndGet() == failingRunNumber) {
+                return StepResult.Defer.OUT_OF_MEMORY;
+            } else if (getNumber(step, "rate") == 80) {
+                step.add("bonus", 1);
+            }
+            return addRate(step);
+        });
+        long id = run("ada", "pay");
+
+        assertNull(replay().findRemoval(id));
+        assertThat(runNumber).hasValueGreaterThan(failingRunNumber);
+        assertEquals(new Value.Int(80), getValue("balance"));
+    }
+
+    @Test
+    void stopsHandlerThatIsAlwaysOutOfMemory() {
+        define("pay", step -> getNumber(step, "rate") == 99 ? DONE : StepResult.Defer.OUT_OF_MEMORY);
+        long id = run("ada", "pay");
+
+        assertStopped(StopReason.LIMIT_EXCEEDED, id, replay());
     }
 
     @Test

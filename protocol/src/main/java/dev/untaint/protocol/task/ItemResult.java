@@ -60,6 +60,19 @@ public sealed interface ItemResult {
     record CallRun(OriginalOutline outline, @Nullable CallExecution execution) implements ItemResult {}
 
     /**
+     * A step has run out of memory, which other code in the process may have caused.
+     *
+     * @param run the rerun that stops at that step, or null if the call cannot run again
+     */
+    @Tag(6)
+    record OutOfMemory(@Nullable CallRun run) implements ItemResult {
+        /** Returns the result that counts if no further attempt is made. */
+        public ItemResult toStop() {
+            return run != null ? run : new NotReplayable(StopReason.LIMIT_EXCEEDED);
+        }
+    }
+
+    /**
      * Returns a hash other than 0. A failure's message may hold what is not recorded, so it does not count. Neither do
      * {@link DefaultMembers}.
      */

@@ -182,7 +182,8 @@ class ReplayedHandlersTest {
                     .execute(TaskItem.LIST_CODEC.encode(List.of(TaskItem.CODEC.encode(call))), results::complete);
             ItemResult result = ItemResult.CODEC.decode(
                     TaskItem.LIST_CODEC.decode(results.get()).getFirst());
-            return Objects.requireNonNull(((ItemResult.CallRun) result).execution());
+            ItemResult lastResult = result instanceof ItemResult.OutOfMemory failure ? failure.toStop() : result;
+            return Objects.requireNonNull(((ItemResult.CallRun) lastResult).execution());
         }
     }
 }

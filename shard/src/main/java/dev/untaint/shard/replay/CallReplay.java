@@ -72,7 +72,7 @@ final class CallReplay implements ItemRun {
 
     @Override
     public @Nullable CodeRun createNextRun() {
-        if (handlerError != null || (original != null && !original.unknownReads.isEmpty())) {
+        if (handlerError != null || (original != null && (original.outOfMemory || !original.unknownReads.isEmpty()))) {
             return null;
         } else if (call.original() != null && (original == null || original.stopReason != null)) {
             firstStopReason = firstStopReason == null && original != null ? original.stopReason : firstStopReason;
@@ -100,12 +100,26 @@ final class CallReplay implements ItemRun {
 
     @Override
     public ItemResult getResult() {
+        ItemResult result = createResult();
+        if (!(result instanceof ItemResult.ValuesNeeded)
+                && (isOutOfMemory(original) || isOutOfMemory(rerun) || isOutOfMemory(repetition))) {
+            return new ItemResult.OutOfMemory(result instanceof ItemResult.CallRun run ? run : null);
+        }
+        return result;
+    }
+
+    private static boolean isOutOfMemory(@Nullable HandlerRun run) {
+        return run != null && run.outOfMemory;
+    }
+
+    private ItemResult createResult() {
         if (handlerError != null) {
             return createRejection(handlerError);
         } else if (original != null && !original.unknownReads.isEmpty()) {
             return new ItemResult.ValuesNeeded(List.copyOf(original.unknownReads));
         } else if (original != null && original.stopReason != null) {
-            return new ItemResult.NotReplayable(Objects.requireNonNull(firstStopReason), originalVersion);
+            return new ItemResult.NotReplayable(
+                    Objects.requireNonNullElse(firstStopReason, original.stopReason), originalVersion);
         } else if (rerun != null && repetition != null && !isSameRun(rerun, repetition)) {
             return new ItemResult.NotReplayable(StopReason.NOT_REPRODUCIBLE, originalVersion);
         }

@@ -49,6 +49,9 @@ abstract class HandlerRun implements CodeRun, StepDriver, StepSink, Operations {
     /** The next step lacks a reply. */
     boolean suspended;
 
+    /** The last step has stopped with an {@link OutOfMemoryError}. */
+    boolean outOfMemory;
+
     private final HandlerInfo info;
     private final byte[] input;
     private @Nullable StepExecutor executor;
@@ -121,6 +124,7 @@ abstract class HandlerRun implements CodeRun, StepDriver, StepSink, Operations {
         hasOutputs |= ended.hasOutputs() || result instanceof StepResult.Call;
         byteCount += STEP_OVERHEAD_BYTES + ended.getRecordBytes();
         if (ended.isOutOfMemory(result)) {
+            outOfMemory = true;
             stopReason = StopReason.LIMIT_EXCEEDED;
         } else if (result instanceof StepResult.Defer || needsOtherVersion) {
             stopReason = StopReason.NOT_REPRODUCIBLE;

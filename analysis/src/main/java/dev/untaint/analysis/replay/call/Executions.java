@@ -45,6 +45,9 @@ final class Executions {
     /** A handler that needs further values this often may choose its fields at random. */
     private static final int MAX_FURTHER_READ_ROUNDS = 64;
 
+    /** Only a step that runs out of memory in this many consecutive tasks counts as the cause. */
+    private static final int MAX_OUT_OF_MEMORY_ATTEMPTS = 4;
+
     /** Every at_least on it is false. */
     private static final Value NO_NUMBER = new Value.Bytes(new byte[0]);
 
@@ -98,11 +101,11 @@ final class Executions {
 
     /** Has the call's original checked, and the call run again if {@code reruns}. */
     void requestRun(CallData data, boolean reruns) {
-        requestRun(data, reruns, 0);
+        requestRun(data, reruns, 0, 1);
     }
 
     @SuppressWarnings("ReferenceEquality")
-    private void requestRun(CallData data, boolean reruns, int round) {
+    private void requestRun(CallData data, boolean reruns, int round, int attempt) {
         CallBinding binding = data.links.binding;
         KeyName key = data.fields.name;
         byte[] item = scope.fields.encode(
@@ -132,7 +135,13 @@ final class Executions {
                 if (result instanceof ItemResult.ValuesNeeded(var reads) && original == data.original) {
                     data.furtherReads = Stream.concat(data.furtherReads.stream(), reads.stream())
                             .toList();
-                    requestRun(data, reruns, round + 1);
+                    requestRun(data, reruns, round + 1, attempt);
+                } else if (result instanceof ItemResult.OutOfMemory failure) {
+                    if (attempt < MAX_OUT_OF_MEMORY_ATTEMPTS && original == data.original) {
+                        requestRun(data, reruns, round, attempt + 1);
+                    } else {
+                        onResult(data, original, replyDigest, failure.toStop());
+                    }
                 } else {
                     onResult(data, original, replyDigest, result);
                 }
