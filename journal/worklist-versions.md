@@ -33,8 +33,28 @@ Only the last was built.
 The first version ignored a sign-off whose digest of ids no longer matched. `SignOffInvariantTest` failed at seed 24: a signed row was then paired, and did not reopen. Such a sign-off
 now counts as possibly made. The test runs 120 seeds against a model with whole histories, and finds each of three planted bugs. It covers the versions and sign-offs, not the groups' records.
 
+## One count of effects
+
+A repair's status had a count `effects`, which the tracer or the engine took from the emits in the removed steps. The list also has listed and deferred emits, and expired
+requests' effects, which only the shards find. So the two differed.
+
+| option | verdict |
+|---|---|
+| The shards count their rows, and the coordinator stores the sum at `done` | A shard that was down adds rows after `done`, and the group adds withheld effects. It would be a second count again. Not built. |
+| The status reads the list | The poll that reports `done` would wait for a scan of all the repair's records, and a list of repairs for one scan each. Not built. |
+| **Remove the member** | Chosen. The summary counts the very blocks that the list is written from (`ChangeSummary`). Neither the command line nor the console used the member, and the docs had it only in an example. |
+
+## Classes that stay
+
+None of these exists only for old data.
+
+| class | why it is needed |
+|---|---|
+| `RetainedWorklists` | Rows come from the log, so it is the only copy of an open row once its records expire. It is also a part of the groups' stored snapshots and commands. |
+| `ChildFilter` | It has the criteria of a selector that was resolved to ids, which `Selector.matches` applies to expired requests' work. Stored selectors contain it. |
+| `ExpiredEffects` | It scans a shard's pending effects of expired requests, which no closure has. It has no rule of its own. |
+
 ## What is left
 
-- The status's count `effects` is that of the emits in the removed steps. It now includes a new run's repetitions. It omits listed and deferred emits, and expired requests' effects, which the list has.
 - Held children are read from their shards, so a released one leaves the worklist, and only the audit log has it.
 - A sign-off of an earlier release has only a count for a large category. A loss that removes as many rows as it adds still goes unnoticed there.

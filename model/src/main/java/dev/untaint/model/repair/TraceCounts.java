@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The size of a repair. Members are those of all groups; the other counts are those of one group, or a sum.
  *
  * @param taintedRequests the requests that the repair removes, including the marked ones
+ * @param effects the emits in the feeds. It is not the number of a repair's effects, since the shards add others.
  * @param replay present if the replay engine computes the repair
  */
 public record TraceCounts(

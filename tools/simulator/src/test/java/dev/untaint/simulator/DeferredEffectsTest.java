@@ -9,7 +9,10 @@ import static dev.untaint.simulator.Scenario.A;
 import static dev.untaint.simulator.Scenario.B;
 import static dev.untaint.simulator.Scenario.USER;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import dev.untaint.analysis.report.ReportPart;
+import dev.untaint.analysis.report.change.ChangeSummary;
 import dev.untaint.control.coordinator.MetadataCommand;
 import dev.untaint.control.coordinator.Repair;
 import dev.untaint.faults.ExpectedFailure;
@@ -22,8 +25,10 @@ import dev.untaint.model.repair.TraceCounts;
 import dev.untaint.model.topology.LayoutChange;
 import dev.untaint.model.topology.Topology;
 import dev.untaint.protocol.message.CallMessage;
+import dev.untaint.simulator.cluster.DurableState;
 import dev.untaint.simulator.cluster.ShardNode;
 import dev.untaint.simulator.environment.SimulatedStore;
+import dev.untaint.simulator.invariant.SimulatedReports;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
@@ -158,8 +163,7 @@ class DeferredEffectsTest {
     }
 
     @Test
-    @ExpectedFailure(message = "the count of effects")
-    void countOfARepairIncludesTheDeferredEmitThatItCancels() {
+    void countOfARepairIncludesTheDeferredEmitThatItCancels() throws Exception {
         Program program = Program.createCommand(A, READ_FIRST, READ_SECOND, SLEEP, callKey(key, emitPayout("pay", 0)));
         incidents.abortRun(program, FIRST);
         holdResponsesOfOtherShard();
@@ -168,7 +172,13 @@ class DeferredEffectsTest {
         incidents.runRepair(SECOND);
 
         assertThat(listStatuses()).containsExactly(EffectStatus.CANCELLED);
-        assertThat(getLastCounts().effects()).as("the count of effects").isOne();
+        DurableState state = scenario.getCluster().getDurableState();
+        ChangeSummary summary = ChangeSummary.build(
+                new SimulatedReports(state).readPart(ReportPart.PREVIEW, state.getDoneEpoch(), true), _ -> {});
+        assertThat(summary.effects())
+                .as("the counts of effects")
+                .extracting(ChangeSummary.EffectCount::status, ChangeSummary.EffectCount::count)
+                .containsExactly(tuple("cancelled", 1L));
     }
 
     @Test

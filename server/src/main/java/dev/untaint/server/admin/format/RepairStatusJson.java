@@ -26,7 +26,7 @@ public final class RepairStatusJson {
     private static final long EXPIRY_WARNING_MILLIS = Duration.ofDays(1).toMillis();
 
     private static final List<String> COUNT_NAMES =
-            List.of("marked_requests", "tainted_requests", "changed_fields", "swept_fields", "effects");
+            List.of("marked_requests", "tainted_requests", "changed_fields", "swept_fields");
 
     private RepairStatusJson() {}
 
@@ -39,7 +39,6 @@ public final class RepairStatusJson {
                 .put("tainted_requests", status.counts().taintedRequests())
                 .put("changed_fields", status.changedFields())
                 .put("swept_fields", status.sweptFields())
-                .put("effects", status.counts().effects())
                 .put("created_at", Json.formatTime(repair.createdMillis()));
         boolean hasTarget = repair.kind().hasTarget();
         json.put("mode", Json.formatConstant(repair.kind()))

@@ -23,8 +23,9 @@ class RepairStatusJsonTest {
                 new RepairStatus(repair, RepairStatus.Phase.DONE, List.of(), counts, 0, 0), 1, List.of());
 
         assertThat(json.required("tainted_requests").longValue()).isEqualTo(2);
-        assertThat(List.of("marked_requests", "changed_fields", "effects"))
+        assertThat(List.of("marked_requests", "changed_fields"))
                 .allMatch(name -> json.required(name).isNull());
+        assertThat(json.has("effects")).as("only the summary counts effects").isFalse();
         assertThat(json.toString()).contains("accepted loss").doesNotContain("matches no command");
     }
 }
