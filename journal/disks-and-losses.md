@@ -40,7 +40,30 @@ The file is beside the replica's directory, since an acceptance moves the files 
 ## Repairs across a loss
 
 Each stream already has the time of its last accepted loss. A repair whose oldest member precedes it has the finding `HISTORY_GAPS`, and needs a confirmation.
-Gap records would give a narrower range, and allow the adoption below. The children of lost steps are not listed.
+Gap records would give a narrower range, and allow the adoption below.
+
+The list `orphans` has the kept children whose send is in no group. Each group scans its log from the repair's first request, and one node subtracts the sent ids.
+Listing only the children of members would need no subtraction, but it misses a request that is lost entirely, and may have been tainted. Test: `IncidentLossTest`.
+
+## A lost replay
+
+A group that had lost a replay only removed its members. A restored transfer then had its credit without its debit, and the remedy was to remove and revert each request.
+
+| option | verdict |
+|---|---|
+| List the affected requests, and refuse later repairs | No group knows those that ran again only in the lost one. Live traffic builds on the state anyway. |
+| Run the lost epoch again, with only the resumed group publishing | The other groups' engines would have to ignore their later steps, and their shards serve a past epoch. |
+| Remove and revert automatically | The removal would cancel and compensate effects. |
+| **An ordinary engine run in a new epoch, which starts from all that the lost repair changed** | Chosen. It also corrects the requests that ran after the acceptance. |
+
+No group needs to know which one has lost what, so a move in between does no harm. A call of a restored request counts as still removed if it lacks that repair's revision.
+Each field that such a call or a member writes gets a revision, even if no step changes, since the store may not follow from the history.
+
+`LostReplayTest` compares random programs with the same run without the loss, over seven sequences of repairs. At first 19 of 56 seeds failed, and none for the engine:
+
+- 3 were an older deadlock. With two lost repairs, the first one's reconciler waited for the second, which waited for the first to finish.
+- 16 were reconcilers. A lost one runs again, at another time, and its child in another group books twice. Nothing identifies the two children as one.
+  A `reapply` therefore needs `allow_history_gaps` if such a child exists. A lost removal is applied again without that.
 
 ## Not built
 
@@ -53,7 +76,7 @@ These designs come from reading the code. None was run.
 2. **Authenticated receipts.** An HMAC over shard id, branch, position and sequence, with a key that only log nodes read. It must not be in the cluster file, which joined processes fetch.
    `StreamLineages.checkReceipt` gives `LOG_LOSS` only for a valid one. Open: receipts of earlier releases have none, and a shard chooses `StreamReceipt.timeMillis` itself.
    Tests: `LossWitnessTest.falseClaimOfALossStopsNoGroupAfterAnElection` and `falseClaimOfALossStopsNoGroupAfterARestart`.
-3. **Gap records** in place of `StreamLineages.getLossMillis`, and a list of the children without a sender.
+3. **Gap records** in place of `StreamLineages.getLossMillis`.
 4. **Adopting a store that is ahead of the log** needs the gap record, since the store's position becomes the gap's end.
 5. The simulator's check of the invariant, and the shorter `docs/data-loss.md`, whose caveats hold until the above exist.
 6. **Two failover tests of `RaftReplicaTest`.** `assertBoundedFailover` waits for a higher term, so its limit covers the detection, and also the pre-vote's thread starts.

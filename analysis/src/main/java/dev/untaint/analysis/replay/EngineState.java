@@ -56,6 +56,7 @@ final class EngineState {
     private final TimeWindow window;
 
     private long targetOffset = -1;
+    private boolean mayRepeatBooking;
 
     /** No round has run since the calls without a caller were evaluated. */
     private boolean orphansChecked = true;
@@ -79,6 +80,8 @@ final class EngineState {
         targetOffset = input.endOffset();
         if (context.endOffset < 0 && targetOffset >= 0) {
             context.endOffset = targetOffset;
+            LostRepairs.loadCalls(context, loader, partitions.all.getFirst().scope.outbox::add);
+            mayRepeatBooking = LostRepairs.mayRepeatBooking(context);
             loader.loadNewChildren(this::broadcast);
             deliverMessages();
         }
@@ -366,6 +369,7 @@ final class EngineState {
                                 weight * members.getUnsentCount(),
                                 partitions.sum(partition -> partition.queue.newChildCount)))
                 .plusFindings(isIdle ? listFindings() : List.of())
+                .plusFindings(Finding.Kind.HISTORY_GAPS, mayRepeatBooking ? 1 : 0)
                 .plusFindings(
                         Finding.Kind.MARKED_PINNED_WRITES,
                         partitions.sum(partition -> partition.queue.markedPinnedWrites))

@@ -23,7 +23,7 @@ record EarlierRepairs(Map<Long, Repair> repairs, Collection<Pin> servicePins, Po
         }
         if (target.findCommit() == null) {
             return new CommandResult.Conflict(name + " has not committed");
-        } else if (policies.findResubmission(target.id()) != null) {
+        } else if (create.kind() != RepairKind.REAPPLY && policies.findResubmission(target.id()) != null) {
             return new CommandResult.Conflict(
                     name + " was resubmitted by an earlier release: its honest requests have run again under new ids,"
                             + " so restoring them would run them twice");
@@ -43,6 +43,11 @@ record EarlierRepairs(Map<Long, Repair> repairs, Collection<Pin> servicePins, Po
 
     /** {@code repair} is null for a containment. */
     EngineSetup createEngineSetup(@Nullable Repair repair) {
+        return createEngineSetup(repair, List.of());
+    }
+
+    /** A repair whose target is among {@code lostEpochs} computes all of those again. */
+    EngineSetup createEngineSetup(@Nullable Repair repair, List<Integer> lostEpochs) {
         List<Long> revertedIds = Stream.concat(streamCommitted(), Stream.ofNullable(repair))
                 .filter(reverting -> reverting.kind() == RepairKind.REVERT)
                 .map(Repair::targetRepairId)
@@ -56,7 +61,13 @@ record EarlierRepairs(Map<Long, Repair> repairs, Collection<Pin> servicePins, Po
                 .map(Repair::id)
                 .filter(id -> policies.findResubmission(id) != null)
                 .toList();
-        return new EngineSetup(repair.kind(), commit == null ? 0 : commit.epoch(), revertedIds, resubmittedIds);
+        int targetEpoch = commit == null ? 0 : commit.epoch();
+        return new EngineSetup(
+                repair.kind(),
+                targetEpoch,
+                revertedIds,
+                resubmittedIds,
+                lostEpochs.contains(targetEpoch) ? lostEpochs : List.of());
     }
 
     private Stream<Repair> streamCommitted() {

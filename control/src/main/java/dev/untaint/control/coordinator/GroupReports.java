@@ -67,6 +67,15 @@ final class GroupReports {
                 .reduce(0, Math::max);
     }
 
+    /** Returns, in order, the epochs of the repairs whose revisions any group has lost. */
+    List<Integer> listLostEpochs() {
+        return streamReports()
+                .flatMap(report -> report.finish().lostReplayEpochs().stream())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
     /** Returns the last known leaders, in group order. */
     List<ControlMessage.Leader> getLeaders() {
         return getMemberEntries().stream()

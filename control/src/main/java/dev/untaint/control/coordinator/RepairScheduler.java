@@ -34,6 +34,7 @@ final class RepairScheduler {
     private final MetadataState state;
     private final GroupReports groups;
     private final PinControl pins;
+    private final Reapplication reapplication;
     private final ContainmentRuns containmentRuns;
     private final Map<Long, RunControl> runs = new TreeMap<>();
 
@@ -55,6 +56,7 @@ final class RepairScheduler {
         state = term.state;
         groups = term.groups;
         pins = new PinControl(state, groups);
+        reapplication = new Reapplication(term);
     }
 
     Collection<RunControl> getRuns() {
@@ -114,6 +116,11 @@ final class RepairScheduler {
         MetadataCommand pinCommand = pins.findCommand();
         if (pinCommand != null) {
             proposeCommand(pinCommand);
+            return;
+        }
+        MetadataCommand creation = reapplication.pollCommand();
+        if (creation != null) {
+            proposeCommand(creation);
             return;
         }
         selectRuns(current);
@@ -193,7 +200,7 @@ final class RepairScheduler {
                                     null,
                                     earlier.listPins(repair),
                                     repair.kind().replays() || engineRemovalIds.contains(repair.id())
-                                            ? earlier.createEngineSetup(repair)
+                                            ? earlier.createEngineSetup(repair, groups.listLostEpochs())
                                             : null),
                             groups,
                             current != null && repair.id() == current.id(),

@@ -143,6 +143,7 @@ final class GroupResumption {
             return;
         }
         // The revisions of a replay do not fit a part of the history, so the group only removes its members.
+        // The coordinator then queues a repair that computes the rest again.
         EngineRun run = part.closure().engineRun();
         var repair = new PreparedRepair(
                 runId,

@@ -239,7 +239,8 @@ final class ReplayRun extends TraceRun {
                         targetRepairId,
                         idLimitMillis,
                         revisionEndOffset,
-                        driver.hasNewChildren()));
+                        driver.hasNewChildren(),
+                        engineSetup.lostEpochs()));
     }
 
     @Override

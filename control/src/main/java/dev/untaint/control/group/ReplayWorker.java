@@ -12,6 +12,7 @@ import dev.untaint.model.id.Stamp;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.repair.Closure;
 import dev.untaint.model.repair.EngineSetup;
+import dev.untaint.model.repair.RepairKind;
 import dev.untaint.model.repair.RestoredRequests;
 import dev.untaint.model.spill.MemoryBudget;
 import dev.untaint.model.topology.Topology;
@@ -87,8 +88,10 @@ final class ReplayWorker {
 
     private ReplayJob createJob() {
         EngineSetup engineSetup = Objects.requireNonNull(setup.engine());
-        return new ReplayJob(
-                job, engineSetup, group, RestoredRequests.listCandidates(closures, engineSetup), setup.pins());
+        long[] candidateIds = engineSetup.kind() == RepairKind.REAPPLY
+                ? new long[0]
+                : RestoredRequests.listCandidates(closures, engineSetup);
+        return new ReplayJob(job, engineSetup, group, candidateIds, setup.pins());
     }
 
     private List<TraceOutput.Chunk> encodeRevisions(List<EncodedRevision> revisions) {

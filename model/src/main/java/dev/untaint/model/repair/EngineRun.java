@@ -2,6 +2,7 @@ package dev.untaint.model.repair;
 
 import dev.untaint.model.codec.Evolvable;
 import dev.untaint.model.id.Stamp;
+import java.util.List;
 
 /**
  * The run of the replay engine that computed a {@link Closure}.
@@ -11,6 +12,7 @@ import dev.untaint.model.id.Stamp;
  * @param idLimitMillis no request that a stream of this group had created at the commit has a later id
  * @param revisionEndOffset a plan's later revisions belong to an incomplete round; else {@link Long#MAX_VALUE}
  * @param hasNewChildren this group may have revisions of child requests without an original
+ * @param recomputedEpochs see {@link EngineSetup#lostEpochs}
  */
 @Evolvable
 public record EngineRun(
@@ -20,7 +22,19 @@ public record EngineRun(
         long idLimitMillis,
         long revisionEndOffset,
 
-        boolean hasNewChildren) {
+        boolean hasNewChildren,
+        List<Integer> recomputedEpochs) {
+    /** Creates a run that has computed no lost repair. */
+    public EngineRun(
+            Stamp id,
+            RepairKind kind,
+            long targetRepairId,
+            long idLimitMillis,
+            long revisionEndOffset,
+            boolean hasNewChildren) {
+        this(id, kind, targetRepairId, idLimitMillis, revisionEndOffset, hasNewChildren, List.of());
+    }
+
     /** Returns the value for a group that has lost a part of its history, so that the run's revisions do not fit it. */
     public EngineRun withoutRevisions() {
         return new EngineRun(Stamp.ZERO, kind, targetRepairId, idLimitMillis, revisionEndOffset, false);

@@ -9,9 +9,20 @@ import java.util.List;
  * @param revertedRepairIds the repairs that this one or an earlier one reverts. A request that the selector of any
  *     other committed repair matches is never restored.
  * @param resubmittedRepairIds the repairs whose members an earlier release has run again under new ids
+ * @param lostEpochs the repairs whose revisions a log group has lost, and which this run computes again
  */
 public record EngineSetup(
-        RepairKind kind, int targetEpoch, List<Long> revertedRepairIds, List<Long> resubmittedRepairIds) {
+        RepairKind kind,
+        int targetEpoch,
+        List<Long> revertedRepairIds,
+        List<Long> resubmittedRepairIds,
+        List<Integer> lostEpochs) {
+    /** Creates the setup of a run that computes no lost repair. */
+    public EngineSetup(
+            RepairKind kind, int targetEpoch, List<Long> revertedRepairIds, List<Long> resubmittedRepairIds) {
+        this(kind, targetEpoch, revertedRepairIds, resubmittedRepairIds, List.of());
+    }
+
     /** Creates the setup for a cluster without a resubmission of an earlier release. */
     public EngineSetup(RepairKind kind, int targetEpoch, List<Long> revertedRepairIds) {
         this(kind, targetEpoch, revertedRepairIds, List.of());

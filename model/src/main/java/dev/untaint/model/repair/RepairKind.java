@@ -9,7 +9,9 @@ public enum RepairKind {
     /** Restores the honest requests that its target repair has removed, and replays. */
     RESUBMIT,
     /** Like {@link #RESUBMIT}, and also restores the target's marked requests. */
-    REVERT;
+    REVERT,
+    /** Computes again what its target has changed, after a log group has lost that. It restores no request. */
+    REAPPLY;
 
     /** Returns whether handlers run again. */
     public boolean replays() {
@@ -18,6 +20,6 @@ public enum RepairKind {
 
     /** Returns whether the repair names an earlier one, in place of a selector. */
     public boolean hasTarget() {
-        return this == RESUBMIT || this == REVERT;
+        return this == RESUBMIT || this == REVERT || this == REAPPLY;
     }
 }

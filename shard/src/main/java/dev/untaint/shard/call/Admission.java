@@ -274,7 +274,7 @@ public final class Admission {
             contention.addLastWaiter(key, call);
         } else if (reservation != null && reservation.excludesCall(call)) {
             reservation.addWaiter(call);
-        } else if (!parts.repair.compensate(key)
+        } else if (!parts.repair.compensate(key, Reconciliations.isPartOfRepair(call))
                 || parts.reconciliations.holdsCall(call)
                 || !assignId(call, nowMillis)) {
             parked.add(call);

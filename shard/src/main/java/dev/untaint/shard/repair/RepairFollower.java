@@ -168,9 +168,13 @@ public final class RepairFollower {
         }
     }
 
-    /** Brings an unlocked key to the current epoch. Returns false if the caller must wait. */
-    public boolean compensate(KeyState key) {
-        return !awaitingLostRepairs && (work == null || work.compensations.compensate(key));
+    /**
+     * Brings an unlocked key to the current epoch. Returns false if the caller must wait.
+     *
+     * @param isPartOfRepair the next lost repair waits for the call, so the call must not wait for that repair
+     */
+    public boolean compensate(KeyState key, boolean isPartOfRepair) {
+        return (isPartOfRepair || !awaitingLostRepairs) && (work == null || work.compensations.compensate(key));
     }
 
     /** Returns the fields that the current repair has changed so far. */

@@ -17,7 +17,6 @@ import dev.untaint.control.coordinator.RepairStatus;
 import dev.untaint.control.group.LogGroup;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.Confirmation;
-import dev.untaint.model.repair.Finding;
 import dev.untaint.model.repair.RepairKind;
 import dev.untaint.protocol.message.ControlMessage;
 import dev.untaint.protocol.message.LineageMessage;
@@ -117,7 +116,7 @@ class IncidentLossTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
-    void lostReplayIsReportedAndCanStillBeReverted(int group) {
+    void lostReplayCanStillBeReverted(int group) {
         ServiceKey key = group == 0 ? A : B;
         scenario.runCommand(FORGER, key, Scenario.add(100));
         scenario.runCommand(USER, key, GET, Scenario.add(1));
@@ -127,13 +126,6 @@ class IncidentLossTest {
         scenario.restoreAndAcceptLoss(backup);
 
         assertThat(scenario.readField(key)).isEqualTo(new Value.Int(1));
-        assertThat(scenario.getSimulation().getAdministrator().getPolls().stream()
-                        .flatMap(poll -> poll.statuses().stream())
-                        .toList()
-                        .getLast()
-                        .counts()
-                        .countFindings(Finding.Kind.LOST_REPLAYS))
-                .isOne();
         scenario.runRepair(RepairKind.REVERT, repairId);
         assertThat(scenario.readField(key)).isEqualTo(new Value.Int(101));
     }

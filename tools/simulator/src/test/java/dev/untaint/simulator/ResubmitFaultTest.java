@@ -15,7 +15,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.control.coordinator.MetadataCommand;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.StreamRecord;
-import dev.untaint.model.repair.Finding;
 import dev.untaint.model.repair.RepairKind;
 import dev.untaint.model.repair.TraceCounts;
 import dev.untaint.model.topology.LayoutChange;
@@ -268,17 +267,13 @@ class ResubmitFaultTest extends ResubmitTestBase {
         scenario.runCommand(OPERATOR, new ServiceKey(caller.service(), "other"), add(1));
 
         scenario.restoreAndAcceptLoss(backup);
-        boolean isLossReported = scenario.getSimulation().getAdministrator().getPolls().stream()
-                .flatMap(poll -> poll.statuses().stream())
-                .anyMatch(status -> status.counts().countFindings(Finding.Kind.LOST_REPLAYS) > 0);
+        if (time != BackupTime.WITHOUT_RESUBMIT) {
+            assertValue(caller, -10);
+            assertValue(callee, 10);
+        }
+
         resubmitRepair(repairId);
 
-        assertThat(isLossReported).isEqualTo(time == BackupTime.BEFORE_CREATION || time == BackupTime.AFTER_CREATION);
-        if (isLossReported) {
-            // The caller's group has lost the debit. Only a revert of the request's removal runs it again.
-            assertValue(callee, 10);
-            scenario.runRepair(RepairKind.REVERT, removeRequest(requestId));
-        }
         assertValue(caller, -10);
         assertValue(callee, 10);
     }

@@ -46,6 +46,9 @@ final class FieldNode {
     @Nullable DirtyValue exit;
 
     boolean changesWrites;
+    /** The shard's value may not follow from {@link #base}, so the node counts as a change. */
+    boolean stale;
+
     boolean pending;
 
     /** The field's next record after this node has a node, or there is none. */

@@ -121,6 +121,13 @@ public final class FieldState extends FoldTask {
         markPending(node);
     }
 
+    /** Makes the fold cover {@code site}, and the field get a revision, even if no step changes. */
+    void markStale(StepSite site) {
+        FieldNode node = getNode(site);
+        node.stale = true;
+        setAccess(site, node.access);
+    }
+
     void setAccess(StepSite site, @Nullable Access access) {
         FieldNode node = getNode(site);
         boolean counts = start.equals(StepOrder.MAX)
@@ -155,7 +162,9 @@ public final class FieldState extends FoldTask {
         node.undecided = false;
         changedNodeCount -= node.changesWrites ? 1 : 0;
         node.changesWrites = !pinned
-                && !OpComparison.areSameActions(Access.listWrites(node.base, name), Access.listWrites(access, name));
+                && (node.stale
+                        || !OpComparison.areSameActions(
+                                Access.listWrites(node.base, name), Access.listWrites(access, name)));
         if (node.changesWrites) {
             changedNodeCount++;
             firstChange = StepOrder.min(firstChange, node.order);

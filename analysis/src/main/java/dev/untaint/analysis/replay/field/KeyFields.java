@@ -92,6 +92,15 @@ public final class KeyFields {
         }
     }
 
+    /** The fields that {@code step} writes may have values that do not follow from the earlier repairs. */
+    public void markStale(PlacedStep step) {
+        step.accesses().fields().forEach((field, access) -> {
+            if (Access.hasWrite(access.access())) {
+                getField(field).markStale(step.site());
+            }
+        });
+    }
+
     private void setAccess(String field, StepSite site, @Nullable Access access, boolean isBase) {
         scope.workCount++;
         if (isBase) {

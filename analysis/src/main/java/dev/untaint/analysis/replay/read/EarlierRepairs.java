@@ -97,6 +97,24 @@ public final class EarlierRepairs {
         return Closure.NO_CAUSE;
     }
 
+    /** Returns whether the closure of one of {@code epochs} has the request, with any cause. */
+    public boolean isInClosure(long requestId, List<Integer> epochs) {
+        return repairs.stream()
+                .anyMatch(repair ->
+                        epochs.contains(repair.closure.epoch()) && repair.findCause(requestId) != Closure.NO_CAUSE);
+    }
+
+    /** Returns the epoch of the last repair that has decided on the request if that has kept it, and else 0. */
+    public int findRestoringEpoch(long requestId) {
+        for (Members repair : repairs) {
+            long cause = repair.findCause(requestId);
+            if (cause != Closure.NO_CAUSE) {
+                return MemberBatch.isKept(cause) ? repair.closure.epoch() : 0;
+            }
+        }
+        return 0;
+    }
+
     public boolean isRemoved(long requestId) {
         return findCause(requestId) != Closure.NO_CAUSE;
     }

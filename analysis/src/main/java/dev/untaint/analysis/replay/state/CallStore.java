@@ -22,6 +22,7 @@ import dev.untaint.model.replay.CallAddress;
 import dev.untaint.model.replay.CallChanges;
 import dev.untaint.model.replay.CallRevision;
 import dev.untaint.model.replay.ChildBinding;
+import dev.untaint.model.replay.ExecutedStep;
 import dev.untaint.model.replay.KeyRevision;
 import dev.untaint.model.replay.StepOrder;
 import dev.untaint.model.topology.ShardInfo;
@@ -56,6 +57,7 @@ public final class CallStore {
 
     private final FieldScope scope;
     private final ReplayContext context;
+    private final List<Integer> lostEpochs;
     private final long maxExpandedBytes;
     private final Map<KeyId, KeyState> keys = new HashMap<>();
     private final Long2ObjectOpenHashMap<CallState> callsByRequest = new Long2ObjectOpenHashMap<>();
@@ -73,6 +75,7 @@ public final class CallStore {
         this.scope = scope;
         this.maxExpandedBytes = maxExpandedBytes;
         context = scope.context;
+        lostEpochs = context.job.setup().lostEpochs();
         arena = new ByteArena(context.allocator);
     }
 
@@ -185,6 +188,11 @@ public final class CallStore {
                     }
                 });
         revisionsByEpoch.values().forEach(revisions::putAll);
+        if (!lostEpochs.isEmpty()) {
+            key.revisionEpochs = new HashMap<>();
+            revisionsByEpoch.forEach(
+                    (revisionEpoch, calls) -> calls.keySet().forEach(id -> key.revisionEpochs.put(id, revisionEpoch)));
+        }
         key.revisions = revisions.isEmpty() ? Map.of() : revisions;
 
         for (CallId id : revisions.keySet()) {
@@ -249,7 +257,47 @@ public final class CallStore {
             }
             data.placeBaseSteps(true);
         }
+        if (!lostEpochs.isEmpty()
+                && (lostEpochs.contains(getRevisionEpoch(call))
+                        || context.earlier.isInClosure(requestId, lostEpochs))) {
+            reopenCall(data);
+        }
         return call;
+    }
+
+    /** A lost repair has changed the call, so its shard may lack that change, and its callers and callees too. */
+    private void reopenCall(CallData data) {
+        boolean isKept = !context.earlier.isRemoved(data.call.requestId);
+        data.active |= isKept && !data.original.lacksHandler();
+        for (int index = 0; index < data.original.steps.size(); index++) {
+            PlacedStep recorded = PlacedStep.create(data.getRecordedSite(index), null);
+            if (isKept && data.wasRemoved) {
+                data.fields.replaceStep(recorded, null, true);
+            }
+            data.fields.markStale(recorded);
+        }
+        CallRevision revision = data.revision;
+        List<ExecutedStep> steps = revision == null || revision.execution() == null
+                ? List.of()
+                : revision.execution().steps();
+        for (int index = 0;
+                revision != null
+                        && index < Math.min(steps.size(), revision.orders().size());
+                index++) {
+            data.fields.markStale(
+                    PlacedStep.create(data.getSite(index, revision.orders().get(index)), steps.get(index)));
+        }
+    }
+
+    private static int getRevisionEpoch(CallState call) {
+        return call.key.revisionEpochs.getOrDefault(new CallId(call.requestId, call.path), 0);
+    }
+
+    /** A call stays as its removal has left it if the revision that restores it is lost. */
+    private boolean wasRemoved(CallState call) {
+        int restoringEpoch = lostEpochs.isEmpty() ? 0 : context.earlier.findRestoringEpoch(call.requestId);
+        return context.earlier.isRemoved(call.requestId)
+                || (lostEpochs.contains(restoringEpoch) && getRevisionEpoch(call) < restoringEpoch);
     }
 
     /** A step that an earlier replay has moved can still be retained when its record has expired. */
@@ -277,8 +325,7 @@ public final class CallStore {
         CallOrigin origin = records.isEmpty()
                 ? Objects.requireNonNull(given)
                 : readOrigin(records.getFirst().getStep());
-        CallData data = new CallData(
-                call, origin, new Original(call.path, records), revision, context.earlier.isRemoved(call.requestId));
+        CallData data = new CallData(call, origin, new Original(call.path, records), revision, wasRemoved(call));
         call.data = data;
         call.revised = revision != null || data.wasRemoved;
         scope.workCount += 1 + records.size();

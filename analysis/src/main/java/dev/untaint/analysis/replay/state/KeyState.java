@@ -16,6 +16,8 @@ public final class KeyState {
     /** The latest encoded revision of each call. It is null until a step from before an engine's repair needs it. */
     @Nullable Map<CallId, byte[]> revisions;
 
+    /** The epoch of each of {@link #revisions}. It is filled only in a run that computes a lost repair again. */
+    Map<CallId, Integer> revisionEpochs = Map.of();
     /** By the id under which a child of this key's calls was held: the id as which an operator has released it. */
     private Map<Long, Long> releasedIds = Map.of();
 

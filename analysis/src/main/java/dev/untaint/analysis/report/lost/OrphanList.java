@@ -16,6 +16,7 @@ import dev.untaint.model.record.Op;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.repair.Closure;
+import dev.untaint.model.repair.EngineRun;
 import dev.untaint.model.selector.FoundRequest;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -30,7 +31,7 @@ public final class OrphanList {
     /** Writes one group's part: the surviving children that have started there, and the ids that its records send. */
     public static void writePart(GroupClosure source, Closure removed, PartOutput output) {
         History history = source.history();
-        long fromMillis = ExposedQueries.getFirstCorruptionMillis(source.closure());
+        long fromMillis = findStartMillis(source);
         RowBlockWriter writer = output.createWriter();
         Category sent = Category.of(Kind.SENT_CHILD);
         history.scan(history.findFirstOffset(fromMillis), history.getEndOffset(), stored -> {
@@ -60,6 +61,15 @@ public final class OrphanList {
         if (history.getStartOffset() > 0 && history.findFirstOffset(fromMillis) == 0) {
             output.addBlock(new ReportBlock.Gap("sends may have expired in log group " + source.group()));
         }
+    }
+
+    /** A repair also covers the lost repairs that it computes again. */
+    private static long findStartMillis(GroupClosure source) {
+        EngineRun run = source.closure().engineRun();
+        return source.earlierClosures().stream()
+                .filter(closure -> run != null && run.recomputedEpochs().contains(closure.epoch()))
+                .mapToLong(ExposedQueries::getFirstCorruptionMillis)
+                .reduce(ExposedQueries.getFirstCorruptionMillis(source.closure()), Math::min);
     }
 
     /** Passes the line of each row to {@code sink}. It reads {@code blocks}, the parts of all groups, twice. */

@@ -64,8 +64,9 @@ public final class RepairStatusJson {
         SelectorResolver.describeHandlerExclusion(repair.selector()).ifPresent(warnings::add);
         if (status.counts().countFindings(Finding.Kind.LOST_REPLAYS) > 0) {
             warnings.add(
-                    "a log group has lost this repair's reruns in an accepted loss, and has only removed its removed"
-                            + " requests: its keys may have values that were computed from theirs");
+                    "a log group has lost this repair's reruns in an accepted loss, so its keys may have wrong values"
+                            + " until the repair with the mode reapply is done. If that one is a plan, apply it. If"
+                            + " it is cancelled, resubmit this repair");
         }
         if (commit != null && commit.isAdopted()) {
             COUNT_NAMES.stream()

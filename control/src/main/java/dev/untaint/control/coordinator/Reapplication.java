@@ -1,0 +1,55 @@
+package dev.untaint.control.coordinator;
+
+import dev.untaint.model.repair.RepairKind;
+import dev.untaint.model.selector.Selector;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Queues a {@link RepairKind#REAPPLY} once per accepted loss that has removed the revisions of a repair. */
+final class Reapplication {
+    /** The creation is refused while too many repairs are open. */
+    private static final long RETRY_MILLIS = 5_000;
+
+    private final CoordinatorTerm term;
+    private long nextAttemptMillis = Long.MIN_VALUE;
+
+    Reapplication(CoordinatorTerm term) {
+        this.term = term;
+    }
+
+    /** Returns null unless a repair is lost, and none has been created for that. An operator may have cancelled it. */
+    MetadataCommand.@Nullable Create pollCommand() {
+        MetadataState state = term.state;
+        List<Integer> lostEpochs = term.groups.listLostEpochs();
+        if (lostEpochs.isEmpty()
+                || !term.groups.allMatch(report -> report.finish().epoch() == state.getEpoch())
+                || term.node.getMonotonicMillis() < nextAttemptMillis) {
+            return null;
+        }
+        nextAttemptMillis = term.node.getMonotonicMillis() + RETRY_MILLIS;
+        String idempotencyKey = "untaint:reapply:" + lostEpochs.getLast() + ":" + term.groups.getLossMillis();
+        Repair target = null;
+        for (Repair repair : state.getRepairs()) {
+            Repair.Committed commit = repair.findCommit();
+            if (repair.idempotencyKey().equals(idempotencyKey)) {
+                return null;
+            } else if (commit != null && commit.epoch() == lostEpochs.getLast()) {
+                target = repair;
+            }
+        }
+        return target == null
+                ? null
+                : new MetadataCommand.Create(
+                        Selector.NONE,
+                        "",
+                        true,
+                        idempotencyKey,
+                        0,
+                        term.getClusterMillis(),
+                        term.node.retentionMillis(),
+                        0,
+                        RepairKind.REAPPLY,
+                        target.id(),
+                        List.of());
+    }
+}

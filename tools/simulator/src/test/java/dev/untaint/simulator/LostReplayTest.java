@@ -1,0 +1,240 @@
+package dev.untaint.simulator;
+
+import static dev.untaint.simulator.Scenario.A;
+import static dev.untaint.simulator.Scenario.B;
+import static dev.untaint.simulator.Scenario.FORGER;
+import static dev.untaint.simulator.Scenario.GET;
+import static dev.untaint.simulator.Scenario.USER;
+import static dev.untaint.simulator.Scenario.add;
+import static dev.untaint.simulator.Scenario.call;
+import static dev.untaint.simulator.Scenario.set;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.control.coordinator.MetadataCommand;
+import dev.untaint.control.coordinator.Repair;
+import dev.untaint.control.coordinator.RepairStatus;
+import dev.untaint.model.record.Value;
+import dev.untaint.model.repair.Confirmation;
+import dev.untaint.model.repair.Finding;
+import dev.untaint.model.repair.RepairKind;
+import dev.untaint.protocol.message.StreamMessage;
+import dev.untaint.simulator.cluster.GroupBackup;
+import dev.untaint.simulator.environment.EventQueue;
+import dev.untaint.simulator.workload.ClientRequest;
+import dev.untaint.simulator.workload.EffectType;
+import dev.untaint.simulator.workload.Instruction;
+import dev.untaint.simulator.workload.Program;
+import dev.untaint.simulator.workload.ProgramGenerator;
+import dev.untaint.simulator.workload.ServiceKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A log group loses the revisions of done repairs, and the coordinator has them computed again. */
+class LostReplayTest {
+    private static final String SECOND_FORGER = "second";
+    private static final Instruction ADD_REGISTER = new Instruction.PlusRegister(add(0));
+    private static final List<ServiceKey> KEYS = IntStream.range(0, 6)
+            .mapToObj(index -> new ServiceKey("s" + index % 2, "k" + index))
+            .toList();
+
+    /** The repairs before and after the backup. */
+    enum Incident {
+        REPLAY,
+        RESUBMIT,
+        REVERT,
+        SECOND_REPLAY,
+        TWO_REPLAYS,
+        REMOVAL_AND_RESUBMIT,
+        REMOVAL_AFTER_REPLAY
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void callerAndCalleeGetTheCorrectedValues(int group) {
+        var scenario = new Scenario();
+        var rate = new ServiceKey(A.service(), "rate");
+        scenario.runCommand(USER, rate, set(80));
+        scenario.runCommand(FORGER, rate, set(999));
+        scenario.runCommand(
+                USER,
+                A,
+                call(Program.createQuery(rate, GET)),
+                ADD_REGISTER,
+                call(Program.createCommand(B, ADD_REGISTER)));
+        GroupBackup backup = GroupBackup.create(scenario.getCluster(), group);
+        scenario.runRepair(RepairKind.REPLAY, FORGER);
+
+        scenario.restoreAndAcceptLoss(backup);
+
+        assertThat(Stream.of(rate, A, B).map(scenario::readField)).containsOnly(new Value.Int(80));
+        assertThat(listStatuses(scenario))
+                .extracting(status -> status.repair().kind())
+                .containsExactlyInAnyOrder(RepairKind.REPLAY, RepairKind.REAPPLY);
+        assertThat(countWarnings(scenario)).isZero();
+    }
+
+    @Test
+    void statusWarnsUntilAResubmitReplacesTheCancelledReapplication() {
+        var scenario = new Scenario();
+        scenario.runCommand(FORGER, B, add(100));
+        scenario.runCommand(USER, B, GET, ADD_REGISTER, add(1));
+        GroupBackup backup = GroupBackup.create(scenario.getCluster(), 1);
+        long repairId = scenario.runRepair(RepairKind.REPLAY, FORGER);
+        Scenario.Hold tasks = scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.TaskResult);
+        scenario.restoreAndAcceptLoss(backup);
+        scenario.getSimulation().getAdministrator().submitAfter(0, new MetadataCommand.Cancel(repairId + 1, "test"));
+        scenario.runFor(1_000);
+        tasks.discard();
+        scenario.runFor(10_000);
+        assertThat(countWarnings(scenario)).isOne();
+
+        scenario.runRepair(RepairKind.RESUBMIT, repairId);
+
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(1));
+        assertThat(countWarnings(scenario)).isZero();
+    }
+
+    @Test
+    void reconcilerOfALostRepairRunsBeforeTheNextLostRepair() {
+        var scenario = new Scenario();
+        scenario.runCommand(FORGER, B, new Instruction.Emit(EffectType.TRANSFER, 0, "7"));
+        scenario.runCommand(SECOND_FORGER, B, add(100));
+        scenario.runFor(2_000);
+        GroupBackup backup = GroupBackup.create(scenario.getCluster(), 1);
+        scenario.runRepair(RepairKind.REMOVE, FORGER);
+        scenario.runRepair(RepairKind.REMOVE, SECOND_FORGER);
+
+        scenario.restoreAndAcceptLoss(backup);
+
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(-7));
+    }
+
+    /** The reconciler on {@code B} sends a child to the other group, whose step outlasts the loss. */
+    @Test
+    void reapplicationNeedsAConfirmationIfAReconcilerMayBookTwice() {
+        var scenario = new Scenario();
+        var emit = new Instruction.Emit(EffectType.TRANSFER, 0, "7");
+        scenario.runCommand(FORGER, B, set(1));
+        scenario.runCommand(USER, B, GET, new Instruction.Choose(List.of(List.of(), List.of(emit))));
+        scenario.runFor(2_000);
+        GroupBackup backup = GroupBackup.create(scenario.getCluster(), 1);
+        long repairId = scenario.runRepair(RepairKind.REPLAY, FORGER);
+        scenario.runFor(2_000);
+
+        scenario.restoreAndAcceptLoss(backup);
+
+        assertThat(scenario.getSimulation().getAdministrator().getConfirmations(repairId + 1))
+                .containsExactly(Confirmation.ALLOW_HISTORY_GAPS);
+    }
+
+    static IntStream listSeeds() {
+        return IntStream.range(0, Integer.getInteger("lostReplay.seedCount", 2 * Incident.values().length));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void randomProgramsGetTheValuesOfARunWithoutTheLoss(int seed) {
+        assertThat(runIncident(seed, true)).isEqualTo(runIncident(seed, false));
+    }
+
+    /** Returns all fields after the incident, and after a further replay. */
+    private static List<Object> runIncident(int seed, boolean losesRepairs) {
+        var scenario = new Scenario();
+        runPrograms(scenario, seed);
+        Incident incident = Incident.values()[seed / 2 % Incident.values().length];
+        long firstId = switch (incident) {
+            case RESUBMIT, REVERT -> scenario.runRepair(RepairKind.REMOVE, FORGER);
+            case SECOND_REPLAY, REMOVAL_AFTER_REPLAY -> scenario.runRepair(RepairKind.REPLAY, FORGER);
+            case REPLAY, TWO_REPLAYS, REMOVAL_AND_RESUBMIT -> 0;
+        };
+        GroupBackup backup = GroupBackup.create(scenario.getCluster(), seed % 2);
+        switch (incident) {
+            case REPLAY -> scenario.runRepair(RepairKind.REPLAY, FORGER);
+            case RESUBMIT -> scenario.runRepair(RepairKind.RESUBMIT, firstId);
+            case REVERT -> scenario.runRepair(RepairKind.REVERT, firstId);
+            case SECOND_REPLAY -> scenario.runRepair(RepairKind.REPLAY, SECOND_FORGER);
+            case REMOVAL_AFTER_REPLAY -> scenario.runRepair(RepairKind.REMOVE, SECOND_FORGER);
+            case TWO_REPLAYS -> {
+                scenario.runRepair(RepairKind.REPLAY, FORGER);
+                scenario.runRepair(RepairKind.REPLAY, SECOND_FORGER);
+            }
+            case REMOVAL_AND_RESUBMIT ->
+                scenario.runRepair(RepairKind.RESUBMIT, scenario.runRepair(RepairKind.REMOVE, FORGER));
+        }
+        if (losesRepairs) {
+            scenario.restoreAndAcceptLoss(backup);
+            assertThat(listStatuses(scenario))
+                    .extracting(status -> status.repair().state())
+                    .hasOnlyElementsOfType(Repair.Done.class);
+        } else {
+            scenario.runFor(40_000);
+        }
+        List<Object> values = readAllFields(scenario);
+        scenario.runRepair(RepairKind.REPLAY, "user-0");
+        values.addAll(readAllFields(scenario));
+        return values;
+    }
+
+    private static void runPrograms(Scenario scenario, int seed) {
+        var events = new EventQueue(seed, null);
+        var generator = new ProgramGenerator(events, KEYS, true);
+        List<String> principals = List.of(FORGER, SECOND_FORGER, "user-0", USER, USER, USER, USER, USER);
+        Stream.generate(() -> generator.drawProgram(false))
+                .filter(LostReplayTest::isComparable)
+                .limit(40)
+                .forEach(program -> {
+                    scenario.getSimulation().submit(events.drawElement(principals), program);
+                    scenario.runFor(events.getRandom().nextLong(100));
+                });
+        scenario.runFor(5_000);
+    }
+
+    /** Excludes long delays, and reconcilers, which run again at another time. */
+    private static boolean isComparable(Program program) {
+        return isComparable(program.instructions());
+    }
+
+    private static boolean isComparable(List<Instruction> instructions) {
+        return instructions.stream().allMatch(instruction -> switch (instruction) {
+            case Instruction.Compute _ -> false;
+            case Instruction.Sleep sleep -> sleep.millis() < 100;
+            case Instruction.Send send -> send.delayMillis() < 100 && isComparable(send.child());
+            case Instruction.Call call -> call.callees().stream().allMatch(LostReplayTest::isComparable);
+            case Instruction.Choose choice -> choice.options().stream().allMatch(LostReplayTest::isComparable);
+            case Instruction.PlusRegister(Instruction inner) -> isComparable(List.of(inner));
+            case Instruction.Emit emit -> emit.type() != EffectType.TRANSFER;
+            default -> true;
+        });
+    }
+
+    private static List<Object> readAllFields(Scenario scenario) {
+        List<Object> values = new ArrayList<>();
+        for (ServiceKey key : KEYS) {
+            ClientRequest query = scenario.startQuery(key, new Instruction.GetAll());
+            scenario.waitForOutcome(query);
+            values.add(Scenario.getLastResult(query));
+        }
+        return values;
+    }
+
+    private static List<RepairStatus> listStatuses(Scenario scenario) {
+        scenario.runFor(1_000);
+        return scenario.getCluster()
+                .getMetadataLog()
+                .findLeader()
+                .getStateMachine()
+                .listStatuses();
+    }
+
+    private static long countWarnings(Scenario scenario) {
+        return listStatuses(scenario).stream()
+                .mapToLong(status -> status.counts().countFindings(Finding.Kind.LOST_REPLAYS))
+                .sum();
+    }
+}
