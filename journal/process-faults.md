@@ -32,13 +32,21 @@ A blocked or spinning loop fails over as before. `StallClassifierTest` and `Stal
 If a forged value makes a step end or block its process, its caller sees an outage, and may write a fallback. [No exact fix exists](bugs/aborted-step-recorded-no-reads.md) without a commit for each read:
 the records equal those of an ordinary crash.
 
-So the caller records the target of each call that it has sent and that got no reply, before its next step. The list `lost-replies` has the surviving callers whose target key the repair corrects.
+So the caller records the target of each call that it has sent and that got no reply, before its next step. The list `lost-replies` has the surviving callers whose target service has a key that the repair corrects, and says whether that is the target key.
 
 - Undoing those callers would undo honest requests after each crash.
 - The callee's next owner could record the call instead, but the caller cannot wait for a shard that is down.
 - The two ends are in different log groups. The server joins them by a hash of the key, and reads the repair's keys only if a reply was lost.
-- The list ignores when the key was corrupted, so it can have too many rows. It lacks a caller whose own callee has crashed together with the step.
+- The list ignores when the key was corrupted, so it can have too many rows.
+- It first had only the calls on corrected keys, and so lacked a caller whose callee had called such a key in the same process. A process hosts one service, so the service bounds that case.
 - It needs no confirmation, since no answer of the operator would change this repair. A second repair by request id removes a caller.
+  The coordinator lacks the join, so its check would follow each crash under load, and a crash in mid-repair would return the repair to `planned`.
+- A request whose root dies in the step has no caller, and is not listed. It has made no fallback write, but keeps its earlier steps, as after any crash.
 
-**Left.** A process that outlives its lease knows which step was running, and could have the next owner record a `get_all` for it. That would undo the caller instead of listing it.
+**The cause cannot be known,** even from a process that outlives its lease and knows which step was running:
+
+1. The caller decides at its timeout or at a lost connection. Until then, all messages and records equal those of a paused or failed machine.
+2. The process may never return, so a repair cannot wait for it. A later record would miss the repairs in between.
+3. The stream has another owner by then, and a record observes the key at its own position. It would blame values that the step has not read, and miss those that were overwritten.
+
 `LostReplyTest` checks the list in the simulator, and `LostReplyListTest` on real processes. The simulator's random runs have no invariant for it.

@@ -8,7 +8,7 @@
 - **Cost.** One record and one commit per such abort.
 - **Test.** `FailedStepTest`. The simulator's invariants know these records.
 
-## Still open: a step that ends its process, or outlasts the lease
+## A limit: a step that ends its process, or outlasts the lease
 
 Such a step leaves no record, and its caller sees an outage. `untaint node` runs handlers on the event loop, so a long computation does that too. On real processes, the fallback write
 of a caller was undone after a computation of 13 s without a standby, and survived after one of 40 s.
@@ -27,4 +27,4 @@ The third is the promising one for computations, and took 7% more CPU in the sha
 
 A plan now [lists the callers](../process-faults.md#a-step-that-leaves-no-record).
 
-**Tests.** `LostReplyTest` has both runs. `FailedStepTest.stepThatBlocksItsProcessBeyondTheLeaseRecordsItsReads` is expected to fail.
+**Tests.** `LostReplyTest` has both runs. It also has a blocked process.

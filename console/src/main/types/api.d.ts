@@ -127,7 +127,7 @@ declare namespace Api {
     tainted_requests: number | null;
     changed_fields: number | null;
 
-    mode?: "remove" | "replay" | "resubmit" | "revert";
+    mode?: "remove" | "replay" | "resubmit" | "revert" | "reapply";
     target_repair_id?: string | null;
     pins?: string[];
     moved_requests?: number;
@@ -231,6 +231,7 @@ declare namespace Api {
     /** Only in a plan whose changes are computed. */
     required_confirmations?: { name: string; count: number; description: string }[];
     exposed: (Gaps & { total: number }) | null;
+    lost_replies: (Gaps & { total: number }) | null;
   }
   interface Change extends FieldChange {
     service: string;

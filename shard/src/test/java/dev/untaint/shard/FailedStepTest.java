@@ -2,7 +2,6 @@ package dev.untaint.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.StreamRecord;
@@ -138,21 +137,5 @@ class FailedStepTest extends ShardFixture {
         submit("k", "redeem");
         assertThat(getSteps().getLast().ops())
                 .anyMatch(op -> op instanceof Op.Get get && get.field().equals("n"));
-    }
-
-    @Test
-    @ExpectedFailure(message = "the reads of the step")
-    void stepThatBlocksItsProcessBeyondTheLeaseRecordsItsReads() {
-        service.define("query-price", step -> {
-            step.get("n");
-            process.skipMillis(13_000);
-            group.stalled = true;
-            return FakeService.DONE;
-        });
-        invoke(createRemoteRequest(false), 0, "k", "query-price");
-        group.loseStalledAppends();
-        group.closeStream();
-        advance(1_000);
-        assertThat(getSteps()).as("the reads of the step").isNotEmpty();
     }
 }

@@ -37,11 +37,12 @@ class LostReplyListTest {
                 cluster.admin.awaitRepair(id, RepairStatus::isPlanned);
                 JsonNode section = cluster.admin.awaitSummarySection(id, "lost_replies");
 
-                assertThat(section.path("total").asLong()).as("%s", request).isOne();
+                assertThat(section.path("total").asLong()).as("%s", request).isEqualTo(2);
                 assertThat(cluster.admin.getList(AdminClient.getRepairPath(id) + "/lost-replies"))
                         .map(row -> row.path("principal").asString() + " "
-                                + row.path("key").asString())
-                        .containsExactly("caller-of-forged forged");
+                                + row.path("key").asString() + " "
+                                + row.path("key_corrected").asBoolean())
+                        .containsExactly("caller-of-forged forged true", "caller-of-clean clean false");
                 cluster.admin.cancelRepair(id);
             }
         }

@@ -118,14 +118,15 @@ final class ReportPrinter {
         JsonNode lostReplies = admin.awaitSummarySection(id, "lost_replies");
         if (lostReplies.path("total").asLong() > 0) {
             tables.printSample(
-                    "Kept requests whose call on a corrupted key got no reply; the attack may have caused that outage",
+                    "Kept requests that got no reply from a corrupted service; the attack may have caused that outage",
                     "lost-replies",
                     ReportTables.MAX_SAMPLE_ROWS,
                     "request_id",
                     "principal",
                     "service",
                     "key",
-                    "handler");
+                    "handler",
+                    "key_corrected");
         }
     }
 

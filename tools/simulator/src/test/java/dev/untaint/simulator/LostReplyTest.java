@@ -4,7 +4,9 @@ import static dev.untaint.simulator.Scenario.A;
 import static dev.untaint.simulator.Scenario.B;
 import static dev.untaint.simulator.Scenario.FIELD;
 import static dev.untaint.simulator.Scenario.FORGER;
+import static dev.untaint.simulator.Scenario.GET;
 import static dev.untaint.simulator.Scenario.USER;
+import static dev.untaint.simulator.Scenario.call;
 import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,29 +28,55 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * A callee's process ends in a step, and its caller makes a fallback write. The records do not show which field the
- * step has read, so the write survives, and the plan lists the caller if the key is corrupted.
+ * A callee's process ends or blocks in a step, and its caller makes a fallback write. The records do not show which
+ * field the step has read, so the write survives, and the plan lists the caller if the service has a corrupted key.
  */
 class LostReplyTest {
+    private record Row(String principal, ServiceKey target, boolean isKeyCorrected) {}
+
+    private static final ServiceKey OTHER = new ServiceKey(B.service(), "other");
+
     private final Scenario scenario = new Scenario();
 
     @ParameterizedTest
     @ValueSource(strings = {"stock", FIELD})
     void listsTheCallerIfTheKeyIsCorrupted(String field) throws Exception {
         scenario.runCommand(FORGER, B, set(13));
-        crashInRead(USER, field);
+        crashInCall(USER, Program.createQuery(B, new Instruction.Get(field)));
 
-        assertThat(repairAndListLostReplies()).singleElement().satisfies(lost -> {
-            assertThat(lost.request().principal()).isEqualTo(USER);
-            assertThat(new ServiceKey(lost.service(), lost.key())).isEqualTo(B);
-        });
+        assertThat(repairAndListLostReplies()).containsExactly(new Row(USER, B, true));
         assertThat(scenario.readField(A)).isEqualTo(new Value.Int(1));
     }
 
     @Test
-    void omitsTheCallerIfAnotherKeyIsCorrupted() throws Exception {
-        scenario.runCommand(FORGER, new ServiceKey(B.service(), "other"), set(13));
-        crashInRead(USER, FIELD);
+    void listsTheCallerOfAProcessThatBlocksBeyondItsLease() throws Exception {
+        scenario.runCommand(FORGER, B, set(13));
+        int calleeId = scenario.getShard(B).getInfo().id();
+        var calleeMessages = scenario.holdMessages(envelope -> envelope.sender() == calleeId);
+        ClientRequest caller = startCaller(USER, Program.createQuery(B, GET));
+        scenario.runFor(100);
+        scenario.getShard(B).getProcess().pause();
+        calleeMessages.discard();
+        scenario.waitForOutcome(caller);
+        scenario.getShard(B).getProcess().crash();
+        scenario.getShard(B).restart(SimulatedStore.Recovery.INTACT);
+
+        assertThat(repairAndListLostReplies()).containsExactly(new Row(USER, B, true));
+    }
+
+    @Test
+    void listsTheCallerIfItsCalleeHasCalledACorruptedKeyInItsProcess() throws Exception {
+        scenario.runCommand(FORGER, OTHER, set(13));
+        crashInCall(USER, Program.createQuery(B, call(Program.createQuery(OTHER, GET))));
+
+        assertThat(repairAndListLostReplies()).containsExactly(new Row(USER, B, false));
+        assertThat(scenario.readField(A)).isEqualTo(new Value.Int(1));
+    }
+
+    @Test
+    void omitsTheCallerIfOnlyAnotherServiceIsCorrupted() throws Exception {
+        scenario.runCommand(FORGER, new ServiceKey(A.service(), "other"), set(13));
+        crashInCall(USER, Program.createQuery(B, GET));
 
         assertThat(repairAndListLostReplies()).isEmpty();
         assertThat(scenario.readField(A)).isEqualTo(new Value.Int(1));
@@ -57,20 +85,20 @@ class LostReplyTest {
     @Test
     void omitsACallerThatTheRepairRemoves() throws Exception {
         scenario.runCommand(FORGER, B, set(13));
-        crashInRead(FORGER, FIELD);
+        crashInCall(FORGER, Program.createQuery(B, GET));
 
         assertThat(repairAndListLostReplies()).isEmpty();
         assertThat(scenario.readField(A)).isEqualTo(Value.ABSENT);
     }
 
-    private void crashInRead(String principal, String field) {
+    private ClientRequest startCaller(String principal, Program callee) {
+        return scenario.startCommand(principal, A, new Instruction.Call(List.of(callee), true), set(1));
+    }
+
+    private void crashInCall(String principal, Program callee) {
         int calleeId = scenario.getShard(B).getInfo().id();
         var calleeMessages = scenario.holdMessages(envelope -> envelope.sender() == calleeId);
-        ClientRequest caller = scenario.startCommand(
-                principal,
-                A,
-                new Instruction.Call(List.of(Program.createQuery(B, new Instruction.Get(field))), true),
-                set(1));
+        ClientRequest caller = startCaller(principal, callee);
         scenario.runFor(100);
         scenario.getShard(B).getProcess().crash();
         calleeMessages.discard();
@@ -78,17 +106,21 @@ class LostReplyTest {
         scenario.waitForOutcome(caller);
     }
 
-    private List<StreamRecord.ReplyLost> repairAndListLostReplies() throws Exception {
+    private List<Row> repairAndListLostReplies() throws Exception {
         scenario.startRepair();
         scenario.waitForDone();
         var reports = new SimulatedReports(scenario.getCluster().getDurableState());
-        List<StreamRecord.ReplyLost> replies = new ArrayList<>();
+        List<Row> replies = new ArrayList<>();
         LostReplyList.forEachLine(
                 LostReplyList.combineParts(
                         reports.readPart(ReportPart.LOST_REPLIES, 1, false),
                         reports.readPart(ReportPart.CORRUPTED_KEYS, 1, false)),
                 SimulatedReports.createMemory(),
-                line -> replies.add(((ReportRow.LostReply) reports.decodeRow(line)).lost()));
+                (line, isKeyCorrected) -> {
+                    StreamRecord.ReplyLost lost = ((ReportRow.LostReply) reports.decodeRow(line)).lost();
+                    replies.add(new Row(
+                            lost.request().principal(), new ServiceKey(lost.service(), lost.key()), isKeyCorrected));
+                });
         return replies;
     }
 }

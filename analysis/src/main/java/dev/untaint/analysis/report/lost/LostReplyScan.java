@@ -16,7 +16,7 @@ import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.Terms;
 import dev.untaint.model.repair.Closure;
 
-/** One log group's two parts of a {@link LostReplyList}. Both identify a key by a hash. */
+/** One log group's two parts of a {@link LostReplyList}. Both identify a key by a hash, under its service. */
 public final class LostReplyScan {
     private LostReplyScan() {}
 
@@ -34,7 +34,7 @@ public final class LostReplyScan {
                 if (stored.record() instanceof StreamRecord.ReplyLost lost
                         && survives(source, removed, lost.request().id())) {
                     writer.addRequest(
-                            Category.of(Kind.LOST_REPLY),
+                            Category.of(Kind.LOST_REPLY, lost.service()),
                             hashKey(lost.service(), lost.key()),
                             new ReportRow.LostReply(lost));
                 }
@@ -57,14 +57,13 @@ public final class LostReplyScan {
 
     /** Lists the keys that may have had another value than in the repaired history. They may repeat. */
     public static void listCorruptedKeys(ClosureScan scan, PartOutput output) {
-        Category category = Category.of(Kind.CORRUPTED_KEY);
         if (scan.closure().engineRun() == null) {
             scan.tasks().forEachMemberBatch(scan.closure(), members -> {
                 RowBlockWriter writer = output.createWriter();
                 scan.visitWritingSteps(
                         members,
-                        (_, shard, step) -> writer.addRequestId(
-                                category, hashKey(shard.service(), step.getKey().toString())));
+                        (_, shard, step) -> addCorruptedKey(
+                                writer, shard.service(), step.getKey().toString()));
                 writer.flush();
             });
             return;
@@ -73,10 +72,14 @@ public final class LostReplyScan {
             RowBlockWriter writer = output.createWriter();
             keys.forEach(key -> key.forEachField(field -> {
                 if (field.dirtyPositions().length > 0) {
-                    writer.addRequestId(category, hashKey(key.getShard().service(), key.getKey()));
+                    addCorruptedKey(writer, key.getShard().service(), key.getKey());
                 }
             }));
             writer.flush();
         });
+    }
+
+    private static void addCorruptedKey(RowBlockWriter writer, String service, String key) {
+        writer.addRequestId(Category.of(Kind.CORRUPTED_KEY, service), hashKey(service, key));
     }
 }

@@ -31,6 +31,11 @@ const REPORTS = [
   { name: "violations", title: "Broken rules", content: "The keys that break a rule of their service." },
   { name: "exposed", title: "Exposed queries", content: "The queries that were served a corrupted value." },
   {
+    name: "lost-replies",
+    title: "Lost replies",
+    content: "The kept requests that got no reply from a corrupted service.",
+  },
+  {
     name: "expired-work",
     title: "Work of expired requests",
     content: "The pending children and effects of requests past the retention, and whether the repair stops each.",

@@ -137,6 +137,13 @@ export function createReportView({ signal, path, repair }, render) {
         "The repair can also stop pending children and effects of requests past the retention, which these counts omit. ",
         createLink("Export that work", `${path}/export`),
       ),
+    summary.lost_replies !== null &&
+      summary.lost_replies.total > 0 &&
+      createNotice(
+        "warning",
+        `${formatQuantity(summary.lost_replies.total, "call")} of kept requests got no reply from a corrupted service. The attack may have caused that outage. `,
+        createLink("Export the lost replies", `${path}/export`),
+      ),
     renderGaps("The handlers and writes of some requests are missing", summary.requests),
     renderGaps(
       summary.committed ? "More rules may be broken" : "Some rules, effects and values are not evaluated",

@@ -31,7 +31,7 @@ public enum RepairList {
             "new-children",
             String.join(" ", RequestRows.COLUMNS) + " status due_at input",
             "service handler principal status"),
-    LOST_REPLIES("lost-replies", "request_id principal time service key handler", "service principal"),
+    LOST_REPLIES("lost-replies", "request_id principal time service key handler key_corrected", "service principal"),
     ORPHANS(
             "orphans",
             String.join(" ", RequestRows.COLUMNS) + " parent_undone input",

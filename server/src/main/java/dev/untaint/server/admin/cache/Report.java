@@ -252,7 +252,7 @@ public final class Report implements AutoCloseable {
     private static RowFile buildLostReplies(ReportBlock.Source blocks, Callable<RowFile> files, ReportMemory memory)
             throws Exception {
         RowFile rows = files.call();
-        LostReplyList.forEachLine(blocks, memory, rows::addLine);
+        LostReplyList.forEachLine(blocks, memory, RowJson.completeLostReplies(rows::addLine));
         rows.finish();
         return rows;
     }

@@ -2,6 +2,7 @@ package dev.untaint.server.admin.format;
 
 import dev.untaint.analysis.report.block.ReportGaps;
 import dev.untaint.analysis.report.block.ReportRow;
+import dev.untaint.analysis.report.lost.LostReplyList;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.EffectPairing;
 import dev.untaint.model.record.EffectStatus;
@@ -16,6 +17,7 @@ import dev.untaint.model.selector.FoundRequest;
 import io.javalin.http.Context;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -35,6 +37,12 @@ public final class RowJson {
 
     public static byte[] encodeRow(ReportRow row) {
         return Json.MAPPER.writeValueAsBytes(convertRow(row));
+    }
+
+    /** Returns a sink that completes the rows of lost replies, and passes them to {@code lines}. */
+    public static LostReplyList.Sink completeLostReplies(Consumer<byte[]> lines) {
+        return (line, isKeyCorrected) -> lines.accept(Json.MAPPER.writeValueAsBytes(
+                Json.MAPPER.readValue(line, ObjectNode.class).put("key_corrected", isKeyCorrected)));
     }
 
     /** Returns the JSON of a page or of a section of the summary, with its gaps. */

@@ -182,7 +182,7 @@ public final class ReportEndpoints {
                 if (list == RepairList.EXPOSED) {
                     ExposedList.forEachLine(blocks, memory, sink);
                 } else if (list == RepairList.LOST_REPLIES) {
-                    LostReplyList.forEachLine(blocks, memory, sink);
+                    LostReplyList.forEachLine(blocks, memory, RowJson.completeLostReplies(sink));
                 } else if (list == RepairList.ORPHANS) {
                     OrphanList.forEachLine(blocks, memory, sink);
                 } else if (hasMembers) {
