@@ -27,6 +27,7 @@
     <module>server</module>
     <module>testkit</module>
     <module>launcher</module>
+    <module>backup</module>
     <module>cli</module>
     <module>tools/faults</module>
     <module>tools/oracle</module>
@@ -152,6 +153,11 @@
       <dependency>
         <groupId>dev.untaint</groupId>
         <artifactId>untaint-examples</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.untaint</groupId>
+        <artifactId>untaint-backup</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

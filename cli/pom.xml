@@ -15,6 +15,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.untaint</groupId>
+      <artifactId>untaint-backup</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.untaint</groupId>
       <artifactId>untaint-launcher</artifactId>
     </dependency>
     <dependency>

@@ -932,6 +932,17 @@ paths:
             application/json: {schema: {$ref: '#/components/schemas/Throughput'}}
         default: {$ref: '#/components/responses/Error'}
 
+  /v1/release-effects:
+    post:
+      tags: [Cluster]
+      description: Lets a cluster that was restored from a backup run its effects and compensators.
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json: {schema: {type: object}}
+        default: {$ref: '#/components/responses/Error'}
+
   /v1/checkpoints:
     post:
       tags: [Cluster]
@@ -1579,7 +1590,7 @@ components:
         marked_requests: {type: [integer, 'null']}
         tainted_requests: {type: [integer, 'null'], description: 'The requests that it removes, which grow with live traffic. In a replay: the marked and the stopped ones, and the children that are no longer sent.'}
         changed_fields: {type: [integer, 'null']}
-        mode: {enum: [remove, replay, resubmit, revert]}
+        mode: {enum: [remove, replay, resubmit, revert, reapply]}
         target_repair_id: {type: [string, 'null'], description: 'A resubmit and a revert have it in place of a `selector`.'}
         selector: {anyOf: [{$ref: '#/components/schemas/SelectorSummary'}, {type: 'null'}]}
         pins: {type: array, items: {type: string}, description: Those that this repair adds.}
@@ -1591,7 +1602,6 @@ components:
         uses_replay_engine: {type: boolean, description: Also true for a removal that reaches into a replayed history.}
         starts_at_retention: {type: boolean}
         swept_fields: {type: [integer, 'null']}
-        effects: {type: [integer, 'null']}
         moved_requests: {type: integer}
         marked_pinned_writes: {type: integer}
         findings: {type: array, items: {$ref: '#/components/schemas/Finding'}}
@@ -2002,9 +2012,11 @@ components:
 
     Status:
       type: object
-      required: [coordinator, log_leaders, pending_sends, pending_effects, history_bytes, down_shards]
+      required: [coordinator, log_leaders, pending_sends, pending_effects, history_bytes, down_shards, backup_lag_seconds, effects_held]
       properties:
         coordinator: {type: string}
+        backup_lag_seconds: {type: [number, 'null'], description: The age of the newest backup. Null before the first.}
+        effects_held: {type: boolean, description: 'The cluster is restored, and no operator has released its effects.'}
         log_leaders: {type: array, items: {type: string}}
         pending_sends: {type: integer}
         pending_effects: {type: integer}

@@ -27,6 +27,11 @@
     </dependency>
     <dependency>
       <groupId>dev.untaint</groupId>
+      <artifactId>untaint-backup</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.untaint</groupId>
       <artifactId>untaint-examples</artifactId>
       <scope>test</scope>
     </dependency>

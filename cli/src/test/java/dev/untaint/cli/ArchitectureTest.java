@@ -52,7 +52,8 @@ class ArchitectureTest {
         "metrics, ''",
         "runtime, api json model protocol shard config transport metrics rocksdb",
         "server, model protocol analysis control config transport metrics storage replication",
-        "launcher, api model control config client runtime server"
+        "launcher, api model control config client runtime server",
+        "backup, model control config client replication server launcher"
     })
     void importsOnlyLowerModules(String module, String lowerModules) {
         String[] allowedPackages = Stream.of((module + " " + lowerModules).split(" "))

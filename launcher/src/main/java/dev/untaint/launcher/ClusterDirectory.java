@@ -57,17 +57,21 @@ public record ClusterDirectory(Path path) {
                 ConfigJson.write(created.path.resolve(SPEC_FILE_NAME), spec);
             } else {
                 ClusterFile clusterFile = ClusterLayout.createClusterFile(spec, created.path);
-                ConfigJson.write(created.path.resolve(SPEC_FILE_NAME), spec);
-                writeToken(clusterFile.adminTokenFile());
-                if (spec.settings().tlsEnabled()) {
-                    CertificateIssuer.issueCertificates(clusterFile, Instant.now());
-                }
+                created.writeSpecAndSecrets(spec, clusterFile);
                 clusterFile.nodes().forEach(LogFormatter::formatNode);
                 clusterFile.write(created.getClusterFilePath());
             }
             return created;
         } catch (IOException e) {
             throw new LaunchException("cannot create a cluster in " + directory, e);
+        }
+    }
+
+    void writeSpecAndSecrets(ClusterSpec spec, ClusterFile clusterFile) throws IOException {
+        ConfigJson.write(path.resolve(SPEC_FILE_NAME), spec);
+        writeToken(clusterFile.adminTokenFile());
+        if (spec.settings().tlsEnabled()) {
+            CertificateIssuer.issueCertificates(clusterFile, Instant.now());
         }
     }
 

@@ -41,6 +41,7 @@ final class CheckpointStore {
     private final List<Path> leasedDirectories = new ArrayList<>();
     private volatile CheckpointManifest newest = CheckpointManifest.EMPTY;
     private volatile @Nullable LogHold logHold;
+    private volatile @Nullable LogHold backupHold;
 
     private record LogHold(long index, long startNanos) {}
 
@@ -120,7 +121,20 @@ final class CheckpointStore {
 
     /** Returns the first index that must not be purged, or {@link Long#MAX_VALUE}. */
     long getHeldIndex() {
-        LogHold hold = logHold;
+        return getIndex(logHold);
+    }
+
+    /** Asks for the log from {@code index} on to be kept for 60 s, in place of the previous call's. */
+    void holdLogForBackup(long index) {
+        backupHold = new LogHold(index, System.nanoTime());
+    }
+
+    /** Returns the first index that a backup needs, or {@link Long#MAX_VALUE}. */
+    long getBackupIndex() {
+        return getIndex(backupHold);
+    }
+
+    private static long getIndex(@Nullable LogHold hold) {
         return hold != null && System.nanoTime() - hold.startNanos() < LOG_HOLD_NANOS ? hold.index() : Long.MAX_VALUE;
     }
 

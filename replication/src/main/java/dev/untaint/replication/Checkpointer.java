@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes a checkpoint after each threshold of applied bytes, one at a time, and purges the Raft log behind it.
  *
- * <p>The log is kept back to the previous checkpoint. For a replica that is behind, it is kept for up to {@link
- * #MAX_RETAINED_INTERVALS} checkpoint intervals; past that, the replica needs a checkpoint transfer.
+ * <p>The log is kept back to the previous checkpoint. For a replica or a backup that is behind, it is kept for up to
+ * {@link #MAX_RETAINED_INTERVALS} checkpoint intervals; past that, they need a checkpoint.
  */
 final class Checkpointer {
     private static final int MAX_RETAINED_INTERVALS = 16;
@@ -111,7 +111,7 @@ final class Checkpointer {
     }
 
     private void purgeLog(long checkpointIndex) {
-        long firstRetainedIndex = recentIndexes.getLast();
+        long firstRetainedIndex = Math.min(recentIndexes.getLast(), store.getBackupIndex());
         Collection<CommitInfoProto> commits = division.get().getCommitInfos();
         for (CommitInfoProto commit : commits) {
             firstRetainedIndex = Math.min(firstRetainedIndex, commit.getCommitIndex());

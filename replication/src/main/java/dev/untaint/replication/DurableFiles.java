@@ -52,7 +52,7 @@ public final class DurableFiles {
      * Creates {@code directory} and its ancestors. Existing ones are fsynced too: their creator may have crashed. After
      * a failure the new ones are deleted, so that a retry does not rely on a second fsync.
      */
-    static void createDirectories(Path directory) throws IOException {
+    public static void createDirectories(Path directory) throws IOException {
         List<Path> missing = Stream.iterate(directory.toAbsolutePath(), Files::notExists, DurableFiles::getParent)
                 .toList();
         try {
@@ -76,6 +76,17 @@ public final class DurableFiles {
                 // A directory that the node may not read belongs to whoever installed the node.
                 return;
             }
+        }
+    }
+
+    /** Copies {@code source} to the absent {@code target}, whose own name is not durable. */
+    public static void copyDirectory(Path source, Path target) throws IOException {
+        List<Path> paths = findPaths(source, _ -> true);
+        for (Path path : paths) {
+            Files.copy(path, target.resolve(source.relativize(path)));
+        }
+        for (Path path : paths) {
+            syncPath(target.resolve(source.relativize(path)));
         }
     }
 

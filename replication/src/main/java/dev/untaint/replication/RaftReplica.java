@@ -81,6 +81,9 @@ public interface RaftReplica extends ReplicatedLog, AutoCloseable {
      */
     void acceptLoss(LossAcceptance acceptance) throws IOException;
 
+    /** Returns the reader for backups. */
+    LogExport getExport();
+
     ReplicaMetrics getMetrics();
 
     /** If this replica leads, tries to make another one the leader. Blocks for a few seconds at most. */

@@ -131,6 +131,17 @@ final class ReplicaSupervisor implements RaftReplica {
     }
 
     @Override
+    public long getAppliedIndex() {
+        StateMachineDriver current = driver;
+        return current == null ? -1 : current.getAppliedIndex();
+    }
+
+    @Override
+    public LogExport getExport() {
+        return new LogExport(context, this::getAppliedIndex);
+    }
+
+    @Override
     public int getLeaderReplica() {
         RatisSession current = session;
         return current == null ? -1 : current.getLeaderReplica();

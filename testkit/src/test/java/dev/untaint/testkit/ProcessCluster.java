@@ -31,7 +31,7 @@ import tools.jackson.databind.JsonNode;
 
 /** A cluster of real processes with the {@code script} services {@code s0} and {@code s1}, verified by the oracle. */
 final class ProcessCluster implements AutoCloseable {
-    private static final int PORT_COUNT = 50;
+    static final int PORT_COUNT = 50;
 
     final AdminClient admin;
     final ServiceClient services;
@@ -42,9 +42,16 @@ final class ProcessCluster implements AutoCloseable {
 
     /** Writes the cluster's files, and starts no node. */
     ProcessCluster(Path directory, ClusterSpec.Builder spec) {
+        this(LocalCluster.create(
+                        directory,
+                        spec.basePort(Ports.findFreeRange(PORT_COUNT)).build())
+                .getDirectory()
+                .path());
+    }
+
+    /** Opens an existing cluster, and starts no node. */
+    ProcessCluster(Path directory) {
         this.directory = directory;
-        LocalCluster.create(
-                directory, spec.basePort(Ports.findFreeRange(PORT_COUNT)).build());
         admin = new AdminClient(getNodes().getClusterFile());
         services = new ServiceClient(getNodes().getClusterFile());
     }

@@ -1,5 +1,7 @@
 package dev.untaint.control.coordinator;
 
+import dev.untaint.control.backup.CutDriver;
+import dev.untaint.control.backup.CutParticipant;
 import dev.untaint.control.lineage.LineageCommand;
 import dev.untaint.control.lineage.LineageState;
 import dev.untaint.control.lineage.LogIds;
@@ -7,6 +9,7 @@ import dev.untaint.control.lineage.LossGuard;
 import dev.untaint.model.codec.Codecs;
 import dev.untaint.model.placement.Member;
 import dev.untaint.model.placement.ReplacementTable;
+import dev.untaint.model.topology.LayoutState;
 import dev.untaint.model.topology.Topology;
 import dev.untaint.protocol.environment.LogNodeContext;
 import dev.untaint.protocol.environment.ReplicatedLog;
@@ -19,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -42,12 +46,14 @@ public final class Coordinator implements ReplicatedStateMachine {
     private final ReplicatedLog log;
     private final MetadataState state;
     private final Map<Long, RepairProgress> progressByRepair = new HashMap<>();
+    private final CutParticipant cuts;
+    private @Nullable CutDriver cutDriver;
     private @Nullable LossGuard guard;
     private @Nullable MetadataResumption resumption;
     private @Nullable CoordinatorLeader leader;
 
     /** The leader roles, as the term's {@link LossGuard} starts and stops them. */
-    private final class GuardedRole implements LossGuard.Machine {
+    private final class GuardedRole implements LossGuard.Machine, CutParticipant.Machine {
         @Override
         public byte[] encodeCommand(LineageCommand command) {
             return MetadataCommand.CODEC.encode(new MetadataCommand.ChangeLineage(command));
@@ -70,11 +76,27 @@ public final class Coordinator implements ReplicatedStateMachine {
                         () -> startLeader(termLog, term));
             } else {
                 leader = new CoordinatorLeader(node, state, termLog, term, progressByRepair);
+                cutDriver = new CutDriver(node, term, Coordinator.this::getRequiredGroupCount);
             }
         }
 
         @Override
+        public boolean isServing() {
+            return leader != null && guard != null && guard.isConfirmed();
+        }
+
+        @Override
+        public void confirmLeadership(Consumer<Boolean> callback) {
+            submit(new MetadataCommand.Barrier(), result -> callback.accept(result instanceof CommandResult.Accepted));
+        }
+
+        @Override
         public void stopLeader() {
+            CutDriver previousDriver = cutDriver;
+            cutDriver = null;
+            if (previousDriver != null) {
+                previousDriver.stop();
+            }
             if (resumption != null) {
                 resumption.stop();
                 resumption = null;
@@ -89,7 +111,8 @@ public final class Coordinator implements ReplicatedStateMachine {
 
     public Coordinator(LogNodeContext node, ReplicatedLog log, MetadataSnapshot snapshot) {
         this.node = node;
-        this.log = log;
+        this.cuts = new CutParticipant(node, LogIds.METADATA, log, new GuardedRole());
+        this.log = cuts.getGatedLog();
         this.state = new MetadataState(node.topology().get(), snapshot);
     }
 
@@ -109,17 +132,20 @@ public final class Coordinator implements ReplicatedStateMachine {
                 leader.onApplied(result);
             }
         }
+        cuts.onApplied();
     }
 
     @Override
     public void onLeadershipGained(long term) {
         onLeadershipLost();
+        cuts.onLeadershipGained(term);
         guard = new LossGuard(node, state.getLineage(), log, term, new GuardedRole());
         guard.start();
     }
 
     @Override
     public void onLeadershipLost() {
+        cuts.onLeadershipLost();
         LossGuard previous = guard;
         guard = null;
         if (previous != null) {
@@ -131,6 +157,8 @@ public final class Coordinator implements ReplicatedStateMachine {
     public static boolean isReceiver(Message message) {
         return message instanceof ControlMessage.GroupReport
                 || message instanceof PlacementMessage.Heartbeat
+                || message instanceof ControlMessage.CutReply
+                || (message instanceof ControlMessage.CutRequest request && request.logId() == LogIds.METADATA)
                 || (message instanceof ControlMessage.LineageEnvelope envelope
                         && envelope.receiverLogId() == LogIds.METADATA);
     }
@@ -140,6 +168,10 @@ public final class Coordinator implements ReplicatedStateMachine {
             leader.onReport(senderNodeId, report);
         } else if (message instanceof PlacementMessage.Heartbeat heartbeat) {
             onHeartbeat(senderNodeId, heartbeat);
+        } else if (message instanceof ControlMessage.CutRequest request) {
+            cuts.onRequest(senderNodeId, request);
+        } else if (cutDriver != null && message instanceof ControlMessage.CutReply reply) {
+            cutDriver.onReply(senderNodeId, reply);
         } else if (guard != null && message instanceof ControlMessage.LineageEnvelope envelope) {
             guard.onMessage(senderNodeId, envelope);
             if (leader != null && envelope.body() instanceof LineageMessage.StateRequest request) {
@@ -228,6 +260,38 @@ public final class Coordinator implements ReplicatedStateMachine {
         } else {
             leader.propose(command, callback);
         }
+    }
+
+    /** See {@link CutDriver#takeCut}. */
+    public void takeCut(Consumer<CutDriver.Result> callback) {
+        if (cutDriver == null) {
+            callback.accept(new CutDriver.Result.Failed("this node is not the coordinator"));
+        } else {
+            cutDriver.takeCut(callback);
+        }
+    }
+
+    /** This log has receipts of the cluster file's groups even before the layout has them. */
+    private int getRequiredGroupCount() {
+        LayoutState.Transfer transfer = state.getLayout().getState().transfer();
+        return Math.max(
+                Math.max(
+                        node.fileGroupCount().getAsInt(),
+                        state.getLayout().getTopology().getGroupCount()),
+                transfer == null ? 0 : transfer.change().group() + 1);
+    }
+
+    /** Returns the age of the newest complete backup's cut, or null without a backup or the cluster time. */
+    public @Nullable Double findBackupLagSeconds() {
+        OptionalLong nowMillis = node.clusterClock().findMillis();
+        return state.getBackupMillis() == 0 || nowMillis.isEmpty()
+                ? null
+                : Double.valueOf(Math.max(0, nowMillis.getAsLong() - state.getBackupMillis()) / 1e3);
+    }
+
+    /** Returns whether this is a restored cluster whose effects no operator has released. */
+    public boolean isHoldingEffects() {
+        return state.getPolicies().getPolicy().holdsEffects();
     }
 
     /** Returns null if the repair is unknown. A follower knows only the durable part of a status. */

@@ -183,6 +183,10 @@ public sealed interface MetadataCommand {
     @Tag(41)
     record Lift(String principal) implements PolicyCommand {}
 
+    /** Ends the hold with which a restored cluster starts. */
+    @Tag(105)
+    record ReleaseEffects() implements PolicyCommand {}
+
     /** Gives the containments that an earlier release has created the retention that they lack. */
     @Tag(45)
     record RecordRetention(long retentionMillis) implements PolicyCommand {}
@@ -251,6 +255,10 @@ public sealed interface MetadataCommand {
     /** Removes a process whose removal was lost, even if it owns shards, which then fail over. */
     @Tag(84)
     record RepeatRemoval(String name) implements PlacementCommand {}
+
+    /** A backup with the cut of {@code cutMillis} is complete. */
+    @Tag(106)
+    record RecordBackup(long cutMillis) implements MetadataCommand {}
 
     /** Conflicts unless {@link ReplacementTable#canAdd} holds. */
     @Tag(90)

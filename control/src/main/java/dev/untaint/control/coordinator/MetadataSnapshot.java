@@ -20,7 +20,8 @@ public record MetadataSnapshot(
         @Since(4) LineageState.@Nullable Snapshot lineage,
         @Since(4) PlacementState.@Nullable Snapshot placement,
         @Since(4) @Nullable ReplacementTable replacements,
-        @Since(9) List<Pin> servicePins) {
+        @Since(9) List<Pin> servicePins,
+        @Since(10) long backupMillis) {
     public static final MetadataSnapshot EMPTY = new MetadataSnapshot(
             List.of(),
             0,
@@ -31,5 +32,6 @@ public record MetadataSnapshot(
             null,
             null,
             null,
-            List.of());
+            List.of(),
+            0);
 }

@@ -38,10 +38,11 @@ final class MetadataState {
     private final PolicyState policies;
     private final AdminRecords adminRecords;
     private final LineageState lineage;
-    private final PlacementState placement;
+    private PlacementState placement;
     private ReplacementTable replacements;
     private long lastRepairId;
     private long lastOrder;
+    private long backupMillis;
 
     MetadataState(Topology topology, MetadataSnapshot snapshot) {
         layout = new LayoutDecisions(topology, snapshot.layout());
@@ -53,9 +54,24 @@ final class MetadataState {
         adminRecords = new AdminRecords(snapshot.adminRecords());
         policies = new PolicyState(
                 snapshot.policies(), repairs::get, lineage.getAcceptance().timeMillis());
-        placement = new PlacementState(
-                snapshot.placement(), shardId -> layout.getTopology().findShard(shardId) != null);
+        placement = new PlacementState(snapshot.placement(), this::hasShard);
+        backupMillis = snapshot.backupMillis();
         replacements = Objects.requireNonNullElse(snapshot.replacements(), ReplacementTable.EMPTY);
+    }
+
+    private boolean hasShard(int shardId) {
+        return layout.getTopology().findShard(shardId) != null;
+    }
+
+    /** Drops what a restored cluster must not inherit. */
+    void forgetNodesAndBackup() {
+        placement = new PlacementState(null, this::hasShard);
+        replacements = ReplacementTable.EMPTY;
+        backupMillis = 0;
+    }
+
+    long getBackupMillis() {
+        return backupMillis;
     }
 
     MetadataSnapshot createSnapshot() {
@@ -69,7 +85,8 @@ final class MetadataState {
                 lineage.createSnapshot(),
                 placement.createSnapshot(),
                 replacements,
-                List.copyOf(servicePins));
+                List.copyOf(servicePins),
+                backupMillis);
     }
 
     LineageState getLineage() {
@@ -137,6 +154,7 @@ final class MetadataState {
         if (!(command instanceof MetadataCommand.ChangeLineage
                 || command instanceof MetadataCommand.SaveAssignments
                 || command instanceof MetadataCommand.StartPlacementTerm
+                || command instanceof MetadataCommand.RecordBackup
                 || command instanceof MetadataCommand.Barrier)) {
             lineage.advancePosition();
         }
@@ -148,6 +166,10 @@ final class MetadataState {
                 yield new Accepted(0);
             }
             case MetadataCommand.Barrier _ -> new Accepted(0);
+            case MetadataCommand.RecordBackup(long cutMillis) -> {
+                backupMillis = Math.max(backupMillis, cutMillis);
+                yield new Accepted(0);
+            }
             case MetadataCommand.Refuse(String reason) -> new CommandResult.Conflict(reason);
             case MetadataCommand.PlacementCommand placementCommand -> placement.apply(placementCommand);
             case MetadataCommand.ReplaceReplica(Replacement replacement) -> replaceReplica(replacement);

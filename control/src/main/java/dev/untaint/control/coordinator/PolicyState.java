@@ -2,6 +2,7 @@ package dev.untaint.control.coordinator;
 
 import dev.untaint.control.coordinator.CommandResult.Accepted;
 import dev.untaint.control.coordinator.CommandResult.Conflict;
+import dev.untaint.model.codec.Since;
 import dev.untaint.model.record.ResubmissionProgress;
 import dev.untaint.model.repair.Containment;
 import dev.untaint.model.repair.Policy;
@@ -17,12 +18,19 @@ public final class PolicyState {
     private static final int MAX_CONTAINMENTS = 16;
 
     /** The immutable state at a checkpoint. */
-    public record Snapshot(long version, List<Containment> containments, List<Resubmission> resubmissions) {
-        static final Snapshot EMPTY = new Snapshot(0, List.of(), List.of());
+    public record Snapshot(
+            long version,
+            List<Containment> containments,
+            List<Resubmission> resubmissions,
+            @Since(10) long restoreMillis,
+            @Since(10) boolean holdsEffects) {
+        static final Snapshot EMPTY = new Snapshot(0, List.of(), List.of(), 0, false);
     }
 
     private final Map<String, Containment> containments = new TreeMap<>();
     private final Map<Long, Resubmission> resubmissions = new TreeMap<>();
+    private long restoreMillis;
+    private boolean holdsEffects;
     private Policy policy;
 
     PolicyState(Snapshot snapshot, LongFunction<@Nullable Repair> findRepair, long lossMillis) {
@@ -31,6 +39,8 @@ public final class PolicyState {
             long id = stored.repairId();
             resubmissions.put(id, restoreResubmission(stored, findRepair.apply(id), lossMillis));
         }
+        restoreMillis = snapshot.restoreMillis;
+        holdsEffects = snapshot.holdsEffects;
         policy = createPolicy(snapshot.version);
     }
 
@@ -49,13 +59,27 @@ public final class PolicyState {
     }
 
     Snapshot createSnapshot() {
-        return new Snapshot(policy.version(), policy.containments(), List.copyOf(resubmissions.values()));
+        return new Snapshot(
+                policy.version(),
+                policy.containments(),
+                List.copyOf(resubmissions.values()),
+                restoreMillis,
+                holdsEffects);
+    }
+
+    /** Marks the state as restored from a backup at {@code timeMillis}. */
+    void holdEffects(long timeMillis) {
+        restoreMillis = timeMillis;
+        holdsEffects = true;
+        policy = createPolicy(policy.version() + 1);
     }
 
     /** Takes over the containments of a log group's copy of the policy, if this log has lost it. None is lifted. */
     void adoptPolicy(Policy copy) {
         if (copy.version() > policy.version()) {
             copy.containments().forEach(containment -> containments.put(containment.principal(), containment));
+            restoreMillis = copy.restoreMillis();
+            holdsEffects = copy.holdsEffects();
             policy = createPolicy(copy.version() + 1);
         }
     }
@@ -84,6 +108,7 @@ public final class PolicyState {
         CommandResult result = new Accepted(0);
         switch (command) {
             case MetadataCommand.Contain contain -> result = addContainment(contain);
+            case MetadataCommand.ReleaseEffects _ -> holdsEffects = false;
             case MetadataCommand.Lift(String principal) -> containments.remove(principal);
             case MetadataCommand.RecordRetention(long retentionMillis) ->
                 containments.replaceAll((_, current) -> current.withDefaultRetention(retentionMillis));
@@ -206,7 +231,9 @@ public final class PolicyState {
                                 running.requestsPerSecond(),
                                 running.retryFailed(),
                                 listRetryRepairIds(),
-                                running.firstStartMillis()));
+                                running.firstStartMillis()),
+                restoreMillis,
+                holdsEffects);
     }
 
     private List<Long> listRetryRepairIds() {

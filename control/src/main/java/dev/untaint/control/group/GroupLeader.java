@@ -309,7 +309,10 @@ final class GroupLeader {
             case ControlMessage.CopyRequest request -> copySource.onRequest(senderNodeId, request);
             case ControlMessage.LineageEnvelope envelope -> onLineageMessage(envelope.senderLogId(), envelope.body());
             case ControlMessage.CopyReply reply -> copyTarget.onReply(reply);
-            case ControlMessage.GroupReport _, ControlMessage.TimeSample _ -> {}
+            case ControlMessage.GroupReport _,
+                    ControlMessage.TimeSample _,
+                    ControlMessage.CutRequest _,
+                    ControlMessage.CutReply _ -> {}
         }
     }
 

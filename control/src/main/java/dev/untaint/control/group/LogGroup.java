@@ -4,6 +4,7 @@ import dev.untaint.analysis.history.GroupView;
 import dev.untaint.analysis.history.History;
 import dev.untaint.analysis.history.HistoryWriter;
 import dev.untaint.analysis.history.StreamState;
+import dev.untaint.control.backup.CutParticipant;
 import dev.untaint.control.lineage.LineageCommand;
 import dev.untaint.control.lineage.LineageState;
 import dev.untaint.control.lineage.LogIds;
@@ -43,12 +44,13 @@ public final class LogGroup implements ReplicatedStateMachine, GroupView {
     private final GroupState state;
     private final ClosureSpiller closureSpiller;
     private final TracerWarmUp warmUp;
+    private final CutParticipant cuts;
     private @Nullable LossGuard guard;
     private @Nullable GroupLeader leader;
     private volatile long lastAppendMillis;
 
     /** The leader role, as the term's {@link LossGuard} starts and stops it. */
-    private final class GuardedRole implements LossGuard.Machine {
+    private final class GuardedRole implements LossGuard.Machine, CutParticipant.Machine {
         @Override
         public byte[] encodeCommand(LineageCommand command) {
             return GroupCommand.CODEC.encode(new GroupCommand.ChangeLineage(command));
@@ -65,6 +67,20 @@ public final class LogGroup implements ReplicatedStateMachine, GroupView {
         }
 
         @Override
+        public boolean isServing() {
+            return leader != null
+                    && guard != null
+                    && guard.isConfirmed()
+                    && !guard.isAwaitingReceipts()
+                    && !state.getLineage().isResuming();
+        }
+
+        @Override
+        public void confirmLeadership(Consumer<Boolean> callback) {
+            LogGroup.this.confirmLeadership(callback);
+        }
+
+        @Override
         public void stopLeader() {
             GroupLeader previous = leader;
             leader = null;
@@ -77,7 +93,8 @@ public final class LogGroup implements ReplicatedStateMachine, GroupView {
     /** {@code snapshot} and {@code history} come from the same checkpoint. */
     public LogGroup(LogNodeContext node, ReplicatedLog log, GroupSnapshot snapshot, HistoryWriter history) {
         this.node = node;
-        this.log = log;
+        this.cuts = new CutParticipant(node, node.getGroup(), log, new GuardedRole());
+        this.log = cuts.getGatedLog();
         this.state = new GroupState(node.getGroup(), node.topology().get(), snapshot, history);
         this.closureSpiller = new ClosureSpiller(node, state);
         this.warmUp = new TracerWarmUp(node, state);
@@ -99,17 +116,20 @@ public final class LogGroup implements ReplicatedStateMachine, GroupView {
                 leader.onApplied();
             }
         }
+        cuts.onApplied();
     }
 
     @Override
     public void onLeadershipGained(long term) {
         onLeadershipLost();
+        cuts.onLeadershipGained(term);
         guard = new LossGuard(node, state.getLineage(), log, term, new GuardedRole());
         guard.start();
     }
 
     @Override
     public void onLeadershipLost() {
+        cuts.onLeadershipLost();
         LossGuard previous = guard;
         guard = null;
         if (previous != null) {
@@ -138,6 +158,8 @@ public final class LogGroup implements ReplicatedStateMachine, GroupView {
             } else {
                 node.send(senderNodeId, new StreamMessage.NotLeader(log.getLeaderReplica()));
             }
+        } else if (message instanceof ControlMessage.CutRequest request) {
+            cuts.onRequest(senderNodeId, request);
         } else if (leader != null && message instanceof ControlMessage control) {
             leader.onControlMessage(senderNodeId, control);
         }

@@ -10,12 +10,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version increases with each change
  * @param resubmission the one that is running
+ * @param restoreMillis when the cluster was restored from a backup, or 0. Until then, the original cluster may have
+ *     executed any effect that was due.
+ * @param holdsEffects no effect or compensator runs, from a restore until an operator's release
  */
 public record Policy(
         long version,
         List<Containment> containments,
-        @Nullable ResubmissionOrder resubmission) {
-    public static final Policy EMPTY = new Policy(0, List.of(), null);
+        @Nullable ResubmissionOrder resubmission,
+        @Since(10) long restoreMillis,
+        @Since(10) boolean holdsEffects) {
+    public static final Policy EMPTY = new Policy(0, List.of(), null, 0, false);
 
     /**
      * Resubmits the repair of {@code epoch}.

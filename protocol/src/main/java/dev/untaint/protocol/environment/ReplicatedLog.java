@@ -14,6 +14,11 @@ public interface ReplicatedLog {
     /** Returns the bytes that were proposed and not yet applied. The proposer must keep them bounded. */
     long getPendingBytes();
 
+    /** Returns the index of the last entry whose {@link ReplicatedStateMachine#apply} has returned, or -1. */
+    default long getAppliedIndex() {
+        return -1;
+    }
+
     /** Returns the replica (0 to 2) that this replica believes to be the leader, or -1. */
     int getLeaderReplica();
 

@@ -335,4 +335,22 @@ public sealed interface ControlMessage extends Message {
     /** A message between the leaders of two logs. The metadata group and log group 0 share their node ids. */
     @Tag(124)
     record LineageEnvelope(int senderLogId, int receiverLogId, LineageMessage body) implements ControlMessage {}
+
+    /** The steps in which the coordinator takes the cut of a backup. */
+    enum CutPhase {
+        PROBE,
+        HOLD,
+        RELEASE
+    }
+
+    /**
+     * @param index for a release, that of the hold's reply
+     * @param timeoutMillis a hold ends after this time
+     */
+    @Tag(210)
+    record CutRequest(Stamp cutId, CutPhase phase, int logId, long index, long timeoutMillis)
+            implements ControlMessage {}
+
+    @Tag(211)
+    record CutReply(Stamp cutId, CutPhase phase, int logId, long term, long index) implements ControlMessage {}
 }

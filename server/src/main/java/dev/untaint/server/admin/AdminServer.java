@@ -10,6 +10,7 @@ import dev.untaint.metrics.MetricsPage;
 import dev.untaint.server.admin.access.AuditEndpoints;
 import dev.untaint.server.admin.access.RefusalAudit;
 import dev.untaint.server.admin.access.TokenEndpoints;
+import dev.untaint.server.admin.backup.BackupEndpoints;
 import dev.untaint.server.admin.cache.Reports;
 import dev.untaint.server.admin.cluster.AbortEndpoint;
 import dev.untaint.server.admin.cluster.ChildEndpoints;
@@ -158,6 +159,7 @@ public final class AdminServer implements AutoCloseable {
         new AuditEndpoints(services).register(routes);
         refusals.register(routes);
         new LossEndpoints(services, cluster).register(routes);
+        new BackupEndpoints(services).register(routes);
         new ClusterEndpoints(services).register(routes);
         new HistoryEndpoints(services).register(routes);
         new ThroughputEndpoint(services).register(routes);

@@ -94,7 +94,11 @@ final class GroupMachine extends HostedMachine<LogGroup> {
     @Override
     public Checkpoint captureCheckpoint() {
         GroupSnapshot snapshot = machine.createSnapshot();
-        var historyCheckpoint = history.captureCheckpoint();
+        return createCheckpoint(history.captureCheckpoint(), files, snapshot);
+    }
+
+    static Checkpoint createCheckpoint(
+            HistoryCheckpoint historyCheckpoint, GroupSnapshotFiles files, GroupSnapshot snapshot) {
         return new Checkpoint() {
             @Override
             public void writeTo(Path directory) throws IOException {

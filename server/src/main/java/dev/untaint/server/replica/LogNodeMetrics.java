@@ -36,6 +36,11 @@ final class LogNodeMetrics {
                     statuses.stream().filter(status -> status.phase() == phase).count();
             page.addGauge("repairs", (double) count, "state", phase.name().toLowerCase(Locale.ROOT));
         }
+        Double backupLagSeconds = coordinator.findBackupLagSeconds();
+        if (backupLagSeconds != null) {
+            page.addGauge("backup_lag_seconds", backupLagSeconds);
+        }
+        page.addGauge("restored_effects_held", coordinator.isHoldingEffects() ? 1 : 0);
         addPlacement(page, coordinator.getPlacementStatus());
     }
 

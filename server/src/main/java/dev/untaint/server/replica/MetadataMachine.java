@@ -36,9 +36,8 @@ final class MetadataMachine extends HostedMachine<Coordinator> {
             LongSupplier groupUseMillis,
             RaftReplica groupLog)
             throws IOException {
-        MetadataSnapshot snapshot = checkpointDirectory == null
-                ? MetadataSnapshot.EMPTY
-                : SnapshotFiles.read(checkpointDirectory.resolve(STATE_FILE), MetadataSnapshot.class);
+        MetadataSnapshot snapshot =
+                checkpointDirectory == null ? MetadataSnapshot.EMPTY : readSnapshot(checkpointDirectory);
         FailureGuard guard = new FailureGuard(node.environment(), log::restartStateMachine);
         return new MetadataMachine(
                 new Coordinator(node.withEnvironment(guard.createEnvironment()), log, snapshot),
@@ -68,6 +67,14 @@ final class MetadataMachine extends HostedMachine<Coordinator> {
     @Override
     public Checkpoint captureCheckpoint() {
         MetadataSnapshot snapshot = machine.createSnapshot();
-        return directory -> SnapshotFiles.write(directory.resolve(STATE_FILE), MetadataSnapshot.class, snapshot);
+        return directory -> writeSnapshot(directory, snapshot);
+    }
+
+    static MetadataSnapshot readSnapshot(Path directory) throws IOException {
+        return SnapshotFiles.read(directory.resolve(STATE_FILE), MetadataSnapshot.class);
+    }
+
+    static void writeSnapshot(Path directory, MetadataSnapshot snapshot) throws IOException {
+        SnapshotFiles.write(directory.resolve(STATE_FILE), MetadataSnapshot.class, snapshot);
     }
 }

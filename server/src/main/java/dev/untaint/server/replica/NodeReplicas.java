@@ -343,6 +343,21 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
         return machine == null ? null : machine.findMachine();
     }
 
+    /** Returns null unless this node has a replica of that log. */
+    public @Nullable RaftReplica findReplica(int logId) {
+        String name = logId == LogIds.METADATA ? METADATA_NAME : getGroupName(logId);
+        return replicas.stream()
+                .filter(replica -> replica.name.equals(name))
+                .map(Replica::log)
+                .findAny()
+                .orElse(null);
+    }
+
+    /** Returns the cluster file without the replacements by spares. */
+    public ClusterFile getWrittenClusterFile() {
+        return host.getWrittenClusterFile();
+    }
+
     public Executor getOwnerExecutor() {
         return host.getLoop();
     }

@@ -1,6 +1,7 @@
 package dev.untaint.server.admin.cluster;
 
 import dev.untaint.analysis.history.StreamState;
+import dev.untaint.control.coordinator.Coordinator;
 import dev.untaint.control.coordinator.MetadataCommand;
 import dev.untaint.control.group.LogGroup;
 import dev.untaint.model.topology.Topology;
@@ -20,6 +21,7 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The calls about the whole cluster: its status, checkpoints and counters. */
 public final class ClusterEndpoints {
@@ -34,9 +36,12 @@ public final class ClusterEndpoints {
             long pendingSends,
             long pendingEffects,
             long historyBytes,
-            List<String> downShards) {}
+            List<String> downShards,
+            @Nullable Double backupLagSeconds,
+            boolean effectsHeld) {}
 
-    private record CoordinatorName(String coordinator) {}
+    private record CoordinatorStatus(
+            String coordinator, @Nullable Double backupLagSeconds, boolean effectsHeld) {}
 
     private final NodeReplicas replicas;
     private final LocalReplicas local;
@@ -69,8 +74,7 @@ public final class ClusterEndpoints {
                 "/v1/coordinator",
                 routing.onCoordinator(
                         LeaderClient.SHORT_TIMEOUT,
-                        context -> Json.respond(
-                                context, local.readCoordinator(_ -> new CoordinatorName(replicas.getNodeName())))));
+                        context -> Json.respond(context, local.readCoordinator(this::createCoordinatorStatus))));
         routes.post(
                 "/v1/checkpoints",
                 routing.byGroup(
@@ -120,10 +124,11 @@ public final class ClusterEndpoints {
             statuses = collectGroupStatuses();
         }
         try (InputStream body = leaders.get(LeaderClient.COORDINATOR, "/v1/coordinator", LeaderClient.SHORT_TIMEOUT)) {
+            CoordinatorStatus coordinator = Json.MAPPER.readValue(body, CoordinatorStatus.class);
             Json.respond(
                     context,
                     new ClusterStatus(
-                            Json.MAPPER.readValue(body, CoordinatorName.class).coordinator,
+                            coordinator.coordinator,
                             statuses.stream().map(GroupStatus::leader).toList(),
                             statuses.stream()
                                     .mapToLong(GroupStatus::pendingSends)
@@ -136,8 +141,15 @@ public final class ClusterEndpoints {
                                     .sum(),
                             statuses.stream()
                                     .flatMap(group -> group.downShards.stream())
-                                    .toList()));
+                                    .toList(),
+                            coordinator.backupLagSeconds,
+                            coordinator.effectsHeld));
         }
+    }
+
+    private CoordinatorStatus createCoordinatorStatus(Coordinator coordinator) {
+        return new CoordinatorStatus(
+                replicas.getNodeName(), coordinator.findBackupLagSeconds(), coordinator.isHoldingEffects());
     }
 
     private List<GroupStatus> collectGroupStatuses() throws InterruptedException {

@@ -116,6 +116,11 @@ public final class Replica<M extends ReplicatedStateMachine> implements Replicat
     }
 
     @Override
+    public long getAppliedIndex() {
+        return appliedCount - 1L;
+    }
+
+    @Override
     public int getLeaderReplica() {
         return leaderReplica;
     }

@@ -1,0 +1,25 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.untaint</groupId>
+    <artifactId>untaint-parent</artifactId>
+    <version>0.2.0</version>
+  </parent>
+  <artifactId>untaint-backup</artifactId>
+  <description>Writes, verifies and restores backups.</description>
+  <dependencies>
+    <dependency>
+      <groupId>dev.untaint</groupId>
+      <artifactId>untaint-launcher</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>commons-io</groupId>
+      <artifactId>commons-io</artifactId>
+    </dependency>
+  </dependencies>
+</project>

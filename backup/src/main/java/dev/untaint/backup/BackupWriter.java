@@ -1,0 +1,129 @@
+package dev.untaint.backup;
+
+import dev.untaint.backup.format.Base;
+import dev.untaint.backup.format.Manifest;
+import dev.untaint.backup.format.Repository;
+import dev.untaint.config.ClusterFile;
+import dev.untaint.control.backup.Cut;
+import dev.untaint.control.lineage.LogIds;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/**
+ * Adds backups of a running cluster to a repository. The first one starts at a new base for each log, and reuses the
+ * files of the repository's newest backup. It may be killed at any time. One thread may use it.
+ */
+public final class BackupWriter implements AutoCloseable {
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+
+    /** Bounds the time in which attempts fail, not that of their uploads. */
+    private static final int MAX_ATTEMPTS = 60;
+
+    private final String clusterId;
+    private final ClusterExport cluster;
+    private final Repository repository;
+    private final ExecutorService uploads = Executors.newFixedThreadPool(Tasks.MAX_TRANSFERS);
+
+    /** The metadata group's, and then each log group's. */
+    private final List<LogWriter> logs = new ArrayList<>();
+
+    private String previousName = "";
+    private boolean isAudited;
+
+    /** {@code clusterFile} gives the addresses, the root token and the certificates. */
+    public BackupWriter(ClusterFile clusterFile, Repository repository) {
+        this.repository = repository;
+        clusterId = clusterFile.clusterId();
+        cluster = new ClusterExport(clusterFile);
+    }
+
+    /**
+     * Returns the time of a new backup, which has all that was acknowledged before this call. It outlasts an election
+     * or the restart of a node.
+     */
+    public Instant createBackup() throws IOException, InterruptedException {
+        for (int attemptCount = 1; ; attemptCount++) {
+            try {
+                return attemptBackup();
+            } catch (ClusterExport.UnavailableException error) {
+                if (attemptCount == MAX_ATTEMPTS) {
+                    throw error;
+                }
+            }
+            Thread.sleep(RETRY_INTERVAL);
+        }
+    }
+
+    /** As {@link #createBackup}, without retries. The next call continues what a failed one has uploaded. */
+    Instant attemptBackup() throws IOException, InterruptedException {
+        ClusterExport.TakenCut taken = takeCutAfterBases();
+        List<Cut.LogEnd> ends = taken.cut().ends();
+        List<Manifest.Log> written = Tasks.runAll(
+                ends, Tasks.MAX_TRANSFERS, end -> getLog(end.logId()).writeCommands(end));
+        long timeMillis = taken.cut().timeMillis();
+        previousName = repository.writeManifest(new Manifest(
+                Manifest.FORMAT_VERSION,
+                clusterId,
+                timeMillis,
+                repository.writeBlob(taken.clusterFile().getBytes(StandardCharsets.UTF_8)),
+                previousName,
+                written));
+        written.forEach(log -> getLog(log.logId()).onWritten(log));
+        cluster.recordBackup(timeMillis, isAudited ? null : repository.locateFile(""));
+        isAudited = true;
+        return Instant.ofEpochMilli(timeMillis);
+    }
+
+    /** Only a cut tells which logs exist. */
+    private ClusterExport.TakenCut takeCutAfterBases() throws IOException, InterruptedException {
+        while (true) {
+            Tasks.runAll(logs, Tasks.MAX_TRANSFERS, log -> {
+                log.prepareBase();
+                return log;
+            });
+            ClusterExport.TakenCut taken = cluster.takeCut();
+            int logCount = taken.cut().ends().size();
+            if (ClusterFile.fromJson(taken.clusterFile(), Map.of()).getLogGroupCount() + 1 != logCount) {
+                throw new ClusterExport.UnavailableException(
+                        "the coordinator's cluster file lacks a log group or has a new one");
+            } else if (logCount <= logs.size()) {
+                logs.subList(logCount, logs.size()).clear();
+                return taken;
+            }
+            addLogs(logCount);
+        }
+    }
+
+    private void addLogs(int logCount) throws IOException {
+        String name = repository.findManifestName(null);
+        Manifest newest = name == null ? null : repository.readManifest(name);
+        if (newest != null && !newest.clusterId().equals(clusterId)) {
+            throw new IllegalArgumentException("%s has the backups of cluster %s, not of %s; use another URL"
+                    .formatted(repository.locateFile(""), newest.clusterId(), clusterId));
+        }
+        for (int logId = logs.size() + LogIds.METADATA; logs.size() < logCount; logId++) {
+            Manifest.Log earlier = newest == null ? null : newest.findLog(logId);
+            Base base =
+                    earlier != null && repository.hasBlob(earlier.base()) ? repository.readBase(earlier.base()) : null;
+            logs.add(new LogWriter(cluster, repository, uploads, logId, base));
+        }
+    }
+
+    private LogWriter getLog(int logId) {
+        return logs.get(logId - LogIds.METADATA);
+    }
+
+    @Override
+    public void close() {
+        uploads.shutdownNow();
+        uploads.close();
+        cluster.close();
+    }
+}

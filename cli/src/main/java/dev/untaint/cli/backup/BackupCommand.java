@@ -1,0 +1,156 @@
+package dev.untaint.cli.backup;
+
+import dev.untaint.backup.Backup;
+import dev.untaint.backup.BackupVerifier;
+import dev.untaint.backup.BackupWriter;
+import dev.untaint.backup.ClusterRestorer;
+import dev.untaint.backup.format.Repository;
+import dev.untaint.backup.store.BackupStore;
+import dev.untaint.cli.connection.AdminOptions;
+import dev.untaint.cli.connection.DirectoryOption;
+import dev.untaint.cli.terminal.TerminalText;
+import dev.untaint.client.AdminClient;
+import dev.untaint.config.ClusterFile;
+import dev.untaint.launcher.ClusterDirectory;
+import dev.untaint.launcher.ClusterSpec;
+import dev.untaint.launcher.LocalCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code untaint backup}. */
+@Command(name = "backup", description = "Backs up a running cluster, and restores a backup as a new cluster.")
+public final class BackupCommand {
+    private static final String URL_HELP = "A directory.";
+
+    @Spec
+    CommandSpec command;
+
+    /** The option that names a repository to read. */
+    static final class SourceOption {
+        @Option(names = "--from", required = true, paramLabel = "URL", description = URL_HELP)
+        String url;
+    }
+
+    /** The option that selects one backup. */
+    static final class TimeOption {
+        @Option(
+                names = "--time",
+                paramLabel = "TIME",
+                description = "The newest backup up to this time, such as 2027-01-07T10:00:00Z.")
+        @Nullable OffsetDateTime time;
+
+        @Nullable Instant findTime() {
+            return time == null ? null : time.toInstant();
+        }
+    }
+
+    private interface Action {
+        void run(Repository repository) throws IOException, InterruptedException;
+    }
+
+    @Command(
+            name = "create",
+            description = "Returns when URL has all that was acknowledged before the command started.")
+    void createBackup(
+            @Mixin DirectoryOption directory,
+            @Option(names = "--to", required = true, paramLabel = "URL", description = URL_HELP) String url)
+            throws InterruptedException {
+        ClusterFile cluster = ClusterDirectory.open(directory.path).readClusterFile();
+        runAction(url, repository -> {
+            try (BackupWriter writer = new BackupWriter(cluster, repository)) {
+                printLine("The backup of " + writer.createBackup() + " is complete.");
+            }
+        });
+    }
+
+    @Command(name = "verify", description = "Reads and checks all backups at URL, or one. It needs no cluster.")
+    void verifyBackups(@Mixin SourceOption source, @Mixin TimeOption timeOption) throws InterruptedException {
+        runAction(source.url, repository -> {
+            Instant time = timeOption.findTime();
+            BackupVerifier.Summary summary =
+                    time == null ? BackupVerifier.verifyAll(repository) : BackupVerifier.verifyBackup(repository, time);
+            printLine("Intact backups: %d, from %s to %s, with %d files of %d bytes."
+                    .formatted(
+                            summary.backupCount(),
+                            summary.oldestTime(),
+                            summary.newestTime(),
+                            summary.fileCount(),
+                            summary.byteCount()));
+        });
+    }
+
+    @Command(name = "restore", description = "Creates and starts a new local cluster, whose effects are held.")
+    void restoreCluster(
+            @Mixin DirectoryOption directory,
+            @Mixin SourceOption source,
+            @Mixin TimeOption timeOption,
+            @Option(
+                            names = "--base-port",
+                            paramLabel = "P",
+                            defaultValue = "" + ClusterSpec.DEFAULT_BASE_PORT,
+                            description = "The first port. Default: ${DEFAULT-VALUE}.")
+                    int basePort,
+            @Option(names = "--config-only", description = "Writes no data and starts no node; see restore-nodes.")
+                    boolean isConfigOnly)
+            throws InterruptedException {
+        runAction(source.url, repository -> {
+            Backup backup = new Backup(repository, repository.getManifestName(timeOption.findTime()));
+            if (isConfigOnly) {
+                ClusterRestorer.restoreConfig(backup, directory.path, basePort);
+                printLine("Wrote the configuration for the backup of " + backup.getTime() + " to " + directory.path
+                        + ".");
+                return;
+            }
+            ClusterRestorer.restoreCluster(backup, directory.path, basePort);
+            printLine("Restored the backup of " + backup.getTime() + ".");
+            LocalCluster cluster = directory.openCluster();
+            cluster.up();
+            printLine(cluster.getClusterFile().nodes().size() + " nodes are serving.");
+            printLine("Effects are held until: untaint backup release-effects --dir " + directory.path);
+        });
+    }
+
+    @Command(name = "restore-nodes", description = "Writes the data of this host's log nodes, after --config-only.")
+    void restoreNodes(
+            @Mixin DirectoryOption directory,
+            @Mixin SourceOption source,
+            @Parameters(paramLabel = "NAME", arity = "1..*") List<String> names)
+            throws InterruptedException {
+        runAction(source.url, repository -> ClusterRestorer.restoreNodes(repository, directory.path, names));
+        printLine("Restored " + String.join(", ", names) + ".");
+    }
+
+    @Command(name = "release-effects", description = "Lets a restored cluster run its effects and compensators.")
+    void releaseEffects(@Mixin AdminOptions options) throws InterruptedException {
+        try (AdminClient admin = options.createAdminClient()) {
+            admin.post("/v1/release-effects", Map.of());
+        }
+        printLine("The effects are released.");
+    }
+
+    private static void runAction(String url, Action action) throws InterruptedException {
+        try (Repository repository = new Repository(BackupStore.open(url))) {
+            action.run(repository);
+        } catch (IOException error) {
+            // The message of a FileSystemException may be only a path.
+            throw new UncheckedIOException(
+                    error instanceof FileSystemException ? error.toString() : error.getMessage(), error);
+        }
+    }
+
+    private void printLine(String text) {
+        command.commandLine().getOut().println(TerminalText.escape(text));
+    }
+}
