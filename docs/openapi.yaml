@@ -1732,9 +1732,9 @@ components:
         marked: {type: boolean}
 
     LostReply:
-      description: "A kept request's call that got no reply, on a key that the repair corrects."
+      description: "A kept request's call that got no reply from a service with a corrected key."
       type: object
-      required: [request_id, principal, time, service, key, handler]
+      required: [request_id, principal, time, service, key, handler, key_corrected]
       properties:
         request_id: {type: string}
         principal: {type: [string, 'null']}
@@ -1742,6 +1742,7 @@ components:
         service: {type: string}
         key: {type: string}
         handler: {type: string}
+        key_corrected: {type: boolean, description: "False if only other keys of the service are corrected, which the callee may have called."}
 
     TimedOutCommand:
       type: object
