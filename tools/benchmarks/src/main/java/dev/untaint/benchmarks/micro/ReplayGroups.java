@@ -1,0 +1,258 @@
+package dev.untaint.benchmarks.micro;
+
+import dev.untaint.analysis.history.History;
+import dev.untaint.analysis.replay.ReplayEngine;
+import dev.untaint.analysis.replay.job.ExecutorPayload;
+import dev.untaint.analysis.replay.job.PeerBatch;
+import dev.untaint.analysis.replay.job.ReplayInput;
+import dev.untaint.analysis.replay.job.ReplayJob;
+import dev.untaint.analysis.replay.job.ReplayOutput;
+import dev.untaint.analysis.trace.closure.TraceJob;
+import dev.untaint.api.Service;
+import dev.untaint.benchmarks.metrics.ProcessTimes;
+import dev.untaint.model.record.Value;
+import dev.untaint.model.repair.EngineSetup;
+import dev.untaint.model.repair.RepairKind;
+import dev.untaint.model.repair.TraceCounts;
+import dev.untaint.model.replay.PassDecision;
+import dev.untaint.model.replay.PassState;
+import dev.untaint.model.selector.Selector;
+import dev.untaint.model.spill.MemoryBudget;
+import dev.untaint.model.step.Execution;
+import dev.untaint.model.step.HandlerInfo;
+import dev.untaint.model.step.Invocation;
+import dev.untaint.model.step.Limits;
+import dev.untaint.model.step.ServiceCode;
+import dev.untaint.model.step.StepDriver;
+import dev.untaint.model.topology.Topology;
+import dev.untaint.runtime.handler.ContextTickets;
+import dev.untaint.runtime.handler.HandlerScheduler;
+import dev.untaint.runtime.handler.ServiceHost;
+import dev.untaint.shard.replay.ReplayExecutor;
+import dev.untaint.transport.BackgroundPool;
+import dev.untaint.transport.NodeEventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives the replay engines of all groups in one process, as log groups do. The executors share one pool, every shard
+ * is always ready, and the revisions are discarded. One thread owns this.
+ */
+final class ReplayGroups {
+    private static final long BUDGET_MIB = Long.getLong("budgetMib", 8_192);
+
+    /** A service's real host, whose batches run on the calling thread. Every handler counts as resubmittable. */
+    private record InlineCode(ServiceHost host) implements ServiceCode {
+        @Override
+        public @Nullable HandlerInfo findHandler(String name) {
+            HandlerInfo info = host.findHandler(name);
+            return info == null ? null : new HandlerInfo(info.query(), info.exposed(), true);
+        }
+
+        @Override
+        public Execution createExecution(Invocation invocation) {
+            return host.createExecution(invocation);
+        }
+
+        @Override
+        public void runHandler(Invocation invocation, StepDriver driver) {
+            host.runHandler(invocation, driver);
+        }
+
+        @Override
+        public boolean hasOperation(String name) {
+            return host.hasOperation(name);
+        }
+
+        @Override
+        public Value applyOperation(String name, Value current, Value argument) {
+            return host.applyOperation(name, current, argument);
+        }
+
+        @Override
+        public void executeEffect(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion) {
+            throw new UnsupportedOperationException("a replay must not execute an effect");
+        }
+
+        @Override
+        public boolean hasCompensator(String type) {
+            return false;
+        }
+
+        @Override
+        public void compensateEffect(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion) {
+            throw new UnsupportedOperationException("a replay must not compensate an effect");
+        }
+    }
+
+    private static final class Group {
+        final BackgroundPool pool;
+        final ReplayEngine engine;
+        final long endOffset;
+        List<PeerBatch> batches = new ArrayList<>();
+        List<ExecutorPayload> results = new ArrayList<>();
+        ReplayOutput output = ReplayOutput.NONE;
+        boolean running;
+        long busyNanos;
+
+        Group(BackgroundPool pool, ReplayEngine engine, long endOffset) {
+            this.pool = pool;
+            this.engine = engine;
+            this.endOffset = endOffset;
+        }
+    }
+
+    /** Bounded by the groups' calls and their outstanding tasks. */
+    private final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
+
+    private final List<Group> groups = new ArrayList<>();
+    private final Map<String, ReplayExecutor> executors = new HashMap<>();
+    private final BackgroundPool executorPool =
+            new BackgroundPool(events::add, Runtime.getRuntime().availableProcessors());
+    private final Topology topology;
+    private long revisionBytes;
+    private long batchBytes;
+    private long taskBytes;
+    private long callCount;
+
+    private ReplayGroups(Topology topology) {
+        this.topology = topology;
+    }
+
+    /** Computes the replay without the requests of {@code principal}, prints its cost, and returns its size. */
+    static TraceCounts measure(
+            List<? extends History> histories,
+            Topology topology,
+            List<Service> services,
+            String principal,
+            int threadCount)
+            throws InterruptedException {
+        ReplayGroups run = new ReplayGroups(topology);
+        var trace = new TraceJob(
+                new Selector(principal, 0, Long.MAX_VALUE, null, null), 1, List.of(), 0, Long.MAX_VALUE, false);
+        for (History history : histories) {
+            var job = new ReplayJob(
+                    trace, new EngineSetup(RepairKind.REPLAY, 0, List.of()), run.groups.size(), new long[0], List.of());
+            var pool = new BackgroundPool(run.events::add, threadCount);
+            run.groups.add(new Group(
+                    pool,
+                    new ReplayEngine(
+                            job, history, topology, pool, new MemoryBudget(BUDGET_MIB << 20).createReservation()),
+                    history.getEndOffset()));
+        }
+        try (NodeEventLoop loop = new NodeEventLoop("replay")) {
+            services.forEach(service -> run.executors.put(
+                    service.name(),
+                    new ReplayExecutor(new InlineCode(createHost(service, loop)), Limits.DEFAULTS, _ -> {}, _ -> "")));
+            return run.measurePass();
+        } finally {
+            run.groups.forEach(group -> group.pool.close());
+            run.executorPool.close();
+        }
+    }
+
+    /** No handler of a benchmark calls over HTTP, so the tickets need no network. */
+    @SuppressWarnings("NullAway")
+    private static ServiceHost createHost(Service service, NodeEventLoop loop) {
+        return new ServiceHost(
+                service, loop, HandlerScheduler.create(), new ContextTickets(0, loop, null, _ -> null), false);
+    }
+
+    private TraceCounts measurePass() throws InterruptedException {
+        Duration startCpu = ProcessTimes.getCpuTime();
+        long startNanos = System.nanoTime();
+        groups.forEach(this::startCall);
+        while (groups.stream().anyMatch(group -> group.running || !group.output.idle())) {
+            events.take().run();
+            groups.stream().filter(ReplayGroups::hasWork).forEach(this::startCall);
+        }
+        double seconds = (System.nanoTime() - startNanos) / 1e9;
+        double cpuSeconds = ProcessTimes.getCpuTime().minus(startCpu).toMillis() / 1e3;
+        if (groups.stream().anyMatch(group -> !group.output.pass().equals(PassState.NO_STOPS))) {
+            throw new IllegalStateException("the first pass has stopped requests, expected none");
+        }
+        TraceCounts counts =
+                groups.stream().map(group -> group.output.counts()).reduce(TraceCounts.ZERO, TraceCounts::merge);
+        System.gc();
+        System.out.printf(
+                Locale.ROOT,
+                "rerun=%d fields=%d executions=%d seconds=%.2f cpu_seconds=%.1f"
+                        + " busiest_engine_seconds=%.2f engine_calls=%d"
+                        + " accounted_mb=%d heap_mb=%d revision_mb=%d batch_mb=%d task_mb=%d%n",
+                Objects.requireNonNull(counts.replay()).rerunRequests(),
+                counts.dirtyFields(),
+                groups.stream()
+                        .mapToLong(group -> group.engine.getExecutionCount())
+                        .sum(),
+                seconds,
+                cpuSeconds,
+                groups.stream().mapToLong(group -> group.busyNanos).max().orElse(0) / 1e9,
+                callCount,
+                groups.stream()
+                                .mapToLong(group -> group.engine.getAllocatedBytes())
+                                .sum()
+                        / 1_000_000,
+                (Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory()) / 1_000_000,
+                revisionBytes / 1_000_000,
+                batchBytes / 1_000_000,
+                taskBytes / 1_000_000);
+        return counts;
+    }
+
+    private static boolean hasWork(Group group) {
+        return !group.running
+                && (group.output.runnable()
+                        || !group.output.unsentShards().isEmpty()
+                        || !group.batches.isEmpty()
+                        || !group.results.isEmpty());
+    }
+
+    private void startCall(Group group) {
+        var input = new ReplayInput(
+                group.endOffset, Long.MAX_VALUE, PassDecision.NONE, List.of(), group.batches, group.results, group.output.unsentShards());
+        group.batches = new ArrayList<>();
+        group.results = new ArrayList<>();
+        group.running = true;
+        group.busyNanos -= System.nanoTime();
+        callCount++;
+        group.pool.submit(() -> group.engine.advance(input), output -> onOutput(group, output), ReplayGroups::rethrow);
+    }
+
+    private void onOutput(Group group, ReplayOutput output) {
+        if (!output.refusal().isEmpty()) {
+            throw new IllegalStateException(output.refusal());
+        }
+        group.running = false;
+        group.busyNanos += System.nanoTime();
+        group.output = output;
+        output.revisions().forEach(revision -> revisionBytes += revision.content().length);
+        for (PeerBatch batch : output.batches()) {
+            batchBytes += batch.content().length;
+            groups.get(batch.group()).batches.add(new PeerBatch(groups.indexOf(group), batch.content()));
+        }
+        for (ExecutorPayload task : output.tasks()) {
+            taskBytes += task.content().length;
+            executorPool.submit(() -> runTask(task), result -> group.results.add(result), ReplayGroups::rethrow);
+        }
+    }
+
+    private ExecutorPayload runTask(ExecutorPayload task) {
+        List<byte[]> results = new ArrayList<>();
+        Objects.requireNonNull(executors.get(topology.getShard(task.shardId()).service()))
+                .execute(task.content(), results::add);
+        return new ExecutorPayload(task.shardId(), task.taskId(), results.getFirst());
+    }
+
+    private static void rethrow(RuntimeException error) {
+        throw error;
+    }
+}
