@@ -20,6 +20,7 @@ import dev.untaint.model.replay.Removal;
 import dev.untaint.model.replay.StopReason;
 import dev.untaint.model.step.CallTarget;
 import dev.untaint.model.step.StepResult;
+import dev.untaint.protocol.task.ItemResult;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -119,6 +120,21 @@ class ReplayEngineTest extends ReplayEngineTestBase {
         assertNull(replay().findRemoval(id));
         assertThat(runNumber).hasValueGreaterThan(failingRunNumber);
         assertEquals(new Value.Int(80), getValue("balance"));
+    }
+
+    @Test
+    void repeatsAnOperationThatWasOutOfMemory() {
+        define("raise", step -> {
+            step.apply("rate", "max", new Value.Int(90));
+            return DONE;
+        });
+        run("ada", "raise");
+        cluster.code.outOfMemoryCount = ItemResult.OutOfMemory.MAX_ATTEMPTS - 1;
+
+        replay();
+
+        assertEquals(0, cluster.code.outOfMemoryCount);
+        assertEquals(new Value.Int(90), getValue("rate"));
     }
 
     @Test

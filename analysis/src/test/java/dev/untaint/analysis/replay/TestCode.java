@@ -32,6 +32,9 @@ final class TestCode implements ServiceCode {
     final List<HandlerCode> earlierVersions = new ArrayList<>();
     String version = "";
 
+    /** This many further operations throw an {@link OutOfMemoryError}. */
+    int outOfMemoryCount;
+
     @Override
     public String getVersion() {
         return version;
@@ -81,6 +84,10 @@ final class TestCode implements ServiceCode {
     /** "max" keeps the maximum, and any other operation depends on the order. */
     @Override
     public Value applyOperation(String name, Value current, Value argument) {
+        if (outOfMemoryCount > 0) {
+            outOfMemoryCount--;
+            throw new OutOfMemoryError("injected failure");
+        }
         long before = current instanceof Value.Int(long number) ? number : 0;
         long operand = ((Value.Int) argument).value();
         return new Value.Int(name.equals("max") ? Math.max(before, operand) : (3 * before + operand) % 11);

@@ -60,12 +60,15 @@ public sealed interface ItemResult {
     record CallRun(OriginalOutline outline, @Nullable CallExecution execution) implements ItemResult {}
 
     /**
-     * A step has run out of memory, which other code in the process may have caused.
+     * A step, or an item's first operation, has run out of memory, which other code in the process may have caused.
      *
      * @param run the rerun that stops at that step, or null if the call cannot run again
      */
     @Tag(6)
     record OutOfMemory(@Nullable CallRun run) implements ItemResult {
+        /** Only code that runs out of memory in this many consecutive tasks counts as the cause. */
+        public static final int MAX_ATTEMPTS = 4;
+
         /** Returns the result that counts if no further attempt is made. */
         public ItemResult toStop() {
             return run != null ? run : new NotReplayable(StopReason.LIMIT_EXCEEDED);

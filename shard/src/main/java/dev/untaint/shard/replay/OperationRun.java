@@ -23,6 +23,7 @@ final class OperationRun implements ItemRun, CodeRun {
     private ItemResult.@Nullable OperationResult running;
     private String error = "";
     private boolean needsOtherVersion;
+    private boolean outOfMemory;
     private boolean started;
     private boolean ended;
 
@@ -76,7 +77,7 @@ final class OperationRun implements ItemRun, CodeRun {
         } catch (LaterVersionException thrown) {
             fail("it needs another version: %.500s".formatted(thrown.getMessage()), true);
         } catch (OutOfMemoryError _) {
-            fail("the process ran out of memory", true);
+            endOutOfMemory();
         } catch (RuntimeException | Error thrown) {
             fail("it threw " + thrown.getClass().getName(), false);
         }
@@ -92,6 +93,11 @@ final class OperationRun implements ItemRun, CodeRun {
         ended = true;
     }
 
+    private synchronized void endOutOfMemory() {
+        outOfMemory = !ended;
+        ended = true;
+    }
+
     @Override
     public synchronized int getStepCount() {
         return results.size();
@@ -104,6 +110,8 @@ final class OperationRun implements ItemRun, CodeRun {
 
     @Override
     public synchronized ItemResult getResult() {
-        return new ItemResult.WritesEvaluated(results, error, needsOtherVersion);
+        return outOfMemory && results.isEmpty()
+                ? new ItemResult.OutOfMemory(null)
+                : new ItemResult.WritesEvaluated(results, error, needsOtherVersion);
     }
 }

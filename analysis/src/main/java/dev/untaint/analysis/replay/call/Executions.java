@@ -45,9 +45,6 @@ final class Executions {
     /** A handler that needs further values this often may choose its fields at random. */
     private static final int MAX_FURTHER_READ_ROUNDS = 64;
 
-    /** Only a step that runs out of memory in this many consecutive tasks counts as the cause. */
-    private static final int MAX_OUT_OF_MEMORY_ATTEMPTS = 4;
-
     /** Every at_least on it is false. */
     private static final Value NO_NUMBER = new Value.Bytes(new byte[0]);
 
@@ -137,7 +134,7 @@ final class Executions {
                             .toList();
                     requestRun(data, reruns, round + 1, attempt);
                 } else if (result instanceof ItemResult.OutOfMemory failure) {
-                    if (attempt < MAX_OUT_OF_MEMORY_ATTEMPTS && original == data.original) {
+                    if (attempt < ItemResult.OutOfMemory.MAX_ATTEMPTS && original == data.original) {
                         requestRun(data, reruns, round, attempt + 1);
                     } else {
                         onResult(data, original, replyDigest, failure.toStop());

@@ -32,6 +32,7 @@ final class OperationResults {
     private final NavigableSet<FieldNode> waiting = new TreeSet<>(FieldNode::compare);
 
     private @Nullable FieldNode requested;
+    private int outOfMemoryCount;
 
     OperationResults(FieldState field) {
         this.field = field;
@@ -103,7 +104,11 @@ final class OperationResults {
 
     /** Takes the response to {@link #createItem}, and returns the node from which to fold again. */
     FieldNode addResults(ItemResult result) {
-        if (result instanceof ItemResult.WritesEvaluated evaluated) {
+        outOfMemoryCount = result instanceof ItemResult.OutOfMemory ? outOfMemoryCount + 1 : 0;
+        if (outOfMemoryCount == ItemResult.OutOfMemory.MAX_ATTEMPTS) {
+            throw new ReplayRefusedException(
+                    "an operation on " + field.describe() + " has run out of memory " + outOfMemoryCount + " times");
+        } else if (result instanceof ItemResult.WritesEvaluated evaluated) {
             for (int index = 0; index < evaluated.results().size(); index++) {
                 ItemResult.OperationResult known = evaluated.results().get(index);
                 Input input = new Input(known.call(), known.before());

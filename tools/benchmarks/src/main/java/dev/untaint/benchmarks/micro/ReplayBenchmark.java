@@ -1,8 +1,5 @@
 package dev.untaint.benchmarks.micro;
 
-import dev.untaint.api.CommandContext;
-import dev.untaint.api.CommandRef;
-import dev.untaint.api.Field;
 import dev.untaint.api.Service;
 import dev.untaint.benchmarks.ManagedCluster;
 import dev.untaint.benchmarks.generation.HistoryGenerator;
@@ -13,19 +10,9 @@ import dev.untaint.benchmarks.workload.Workload;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.examples.tamberlo.Tamberlo;
 import dev.untaint.launcher.ClusterLayout;
-import dev.untaint.model.id.Ids;
-import dev.untaint.model.id.Timestamps;
-import dev.untaint.model.record.Op;
-import dev.untaint.model.record.Outcome;
-import dev.untaint.model.record.RequestInfo;
-import dev.untaint.model.record.StepDetails;
-import dev.untaint.model.record.StreamRecord;
-import dev.untaint.model.record.TraceId;
-import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.TraceCounts;
 import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.model.topology.Topology;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,30 +1,29 @@
 package dev.untaint.benchmarks.micro;
 
-import dev.untaint.model.record.Value;
 import dev.untaint.api.CommandContext;
+import dev.untaint.api.CommandRef;
+import dev.untaint.api.Field;
+import dev.untaint.api.Service;
+import dev.untaint.benchmarks.workload.Workload;
 import dev.untaint.model.id.Ids;
-import dev.untaint.model.topology.ShardInfo;
-import java.util.List;
-import dev.untaint.model.record.RecordedOutput;
-import dev.untaint.model.record.Outcome;
 import dev.untaint.model.id.Timestamps;
-import dev.untaint.model.topology.Topology;
+import dev.untaint.model.record.Op;
+import dev.untaint.model.record.Outcome;
+import dev.untaint.model.record.RecordedOutput;
+import dev.untaint.model.record.RequestInfo;
+import dev.untaint.model.record.StepDetails;
+import dev.untaint.model.record.StreamRecord;
+import dev.untaint.model.record.Suspension;
+import dev.untaint.model.record.TraceId;
+import dev.untaint.model.record.Value;
 import dev.untaint.model.step.CallTarget;
 import dev.untaint.model.step.Digests;
 import dev.untaint.model.step.StepResult;
-import dev.untaint.model.record.TraceId;
-import dev.untaint.benchmarks.workload.Workload;
-import org.jspecify.annotations.Nullable;
+import dev.untaint.model.topology.ShardInfo;
+import dev.untaint.model.topology.Topology;
 import java.nio.charset.StandardCharsets;
-import dev.untaint.api.CommandRef;
-import dev.untaint.model.record.Op;
-import dev.untaint.model.record.RequestInfo;
-import dev.untaint.model.record.StreamRecord;
-import dev.untaint.model.record.StepDetails;
-import dev.untaint.model.record.Suspension;
-
-import dev.untaint.api.Service;
-import dev.untaint.api.Field;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A history in which a forged request increments a counter, and each later request, or link, increments it too. */
 enum ReplayChain {
@@ -76,9 +75,10 @@ enum ReplayChain {
     }
 
     void appendLinks(SavedHistories saved, int linkCount) {
-        var steps = new StepBuffer(2, (shardId, position, records, timeMillis) -> saved.histories
-                .get(shardId)
-                .append(shardId, position, records, timeMillis));
+        var steps = new StepBuffer(
+                2,
+                (shardId, position, records, timeMillis) ->
+                        saved.histories.get(shardId).append(shardId, position, records, timeMillis));
         for (int index = 0; index <= linkCount; index++) {
             var link = new Link(steps, index);
             if (this == CHAIN) {
@@ -166,7 +166,18 @@ enum ReplayChain {
             steps.add(
                     shardId,
                     new StreamRecord.Step(
-                            request, path, key, handler.name(), timeMillis, 0, ops, input, 0, outcome, timestamp, details));
+                            request,
+                            path,
+                            key,
+                            handler.name(),
+                            timeMillis,
+                            0,
+                            ops,
+                            input,
+                            0,
+                            outcome,
+                            timestamp,
+                            details));
         }
 
         private static byte[] encode(long value) {

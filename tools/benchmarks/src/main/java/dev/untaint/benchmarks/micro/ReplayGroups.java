@@ -218,7 +218,13 @@ final class ReplayGroups {
 
     private void startCall(Group group) {
         var input = new ReplayInput(
-                group.endOffset, Long.MAX_VALUE, PassDecision.NONE, List.of(), group.batches, group.results, group.output.unsentShards());
+                group.endOffset,
+                Long.MAX_VALUE,
+                PassDecision.NONE,
+                List.of(),
+                group.batches,
+                group.results,
+                group.output.unsentShards());
         group.batches = new ArrayList<>();
         group.results = new ArrayList<>();
         group.running = true;
