@@ -202,12 +202,28 @@ public final class Service {
 
         /** Registers an irreversible effect type. */
         public <P> Builder effect(EffectType<P> type, EffectHandler<P> handler) {
-            return register("effect", effects, type.name(), new EffectDefinition<>(type, handler, null, null));
+            return registerEffect(type, (id, payload, _) -> handler.execute(id, payload), null);
         }
 
         /** Registers an effect type that a repair reverses with {@code compensator}. */
         public <P> Builder effect(EffectType<P> type, EffectHandler<P> handler, Compensator<P> compensator) {
-            return register("effect", effects, type.name(), new EffectDefinition<>(type, handler, compensator, null));
+            return registerEffect(type, (id, payload, _) -> handler.execute(id, payload), compensator);
+        }
+
+        /** Registers an irreversible effect type whose handler gets a token for the commands that it causes. */
+        public <P> Builder causalEffect(EffectType<P> type, CausalEffectHandler<P> handler) {
+            return registerEffect(type, (id, payload, cause) -> handler.execute(id, payload, cause.get()), null);
+        }
+
+        /** Like the other overload, for an effect type that a repair reverses with {@code compensator}. */
+        public <P> Builder causalEffect(
+                EffectType<P> type, CausalEffectHandler<P> handler, Compensator<P> compensator) {
+            return registerEffect(type, (id, payload, cause) -> handler.execute(id, payload, cause.get()), compensator);
+        }
+
+        private <P> Builder registerEffect(
+                EffectType<P> type, EffectDefinition.Action<P> action, @Nullable Compensator<P> compensator) {
+            return register("effect", effects, type.name(), new EffectDefinition<>(type, action, compensator, null));
         }
 
         /** Adds {@code reconciler} to {@code type}, which must already be registered, without a compensator. */
@@ -224,7 +240,7 @@ public final class Service {
                                 .formatted(type.name(), name));
             }
             @SuppressWarnings("unchecked") // Equal effect types have the same payload type.
-            EffectHandler<P> handler = (EffectHandler<P>) registered.handler();
+            EffectDefinition.Action<P> handler = (EffectDefinition.Action<P>) registered.handler();
             effects.put(type.name(), new EffectDefinition<>(type, handler, null, reconciler));
             return this;
         }

@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Date;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -64,6 +65,7 @@ public final class CertificateIssuer {
     private static final Duration CLOCK_SKEW = Duration.ofDays(1);
 
     private static final int SERIAL_BITS = 127;
+    private static final int CAUSE_KEY_BYTES = 32;
 
     private final SecureRandom random = new SecureRandom();
     private final List<Path> writtenFiles = new ArrayList<>();
@@ -86,6 +88,7 @@ public final class CertificateIssuer {
             for (Authority authority : Authority.values()) {
                 issuer.createAuthority(authority);
             }
+            issuer.createCauseKey();
             for (NodeConfig node : cluster.nodes()) {
                 Authority authority = node.isLogNodeOrSpare() ? Authority.LOG : Authority.SERVICE;
                 issuer.issueCertificate(authority, node.name(), createHostNames(node), tls.getNodeFile(node.name()));
@@ -140,6 +143,15 @@ public final class CertificateIssuer {
             writeCredential(file, keys, signCertificate(builder, keys.getPrivate()));
         }
         writePem(tls.getCertificateFile(authority), "rw-r--r--", Credential.readCertificate(file));
+    }
+
+    /** Tokens outlast certificates, so the key is never replaced. */
+    private void createCauseKey() throws IOException {
+        if (!Files.exists(tls.getCauseKeyFile())) {
+            byte[] key = new byte[CAUSE_KEY_BYTES];
+            random.nextBytes(key);
+            writeFile(tls.getCauseKeyFile(), "rw-------", HexFormat.of().formatHex(key) + "\n");
+        }
     }
 
     /** {@code hosts} is null for a gateway, which is only a client. */
@@ -243,12 +255,16 @@ public final class CertificateIssuer {
                 writer.writeObject(block);
             }
         }
+        writeFile(file, mode, text.toString());
+    }
+
+    private void writeFile(Path file, String mode, String text) throws IOException {
         Path temporary = Files.createTempFile(
                 file.getParent(),
                 null,
                 null,
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode)));
-        Files.writeString(temporary, text.toString(), StandardOpenOption.SYNC);
+        Files.writeString(temporary, text, StandardOpenOption.SYNC);
         Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
         writtenFiles.add(file);
     }

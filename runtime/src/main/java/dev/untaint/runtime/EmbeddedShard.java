@@ -8,6 +8,7 @@ import dev.untaint.api.Utf8;
 import dev.untaint.json.EmbeddedOutput;
 import dev.untaint.json.StoredJson;
 import dev.untaint.model.record.CallOwner;
+import dev.untaint.runtime.handler.CauseTokens;
 import dev.untaint.runtime.handler.ContextTickets;
 import dev.untaint.runtime.http.CallRequest;
 import dev.untaint.runtime.http.CallResponse;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class EmbeddedShard implements AutoCloseable {
     /** The header that carries a request's context from {@code callOverHttp} to {@link #call}. */
     public static final String CONTEXT_HEADER = ContextTickets.HEADER;
+
+    /** The header that carries the token of a {@link dev.untaint.api.CausalEffectHandler}. */
+    public static final String CAUSE_HEADER = CauseTokens.HEADER;
 
     /**
      * An acknowledged call.
@@ -66,7 +70,8 @@ public final class EmbeddedShard implements AutoCloseable {
                 // A deployment can add a member to the input between two repetitions.
                 caller.idempotencyKey() == null
                         ? 0
-                        : CallOwner.Client.digestInput(StoredJson.encodeWithoutDefaults(input, handler.inputType())));
+                        : CallOwner.Client.digestInput(StoredJson.encodeWithoutDefaults(input, handler.inputType())),
+                caller.cause());
         CallResponse response;
         try {
             response = server.submit(request, caller.context(), handler).join();

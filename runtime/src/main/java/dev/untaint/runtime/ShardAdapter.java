@@ -10,6 +10,7 @@ import dev.untaint.config.tls.CertificateMonitor;
 import dev.untaint.json.EmbeddedOutput;
 import dev.untaint.metrics.MetricsPage;
 import dev.untaint.model.id.Ids;
+import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.JsonMarker;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.step.CallOutput;
@@ -20,6 +21,7 @@ import dev.untaint.protocol.message.Message;
 import dev.untaint.protocol.message.MessagePolicy;
 import dev.untaint.protocol.message.PlacementMessage;
 import dev.untaint.protocol.message.Routed;
+import dev.untaint.runtime.handler.CauseTokens;
 import dev.untaint.runtime.handler.ContextTickets;
 import dev.untaint.runtime.handler.Outcomes;
 import dev.untaint.runtime.handler.ServiceHost;
@@ -43,6 +45,7 @@ final class ShardAdapter implements IngressBackend, TransportListener {
     private final boolean httpCallsEnabled;
     private final Limits limits;
     private final ContextTickets tickets;
+    private final CauseTokens causeTokens;
     private final MemberRegistration registration;
     private final CertificateMonitor certificates;
     private @Nullable ShardHost shards;
@@ -61,6 +64,7 @@ final class ShardAdapter implements IngressBackend, TransportListener {
         this.service = node.service();
         this.httpCallsEnabled = httpCallsEnabled;
         this.certificates = host.getCertificates();
+        this.causeTokens = CauseTokens.create(host.getClusterFile());
         this.tickets = new ContextTickets(
                 node.getNodeId(), host.getLoop(), host.getEnvironment(), host.getDirectory()::findService);
     }
@@ -79,6 +83,7 @@ final class ShardAdapter implements IngressBackend, TransportListener {
 
     void start(ShardHost created, ServiceHost serviceCode) {
         code = serviceCode;
+        serviceCode.setCauseTokens(causeTokens);
         shards = created;
         created.start();
     }
@@ -147,6 +152,7 @@ final class ShardAdapter implements IngressBackend, TransportListener {
             runningCallCount++;
             return;
         }
+        Cause cause = request.cause() == null ? null : causeTokens.verify(request.cause());
         runningCallCount++;
         shards.submit(
                 new IngressRequest(
@@ -157,7 +163,8 @@ final class ShardAdapter implements IngressBackend, TransportListener {
                         request.body(),
                         request.idempotencyKey(),
                         request.inputDigest(),
-                        false),
+                        false,
+                        cause),
                 response -> {
                     runningCallCount--;
                     respond.accept(toCallResponse(

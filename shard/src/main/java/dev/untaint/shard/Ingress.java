@@ -113,7 +113,8 @@ final class Ingress {
                         forward.input(),
                         forward.idempotencyKey(),
                         forward.inputDigest(),
-                        forward.resent()),
+                        forward.resent(),
+                        forward.cause()),
                 response -> session.send(
                         senderNodeId,
                         new CallMessage.ForwardReply(
@@ -200,6 +201,7 @@ final class Ingress {
             if (request.idempotencyKey() != null && !handler.query()) {
                 call.setIdempotencyKey(request.idempotencyKey(), request.inputDigest(), request.resent());
             }
+            call.setCause(request.cause());
             session.calls.runner.startRoot(call);
         }
     }

@@ -1,5 +1,6 @@
 package dev.untaint.shard;
 
+import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.TraceId;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param principal empty if there is none
  * @param inputDigest identifies the input in a repetition of the idempotency key; 0 if its bytes do
  * @param resent the cluster, not the client, repeats a request that may have started, so it never starts a new run
+ * @param cause from a verified token; a query ignores it
  */
 public record IngressRequest(
         String key,
@@ -25,7 +27,8 @@ public record IngressRequest(
         byte[] input,
         @Nullable String idempotencyKey,
         long inputDigest,
-        boolean resent) {
+        boolean resent,
+        @Nullable Cause cause) {
     public IngressRequest(
             String key,
             String handler,
@@ -33,7 +36,7 @@ public record IngressRequest(
             TraceId traceId,
             byte[] input,
             @Nullable String idempotencyKey) {
-        this(key, handler, principal, traceId, input, idempotencyKey, 0, false);
+        this(key, handler, principal, traceId, input, idempotencyKey, 0, false, null);
     }
 
     public IngressRequest(String key, String handler, String principal, TraceId traceId, byte[] input) {
@@ -73,12 +76,12 @@ public record IngressRequest(
     }
 
     public IngressRequest markResent() {
-        return new IngressRequest(key, handler, principal, traceId, input, idempotencyKey, inputDigest, true);
+        return new IngressRequest(key, handler, principal, traceId, input, idempotencyKey, inputDigest, true, cause);
     }
 
     CallMessage.Forward createForward(long callId) {
         return new CallMessage.Forward(
-                callId, key, handler, principal, traceId, input, idempotencyKey, inputDigest, resent);
+                callId, key, handler, principal, traceId, input, idempotencyKey, inputDigest, resent, cause);
     }
 
     public boolean isKeyedCommand(ServiceCode code) {

@@ -36,6 +36,11 @@ final class SessionUpcalls implements OutboxHost, RepairHost {
     }
 
     @Override
+    public int getEpoch() {
+        return session.repair.getEpoch();
+    }
+
+    @Override
     public Policy getPolicy() {
         return session.calls.policy.getPolicy();
     }

@@ -14,6 +14,9 @@ public enum Index {
     PRINCIPAL,
     /** By trace id: the steps that have one. */
     TRACE,
-    /** By epoch: the records that the repair wrote. By key, and by run: those of the replay engine. */
+    /**
+     * By epoch: the records that the repair wrote. By key, and by run: those of the replay engine. By request: the
+     * first steps of its effects' consequences.
+     */
     REPAIR
 }

@@ -2,6 +2,7 @@ package dev.untaint.analysis.history;
 
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.NodeIds;
+import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.OpCursor;
 import dev.untaint.model.record.RecordView;
 import dev.untaint.model.record.StreamRecord;
@@ -52,6 +53,11 @@ public final class RecordIndexer {
             TraceId traceId = record.getTraceId();
             if (!traceId.equals(TraceId.NONE)) {
                 addTerm(Index.TRACE, Terms.ofTrace(traceId));
+            }
+            Cause cause = record.findCause();
+            if (cause != null) {
+                addTerm(Index.REPAIR, Terms.ofConsequences(cause.requestId()));
+                addTerm(Index.REPAIR, Terms.ofAllConsequences());
             }
         } else if (record.isRepairRecord()) {
             addTerm(Index.REPAIR, Terms.ofRepair(record.getEpoch()));

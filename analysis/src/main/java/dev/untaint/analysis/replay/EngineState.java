@@ -242,6 +242,11 @@ final class EngineState {
                     onRequestChanged(update.requestId());
                 }
             }
+            case EngineMessage.EmitChanged change -> {
+                requests.emits.applyUpdate(change);
+                members.onEmitChange(change.emitId());
+                loader.consequences.addEmitter(change.requestId());
+            }
             case EngineMessage.FindCaller(CallAddress callee) -> loader.addCallerSearch(callee);
             case EngineMessage.HistoryExtended _ ->
                 partitions.all.forEach(partition -> partition.calls.repeatCallerSearches());

@@ -16,6 +16,7 @@ import dev.untaint.analysis.trace.closure.TraceJob;
 import dev.untaint.analysis.trace.member.MarkedSearch;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.Timestamps;
+import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.RecordView;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.StreamRecord;
@@ -40,6 +41,7 @@ final class RequestLoader {
     private static final int MAX_REQUESTS_PER_ROUND = 8_192;
 
     final RetentionCheck retention;
+    final ConsequenceLoader consequences;
 
     private final ReplayContext context;
     private final RequestTable requests;
@@ -68,10 +70,12 @@ final class RequestLoader {
         retention = new RetentionCheck(job);
         markedSearch = new MarkedSearch(markedContext, retention);
         records = new RecordReader(context);
+        consequences = new ConsequenceLoader(context);
     }
 
     void addChangedRequest(long requestId) {
         changedIds.add(requestId);
+        consequences.addEmitter(requestId);
     }
 
     void addCallerSearch(CallAddress callee) {
@@ -79,7 +83,7 @@ final class RequestLoader {
     }
 
     boolean hasLookups() {
-        return !changedIds.isEmpty() || !callerSearches.isEmpty();
+        return !changedIds.isEmpty() || !callerSearches.isEmpty() || consequences.hasLookups();
     }
 
     boolean isSearchingMarked() {
@@ -172,6 +176,10 @@ final class RequestLoader {
         String key = view.getKey().toString();
         Partition partition = partitions.getByKey(shard.service(), key);
         boolean isKnown = view.isStep() && requests.isKnown(view.getRequestId());
+        Cause cause = view.findCause();
+        if (cause != null && requests.emits.isRevoked(cause)) {
+            consequences.addEmitter(cause.requestId());
+        }
         if (marks && view.isStep()) {
             markedSearch.checkStep(shard.id(), view, offset);
         }
@@ -201,6 +209,7 @@ final class RequestLoader {
         long[] ids = new long[Math.min(changedIds.size(), MAX_REQUESTS_PER_ROUND)];
         Arrays.setAll(ids, _ -> changedIds.removeFirstLong());
         Arrays.sort(ids);
+        consequences.runLookups(partitions.all.getFirst().scope.outbox);
         int taskCount = partitions.all.size();
         Candidates[] startTimes = new Candidates[taskCount];
         partitions.runAll(8L * (ids.length + callerSearches.size()), task -> {

@@ -91,7 +91,9 @@ class ExpiredOriginTest {
                     child.principal(),
                     new Op.Emit(1, "payout", new byte[0], 0),
                     child.traceId(),
-                    ancestry);
+                    ancestry,
+                    0,
+                    0);
 
             Match actual =
                     selector.matches(RequestOrigin.ofPendingChild(child, ancestry, DEFAULT_FROM_MILLIS + 60_000));

@@ -111,6 +111,9 @@ final class ExplainCommand implements Callable<Integer> {
                     case "retained" -> "stays removed: the selector of another repair marks it";
                     case "restored" -> "is restored";
                     case "sent" -> "was sent by";
+                    case "caused" ->
+                        "was caused by effect "
+                                + link.at("/request/cause/effect_id").asString() + " of";
                     default -> describeRead(link.path("via"), link.hasNonNull("cause_request_id"));
                 });
     }

@@ -4,7 +4,9 @@ import static dev.untaint.config.InvalidConfigException.require;
 
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.InvalidConfigException;
+import dev.untaint.config.TextFiles;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -36,6 +38,7 @@ public final class ClusterTls {
     public static final String PROTOCOL = "TLSv1.3";
 
     private static final char[] NO_PASSWORD = {};
+    private static final int MIN_CAUSE_KEY_LENGTH = 32;
 
     private final Path directory;
     private final List<String> gateways;
@@ -94,6 +97,27 @@ public final class ClusterTls {
 
     public Path getNodeFile(String nodeName) {
         return directory.resolve("nodes").resolve(nodeName + ".pem");
+    }
+
+    /** Returns the file with the key with which all services' processes sign the causes of effects. */
+    public Path getCauseKeyFile() {
+        return directory.resolve("cause.key");
+    }
+
+    /** Throws {@link InvalidConfigException} if the file is missing or too short. */
+    public byte[] readCauseKey() {
+        try {
+            String key = TextFiles.readString(getCauseKeyFile()).strip();
+            require(
+                    key.length() >= MIN_CAUSE_KEY_LENGTH,
+                    "%s must have at least %d characters",
+                    getCauseKeyFile(),
+                    MIN_CAUSE_KEY_LENGTH);
+            return key.getBytes(StandardCharsets.UTF_8);
+        } catch (IOException e) {
+            throw new InvalidConfigException(
+                    "cannot read " + getCauseKeyFile() + "; 'untaint tls create' writes it", e);
+        }
     }
 
     public Path getGatewayFile(String gatewayName) {

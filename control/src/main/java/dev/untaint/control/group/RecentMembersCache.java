@@ -43,7 +43,7 @@ final class RecentMembersCache implements Supplier<RecentMembers> {
             for (int index = batch.size() - 1;
                     index >= 0 && Ids.getTimeMillis(batch.getId(index)) >= fromMillis;
                     index--) {
-                if (batch.getCause(index) != MemberBatch.RESTORED) {
+                if (batch.getCause(index) != MemberBatch.RESTORED && !Ids.isEmitId(batch.getId(index))) {
                     ids.add(batch.getId(index));
                 }
             }

@@ -3,10 +3,12 @@ package dev.untaint.control.group;
 import dev.untaint.analysis.history.History;
 import dev.untaint.analysis.history.StreamState;
 import dev.untaint.model.codec.MalformedDataException;
+import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.RecordView;
 import dev.untaint.model.record.StoredStream;
 import dev.untaint.model.repair.Closure;
 import dev.untaint.model.repair.MemberBatch;
+import dev.untaint.model.repair.Revocations;
 import dev.untaint.model.selector.Match;
 import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.protocol.environment.Leases;
@@ -300,7 +302,7 @@ final class StreamSession {
                     .toList();
             if (isUndone(laterClosures, item)) {
                 undoneIds.add(item.request().id());
-            } else if (laterClosures.stream().anyMatch(closure -> isDropped(closure, item))) {
+            } else if (item.cause() == null && laterClosures.stream().anyMatch(closure -> isDropped(closure, item))) {
                 undoneIds.add(item.request().id());
                 droppedIds.add(item.request().id());
             }
@@ -326,6 +328,10 @@ final class StreamSession {
 
     /** The newest of {@code closures}, which are in epoch order, that has or matches the request decides. */
     private static boolean isUndone(List<Closure> closures, StreamMessage.LookupItem item) {
+        Cause effect = item.cause();
+        if (effect != null) {
+            return Revocations.isRevoked(effect, closures);
+        }
         for (Closure closure : closures.reversed()) {
             long cause = closure.findCause(item.request().id());
             // A repair that was computed before a child's release knows only its id in the corrected history.

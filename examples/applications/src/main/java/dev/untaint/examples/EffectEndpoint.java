@@ -1,5 +1,6 @@
 package dev.untaint.examples;
 
+import dev.untaint.api.CausalEffectHandler;
 import dev.untaint.api.Compensator;
 import dev.untaint.api.EffectHandler;
 import dev.untaint.api.EffectType;
@@ -9,6 +10,7 @@ import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -32,21 +34,27 @@ public final class EffectEndpoint {
     }
 
     public <P> EffectHandler<P> createHandler(EffectType<P> type) {
-        return (effectId, payload) -> post(effectId, type, payload, "execute");
+        return (effectId, payload) -> post(effectId, type, payload, Map.of("action", "execute"));
+    }
+
+    /** Returns a handler that also posts the member {@code cause}. */
+    public <P> CausalEffectHandler<P> createCausalHandler(EffectType<P> type) {
+        return (effectId, payload, cause) -> post(effectId, type, payload, Map.of("action", "execute", "cause", cause));
     }
 
     public <P> Compensator<P> createCompensator(EffectType<P> type) {
-        return (effectId, payload) -> post(effectId, type, payload, "compensate");
+        return (effectId, payload) -> post(effectId, type, payload, Map.of("action", "compensate"));
     }
 
-    private <P> void post(String effectId, EffectType<P> type, P payload, String action) throws IOException {
+    private <P> void post(String effectId, EffectType<P> type, P payload, Map<String, String> members)
+            throws IOException {
         if (url == null) {
-            LOG.log(System.Logger.Level.DEBUG, "{0} {1} {2}", action, type.name(), effectId);
+            LOG.log(System.Logger.Level.DEBUG, "{0} {1} {2}", members.get("action"), type.name(), effectId);
             return;
         }
-        byte[] body = JsonMapper.shared()
-                .writeValueAsBytes(
-                        Map.of("effect_id", effectId, "type", type.name(), "payload", payload, "action", action));
+        Map<String, Object> message = new TreeMap<>(members);
+        message.putAll(Map.of("effect_id", effectId, "type", type.name(), "payload", payload));
+        byte[] body = JsonMapper.shared().writeValueAsBytes(message);
         // Unlike HttpClient, this adds no selector or pool threads to the shard.
         HttpURLConnection connection = (HttpURLConnection) url.toURL().openConnection();
         connection.setConnectTimeout(TIMEOUT_MILLIS);

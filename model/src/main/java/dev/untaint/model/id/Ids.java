@@ -35,6 +35,15 @@ public final class Ids {
         return (DERIVED_PREFIX << DERIVED_PREFIX_SHIFT | hash >>> (Long.SIZE - DERIVED_PREFIX_SHIFT)) & ~SEQUENCE_COUNT;
     }
 
+    /** Returns the id of an emit's content. It differs from that of every request and effect. */
+    public static long createEmitId(long hash) {
+        return createDerived(hash) | SEQUENCE_COUNT;
+    }
+
+    public static boolean isEmitId(long id) {
+        return isDerived(id) && isQuery(id);
+    }
+
     /** Returns whether {@code id} is a result of {@link #createDerived}, whose time and shard id mean nothing. */
     public static boolean isDerived(long id) {
         return id >>> DERIVED_PREFIX_SHIFT == DERIVED_PREFIX;

@@ -27,8 +27,10 @@ import org.jspecify.annotations.Nullable;
  * value      0 absent                       1 integer          2 bytes with a length prefix
  * </pre>
  *
- * <p>Format 2 is for the oracle of a replay. In it, the epoch -1 and an effect id stand for an attempt of that effect.
- * Each step has its details before its ops. An input or a body that the record lacks is absent.
+ * <p>The first step of a consequence has the emitter of its cause as the parent.
+ *
+ * <p>Format 2 has no causes, and is for the oracle of a replay. In it, the epoch -1 and an effect id stand for an
+ * attempt of that effect. Each step has its details before its ops. An input or a body that the record lacks is absent.
  *
  * <pre>
  * details    | call path | handler | step index | epoch | timestamp - id | time - the id's time | input, as a value |
@@ -120,7 +122,8 @@ public final class HistoryPageWriter {
         out.writeSigned(idTime - section.lastIdTime);
         section.lastIdTime = idTime;
         out.writeSigned(request.id() & ((1 << ID_LOW_BITS) - 1));
-        out.writeSigned(request.parentId());
+        Cause cause = includesDetails ? null : step.details().cause();
+        out.writeSigned(cause == null ? request.parentId() : cause.requestId());
         out.writeString(step.key());
         out.writeString(request.principal());
         out.writeString(includesTraceIds ? request.traceId().toString() : "");

@@ -170,6 +170,15 @@ public final class RecordView {
         return StepDetailsCodec.changesStore(reader);
     }
 
+    /** Returns null unless the record is the first step of a consequence. It moves the cursor. */
+    public @Nullable Cause findCause() {
+        if (!hasInput() || timestamp == Timestamps.NONE) {
+            return null;
+        }
+        reader.seek(detailsPosition);
+        return StepDetailsCodec.findCause(reader);
+    }
+
     /** Returns the timestamp of a step of format version 2, else {@link Timestamps#NONE}. */
     public long getTimestamp() {
         return timestamp;

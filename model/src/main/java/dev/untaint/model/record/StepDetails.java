@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a step records beside its ops, so that its call can run again. The tracer needs none of it.
+ * What a step records beside its ops, so that its call can run again. The tracer needs only the cause.
  *
  * @param stepIndex the number of the call's earlier steps, including those without a record
  * @param calleeInput the input, on the first record of a call other than the root
@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param randomSeed of the call, if it has first used it since its previous record, or if this is the first of a
  *     resumable call's several records; else 0. Up to schema version 8, only the latter have it.
  * @param ancestry of the request, if the step sends or emits, or starts a child request; absent up to schema version 8
+ * @param cause on the first record of a consequence
  * @param mayHaveOrphans a call below this one may still run, because its caller has stopped waiting for it
  */
 public record StepDetails(
@@ -33,7 +34,8 @@ public record StepDetails(
         boolean mayHaveOrphans,
         List<DeferredOp> deferredOps,
         long randomSeed,
-        Ancestry ancestry) {
+        Ancestry ancestry,
+        @Nullable Cause cause) {
     /** Creates the details of a step without an ancestry. */
     public StepDetails(
             int stepIndex,
@@ -61,7 +63,8 @@ public record StepDetails(
                 mayHaveOrphans,
                 deferredOps,
                 randomSeed,
-                Ancestry.NONE);
+                Ancestry.NONE,
+                null);
     }
 
     /** Creates the details of a step without deferred emits, in a call whose callees have all ended. */
@@ -88,7 +91,8 @@ public record StepDetails(
                 false,
                 List.of(),
                 0,
-                Ancestry.NONE);
+                Ancestry.NONE,
+                null);
     }
 
     /** The details of a step of format version 1. */

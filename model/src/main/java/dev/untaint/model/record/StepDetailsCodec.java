@@ -7,12 +7,13 @@ import dev.untaint.model.codec.Codecs;
 import dev.untaint.model.codec.MalformedDataException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The encoding of {@link StepDetails}. A flag announces each part in brackets. Digests have a fixed length.
  *
  * <pre>
- * details:      flags, [step index], [callee's input], [count, suspension...], [outcome, unless OK], [output],
+ * details:      flags, [cause], [step index], [callee's input], [count, suspension...], [outcome, unless OK], [output],
  *               [paired emits], [keyed run], [resume point], [random seed (8 bytes)], [deferred ops],
  *               [ancestry]
  * suspension:   4 * reply count + kind, digest (4 bytes), reply...
@@ -38,7 +39,8 @@ final class StepDetailsCodec {
     private static final int HAS_RANDOM_SEED = 1 << 12;
     private static final int HAS_DEFERRED_OPS = 1 << 13;
     private static final int HAS_ANCESTRY = 1 << 17;
-    private static final long KNOWN_FLAGS = ((HAS_DEFERRED_OPS << 1) - 1) | HAS_ANCESTRY;
+    private static final int HAS_CAUSE = 1 << 22;
+    private static final long KNOWN_FLAGS = HAS_CAUSE | ((HAS_DEFERRED_OPS << 1) - 1) | HAS_ANCESTRY;
 
     private static final int SENDER = 0;
     private static final int CALLER = 1;
@@ -67,8 +69,20 @@ final class StepDetailsCodec {
         return (reader.readUnsigned() & (HAS_RESUME_POINT | HAS_OLD_PAIRED_EMITS | HAS_PAIRED_EMITS)) != 0;
     }
 
+    /** Reads only the flags and the cause. */
+    static @Nullable Cause findCause(ByteReader reader) {
+        return readCause(reader, reader.readUnsigned());
+    }
+
+    private static @Nullable Cause readCause(ByteReader reader, long flags) {
+        return (flags & HAS_CAUSE) == 0 ? null : Cause.CODEC.read(reader);
+    }
+
     static void write(ByteWriter writer, long requestId, StepDetails details) {
         writer.writeUnsigned(createFlags(details));
+        if (details.cause() != null) {
+            Cause.CODEC.write(writer, details.cause());
+        }
         if (details.stepIndex() != 0) {
             writer.writeUnsigned(details.stepIndex());
         }
@@ -121,6 +135,7 @@ final class StepDetailsCodec {
         if ((flags & ~KNOWN_FLAGS) != 0) {
             throw new MalformedDataException("a step has the unknown flags " + flags);
         }
+        Cause cause = readCause(reader, flags);
         int stepIndex = (flags & HAS_INDEX) == 0 ? 0 : (int) reader.readUnsigned();
         byte[] input = (flags & HAS_INPUT) == 0 ? null : reader.readBytes();
         List<Suspension> suspensions = new ArrayList<>();
@@ -149,7 +164,8 @@ final class StepDetailsCodec {
                 (flags & MAY_HAVE_ORPHANS) != 0,
                 (flags & HAS_DEFERRED_OPS) == 0 ? List.of() : DEFERRED_OPS_CODEC.read(reader),
                 randomSeed,
-                (flags & HAS_ANCESTRY) == 0 ? Ancestry.NONE : Ancestry.read(reader, requestId));
+                (flags & HAS_ANCESTRY) == 0 ? Ancestry.NONE : Ancestry.read(reader, requestId),
+                cause);
     }
 
     private static List<StepDetails.PairedEmit> readPairedEmits(ByteReader reader, long flags) {
@@ -184,6 +200,7 @@ final class StepDetailsCodec {
                 | getPairedEmitsFlag(details)
                 | (details.deferredOps().isEmpty() ? 0 : HAS_DEFERRED_OPS)
                 | (details.ancestry().entries().isEmpty() ? 0 : HAS_ANCESTRY)
+                | (details.cause() == null ? 0 : HAS_CAUSE)
                 | (details.keyedRun() == null ? 0 : HAS_KEYED_RUN)
                 | (details.resumePoint() == null ? 0 : HAS_RESUME_POINT)
                 | (details.randomSeed() == 0 ? 0 : HAS_RANDOM_SEED);

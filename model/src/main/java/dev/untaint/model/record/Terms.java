@@ -90,6 +90,16 @@ public final class Terms {
         return 3L << HASH_BITS;
     }
 
+    /** Like {@link #ofKeyRevisions}, for the first steps of the consequences of a request's effects. */
+    public static long ofConsequences(long requestId) {
+        return (4L << HASH_BITS) | shortenTerm(requestId);
+    }
+
+    /** Like {@link #ofConsequences}, for all requests. */
+    public static long ofAllConsequences() {
+        return 5L << HASH_BITS;
+    }
+
     /** Repair terms never collide. */
     public static long ofRepair(int epoch) {
         return epoch;

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *     closure
  * @param pins all that are in force, including those of earlier repairs
  * @param engineRun null if the tracer computed the closure. Otherwise the batches may also have requests that the
- *     repair has {@link MemberBatch#RESTORED}.
+ *     repair has {@link MemberBatch#RESTORED}, and {@link Ids#isEmitId emits} that are {@link MemberBatch#UNSENT} or
+ *     restored.
  * @param cutoverTimestamp follows all steps before the commit, and precedes all after it; 0 in a plan, and if an
  *     earlier release saved the closure
  */
@@ -33,7 +34,8 @@ public record Closure(
         @Since(5) long cutoverMillis,
         @Since(9) List<Pin> pins,
         @Since(9) @Nullable EngineRun engineRun,
-        @Since(9) long cutoverTimestamp) {
+        @Since(9) long cutoverTimestamp)
+        implements Revocations.Decisions {
     /** The result of {@link #findCause} for a request that no batch has. */
     public static final long NO_CAUSE = -1;
 
@@ -95,8 +97,23 @@ public record Closure(
         return engineRun == null
                 ? this
                 : withContent(
+                                batches.stream()
+                                        .map(batch ->
+                                                batch.filter(index -> batch.getCause(index) != MemberBatch.RESTORED))
+                                        .filter(batch -> batch.size() > 0)
+                                        .toList(),
+                                firstOffset,
+                                endOffset)
+                        .withoutEmits();
+    }
+
+    /** Returns this closure with nothing but requests in its batches. */
+    public Closure withoutEmits() {
+        return engineRun == null
+                ? this
+                : withContent(
                         batches.stream()
-                                .map(batch -> batch.filter(index -> batch.getCause(index) != MemberBatch.RESTORED))
+                                .map(MemberBatch::withoutEmits)
                                 .filter(batch -> batch.size() > 0)
                                 .toList(),
                         firstOffset,
@@ -147,6 +164,7 @@ public record Closure(
     }
 
     /** Returns the request's cause in its {@link MemberBatch}, or {@link #NO_CAUSE}. */
+    @Override
     public long findCause(long requestId) {
         for (MemberBatch batch : batches) {
             int index = batch.indexOf(requestId);

@@ -4,6 +4,7 @@ import dev.untaint.model.codec.ByteReader;
 import dev.untaint.model.codec.ByteWriter;
 import dev.untaint.model.codec.Codec;
 import dev.untaint.model.codec.Codecs;
+import dev.untaint.model.id.Ids;
 import dev.untaint.model.spill.SpillArena;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -45,7 +46,7 @@ public final class MemberBatch {
     /** The request was still running at the cutover, so it is never restored. */
     public static final long ABORTED = 2;
 
-    /** The child request is not sent any more, or is delivered under another id. */
+    /** The child request is not sent any more, or is delivered under another id; or the emit is not made any more. */
     public static final long UNSENT = 3;
 
     /** The request would be restored, but the selector of another repair matches it. */
@@ -181,6 +182,11 @@ public final class MemberBatch {
                 && getId(0) <= other.getId(other.size() - 1)
                 && other.getId(0) <= getId(size() - 1)
                 && IntStream.range(0, smaller.size()).anyMatch(index -> larger.indexOf(smaller.getId(index)) >= 0);
+    }
+
+    /** The ids of emits are derived, so they are among the last. */
+    MemberBatch withoutEmits() {
+        return size() > 0 && Ids.isDerived(getId(size() - 1)) ? filter(index -> !Ids.isEmitId(getId(index))) : this;
     }
 
     /** Returns the members whose index satisfies {@code isKept}. The result is this batch if those are all. */

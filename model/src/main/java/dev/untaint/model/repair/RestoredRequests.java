@@ -42,7 +42,7 @@ public final class RestoredRequests {
                     : (replays && cause == MemberBatch.STOPPED) || (reverts && cause == MemberBatch.RETAINED);
             if (cause == MemberBatch.ABORTED || MemberBatch.isKept(cause)) {
                 ids.remove(batch.getId(index));
-            } else if (isCandidate) {
+            } else if (isCandidate && !Ids.isEmitId(batch.getId(index))) {
                 ids.add(batch.getId(index));
             }
         }

@@ -26,7 +26,9 @@ public enum StopReason {
     /** One of its calls uses {@code random()}, and the release that ran it has not recorded the seed. */
     SEED_MISSING,
     /** One of its steps has a deferred or listed emit, which its ops lack, so that a rerun could not pair it. */
-    WITHHELD_EMIT;
+    WITHHELD_EMIT,
+    /** It is the consequence of an effect, and the corrected history lacks that emit before it. */
+    CAUSE_CHANGED;
 
     /** Returns whether the reason names a {@link HandlerVersion}. */
     public boolean concernsCode() {

@@ -1,6 +1,7 @@
 package dev.untaint.model.selector;
 
 import dev.untaint.model.record.Ancestry;
+import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.StreamRecord;
@@ -12,8 +13,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rootCall null unless the record starts the request, or sends it
  * @param ancestry present for a child with a {@code rootCall}, unless an earlier release has recorded it
+ * @param cause present if the record starts a consequence
  */
-public record FoundRequest(RequestInfo request, @Nullable RootCall rootCall, Ancestry ancestry) {
+public record FoundRequest(
+        RequestInfo request,
+        @Nullable RootCall rootCall,
+        Ancestry ancestry,
+        @Nullable Cause cause) {
+    public FoundRequest(RequestInfo request, @Nullable RootCall rootCall, Ancestry ancestry) {
+        this(request, rootCall, ancestry, null);
+    }
+
     public FoundRequest(RequestInfo request, @Nullable RootCall rootCall) {
         this(request, rootCall, Ancestry.NONE);
     }
@@ -29,7 +39,8 @@ public record FoundRequest(RequestInfo request, @Nullable RootCall rootCall, Anc
         return new FoundRequest(
                 step.request(),
                 input == null ? null : new RootCall(shard.service(), step.key(), step.handler(), input),
-                step.details().ancestry());
+                step.details().ancestry(),
+                step.details().cause());
     }
 
     public static FoundRequest ofChild(RequestInfo sender, Op.Send send) {

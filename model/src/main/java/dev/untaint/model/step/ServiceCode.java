@@ -1,10 +1,13 @@
 package dev.untaint.model.step;
 
+import dev.untaint.model.record.Cause;
+import dev.untaint.model.record.Op;
 import dev.untaint.model.record.Value;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A service's own code, as the shard sees it. The shard calls on its owner thread, and no method may block. */
@@ -65,6 +68,11 @@ public interface ServiceCode extends Operations, HandlerCode {
 
     /** Starts one attempt. {@code onCompletion} gets whether it succeeded, once, later, on the owner thread. */
     void executeEffect(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion);
+
+    /** Like {@link #executeEffect}, for code that passes the effect's cause on. Any thread may get {@code cause}. */
+    default void executeEffect(Op.Emit emit, Supplier<Cause> cause, Consumer<Boolean> onCompletion) {
+        executeEffect(emit.effectId(), emit.type(), emit.payload(), onCompletion);
+    }
 
     boolean hasCompensator(String type);
 

@@ -117,7 +117,10 @@ public final class PairingLayout {
 
     public static StoredEffect createReleasedEffect(EffectPairing pairing) {
         return new StoredEffect(
-                pairing.key(), Objects.requireNonNull(pairing.emit()).request(), pairing.createReleasedEmit());
+                pairing.key(),
+                Objects.requireNonNull(pairing.emit()).request(),
+                pairing.createReleasedEmit(),
+                pairing.source().epoch());
     }
 
     static void addPairing(EffectPairing pairing, Consumer<Mutation> sink) {

@@ -4,7 +4,9 @@ import dev.untaint.model.codec.ByteReader;
 import dev.untaint.model.codec.ByteWriter;
 import dev.untaint.model.codec.Codec;
 import dev.untaint.model.codec.Codecs;
+import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.Ancestry;
+import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.StreamRecord;
@@ -14,10 +16,19 @@ import dev.untaint.model.record.TraceId;
  * An effect in the outbox. It belongs to the shard that owns {@code key}, on which it was emitted.
  *
  * @param traceId {@link TraceId#NONE} if the request had none, or if an earlier release has stored the effect
+ * @param timestamp that of its step; {@link Timestamps#NONE} if an earlier release has stored it, or if it was released
+ * @param epoch no repair up to this one has taken its emit away; 0 if an earlier release has stored it
  */
 public record StoredEffect(
-        String key, long requestId, String principal, Op.Emit emit, TraceId traceId, Ancestry ancestry) {
-    /** The last two components have no presence byte, so the encoding must end its input. */
+        String key,
+        long requestId,
+        String principal,
+        Op.Emit emit,
+        TraceId traceId,
+        Ancestry ancestry,
+        long timestamp,
+        int epoch) {
+    /** The last four components have no presence byte, so the encoding must end its input. */
     public static final Codec<StoredEffect> CODEC = new Codec<>() {
         private final Codec<Content> contentCodec = Codecs.get(Content.class);
         private final Codec<TraceId> traceIdCodec = Codecs.get(TraceId.class);
@@ -25,12 +36,17 @@ public record StoredEffect(
         @Override
         public void write(ByteWriter writer, StoredEffect stored) {
             contentCodec.write(writer, new Content(stored.key, stored.requestId, stored.principal, stored.emit));
-            boolean hasAncestry = !stored.ancestry.entries().isEmpty();
+            boolean hasTimestamp = stored.timestamp != Timestamps.NONE || stored.epoch != 0;
+            boolean hasAncestry = hasTimestamp || !stored.ancestry.entries().isEmpty();
             if (hasAncestry || !stored.traceId.equals(TraceId.NONE)) {
                 traceIdCodec.write(writer, stored.traceId);
             }
             if (hasAncestry) {
                 stored.ancestry.write(writer, stored.requestId);
+            }
+            if (hasTimestamp) {
+                writer.writeFixedLong(stored.timestamp);
+                writer.writeUnsigned(stored.epoch);
             }
         }
 
@@ -43,15 +59,17 @@ public record StoredEffect(
                     content.principal,
                     content.emit,
                     reader.hasRemaining() ? traceIdCodec.read(reader) : TraceId.NONE,
-                    reader.hasRemaining() ? Ancestry.read(reader, content.requestId) : Ancestry.NONE);
+                    reader.hasRemaining() ? Ancestry.read(reader, content.requestId) : Ancestry.NONE,
+                    reader.hasRemaining() ? reader.readFixedLong() : Timestamps.NONE,
+                    reader.hasRemaining() ? (int) reader.readUnsigned() : 0);
         }
     };
 
     /** The encoding starts with these components. */
     public record Content(String key, long requestId, String principal, Op.Emit emit) {}
 
-    public StoredEffect(String key, RequestInfo request, Op.Emit emit) {
-        this(key, request.id(), request.principal(), emit, request.traceId(), Ancestry.NONE);
+    public StoredEffect(String key, RequestInfo request, Op.Emit emit, int epoch) {
+        this(key, request.id(), request.principal(), emit, request.traceId(), Ancestry.NONE, Timestamps.NONE, epoch);
     }
 
     public StoredEffect(StreamRecord.Step step, Op.Emit emit) {
@@ -61,6 +79,21 @@ public record StoredEffect(
                 step.request().principal(),
                 emit,
                 step.request().traceId(),
-                step.details().ancestry());
+                step.details().ancestry(),
+                step.timestamp(),
+                step.epoch());
+    }
+
+    /**
+     * Returns the cause of an attempt in {@code attemptEpoch}. {@code clockTimestamp} follows all steps of the shard.
+     */
+    public Cause createCause(String service, int attemptEpoch, long clockTimestamp, Cause.Kind kind) {
+        return new Cause(
+                requestId,
+                emit.effectId(),
+                Cause.deriveEmitId(requestId, service, key, emit),
+                attemptEpoch,
+                timestamp == Timestamps.NONE ? clockTimestamp : timestamp,
+                kind);
     }
 }

@@ -3,6 +3,7 @@ package dev.untaint.protocol.message;
 import dev.untaint.model.codec.Tag;
 import dev.untaint.model.record.Ancestry;
 import dev.untaint.model.record.CallId;
+import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.KeyedRun;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RequestInfo;
@@ -26,8 +27,23 @@ public sealed interface CallMessage extends ShardMessage {
             byte[] input,
             @Nullable String idempotencyKey,
             long inputDigest,
-            boolean resent)
-            implements Request {}
+            boolean resent,
+            @Nullable Cause cause)
+            implements Request {
+        /** Creates a request without a cause. */
+        public Forward(
+                long callId,
+                String key,
+                String handler,
+                String principal,
+                TraceId traceId,
+                byte[] input,
+                @Nullable String idempotencyKey,
+                long inputDigest,
+                boolean resent) {
+            this(callId, key, handler, principal, traceId, input, idempotencyKey, inputDigest, resent, null);
+        }
+    }
 
     /**
      * A synchronous call.

@@ -2,14 +2,17 @@ package dev.untaint.protocol.message;
 
 import dev.untaint.model.codec.Since;
 import dev.untaint.model.codec.Tag;
+import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.Stamp;
 import dev.untaint.model.lineage.Lineage;
 import dev.untaint.model.lineage.StreamReceipt;
 import dev.untaint.model.record.Ancestry;
+import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.RecordedOutput;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.StreamPage;
 import dev.untaint.model.record.StreamRecord;
+import dev.untaint.model.record.TraceId;
 import dev.untaint.model.repair.Clearance;
 import dev.untaint.model.repair.Evaluation;
 import dev.untaint.model.repair.FeedItem;
@@ -19,6 +22,7 @@ import dev.untaint.model.repair.Policy;
 import dev.untaint.model.repair.WorkShare;
 import dev.untaint.model.selector.RequestOrigin;
 import dev.untaint.model.topology.LayoutChange;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -392,8 +396,21 @@ public sealed interface StreamMessage extends ShardMessage {
 
     /**
      * @param epoch the command's own: only later repairs are searched
+     * @param cause present if the item stands for the consequences of that effect that have not started
      */
-    record LookupItem(RequestOrigin origin, int epoch) {
+    record LookupItem(
+            RequestOrigin origin, int epoch, @Nullable Cause cause) {
+        public LookupItem(RequestOrigin origin, int epoch) {
+            this(origin, epoch, null);
+        }
+
+        /** A result names its items by request id, so this derives one that only equivalent causes share. */
+        public static LookupItem ofCause(Cause cause) {
+            long id = Ids.createEmitId(HashCommon.murmurHash3(cause.emitId() + cause.epoch()));
+            var request = new RequestInfo(id, Ids.NONE, "", TraceId.NONE);
+            return new LookupItem(new RequestOrigin(request, Ancestry.NONE, 0), cause.epoch(), cause);
+        }
+
         /** Creates the item of a request that is no child, or has a step. */
         public LookupItem(RequestInfo request, int epoch) {
             this(new RequestOrigin(request, Ancestry.NONE, 0), epoch);

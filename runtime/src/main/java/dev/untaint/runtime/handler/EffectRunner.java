@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Runs each attempt of an effect or a compensator on a virtual thread, where it may block. The shard bounds how many
@@ -31,8 +32,8 @@ final class EffectRunner {
         this.timeoutMillis = timeoutMillis;
     }
 
-    void execute(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion) {
-        startAttempt(effectId, type, onCompletion, (definition, id) -> execute(definition, id, payload));
+    void execute(long effectId, String type, byte[] payload, Supplier<String> cause, Consumer<Boolean> onCompletion) {
+        startAttempt(effectId, type, onCompletion, (definition, id) -> execute(definition, id, payload, cause));
     }
 
     void compensate(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion) {
@@ -71,8 +72,9 @@ final class EffectRunner {
         return JsonCodec.decode(payload, definition.type().payloadType());
     }
 
-    private static <P> void execute(EffectDefinition<P> definition, String effectId, byte[] payload) throws Exception {
-        definition.handler().execute(effectId, decodePayload(definition, payload));
+    private static <P> void execute(
+            EffectDefinition<P> definition, String effectId, byte[] payload, Supplier<String> cause) throws Exception {
+        definition.handler().execute(effectId, decodePayload(definition, payload), cause);
     }
 
     private static <P> void compensate(EffectDefinition<P> definition, String effectId, byte[] payload)

@@ -9,6 +9,8 @@ import dev.untaint.json.EmbeddedOutput;
 import dev.untaint.json.InputJson;
 import dev.untaint.json.JsonCodec;
 import dev.untaint.metrics.MetricsPage;
+import dev.untaint.model.record.Cause;
+import dev.untaint.model.record.Op;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.step.Execution;
 import dev.untaint.model.step.HandlerBatch;
@@ -42,6 +44,7 @@ public final class ServiceHost implements ServiceCode {
     private final HandlerScheduler scheduler;
     private final ContextTickets tickets;
     private final EffectRunner effects;
+    private @Nullable CauseTokens causeTokens;
     private final Set<String> reconciledTypes;
     private final SecureRandom seeds = new SecureRandom();
     private final HandlerInvoker invoker;
@@ -268,7 +271,18 @@ public final class ServiceHost implements ServiceCode {
 
     @Override
     public void executeEffect(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion) {
-        effects.execute(effectId, type, payload, onCompletion);
+        effects.execute(effectId, type, payload, () -> "", onCompletion);
+    }
+
+    @Override
+    public void executeEffect(Op.Emit emit, Supplier<Cause> cause, Consumer<Boolean> onCompletion) {
+        CauseTokens tokens = Objects.requireNonNull(causeTokens, "setCauseTokens has not been called");
+        effects.execute(emit.effectId(), emit.type(), emit.payload(), () -> tokens.sign(cause.get()), onCompletion);
+    }
+
+    /** Must precede the shard's first effect. */
+    public void setCauseTokens(CauseTokens tokens) {
+        causeTokens = tokens;
     }
 
     @Override

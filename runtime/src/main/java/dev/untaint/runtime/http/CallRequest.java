@@ -29,13 +29,15 @@ public record CallRequest(
         TraceId traceId,
         byte[] body,
         @Nullable String idempotencyKey,
-        long inputDigest) {
+        long inputDigest,
+        @Nullable String cause) {
     static final String PATH_PREFIX = "/v1/";
     static final String PATH_TEMPLATE = PATH_PREFIX + "{service}/{key}/{handler}";
     static final int MAX_PRINCIPAL_BYTES = 1_024;
 
     static final AsciiString PRINCIPAL = AsciiString.cached("untaint-principal");
     private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
+    private static final AsciiString CAUSE = AsciiString.cached("untaint-cause");
     private static final AsciiString TRACEPARENT = AsciiString.cached("traceparent");
     /** Version, trace id, parent id and flags. Only a version after 00 may have further fields. */
     private static final Pattern TRACEPARENT_FORMAT =
@@ -60,7 +62,8 @@ public record CallRequest(
                 parseTraceId(findTraceparent(head.headers())),
                 body,
                 findSingleValue(head.headers(), IDEMPOTENCY_KEY, "Idempotency-Key"),
-                0);
+                0,
+                findSingleValue(head.headers(), CAUSE, "Untaint-Cause"));
     }
 
     private static @Nullable String findSingleValue(HttpHeaders headers, AsciiString name, String displayName) {

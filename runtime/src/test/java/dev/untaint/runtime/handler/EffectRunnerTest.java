@@ -38,7 +38,7 @@ class EffectRunnerTest {
                     new EffectRunner(service, loop, opened ? new EventLoopScheduler() : new DefaultScheduler(), 200);
             var outcome = new CompletableFuture<Boolean>();
 
-            loop.run(() -> runner.execute(1, "pay", "1".getBytes(StandardCharsets.UTF_8), outcome::complete));
+            loop.run(() -> runner.execute(1, "pay", "1".getBytes(StandardCharsets.UTF_8), () -> "", outcome::complete));
 
             assertThat(outcome).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(false);
         }
@@ -77,7 +77,8 @@ class EffectRunnerTest {
             var runner = new EffectRunner(service, loop, new EventLoopScheduler(), 60_000);
             var outcome = new CompletableFuture<Boolean>();
 
-            loop.run(() -> runner.execute(1, "render", "1".getBytes(StandardCharsets.UTF_8), outcome::complete));
+            loop.run(() ->
+                    runner.execute(1, "render", "1".getBytes(StandardCharsets.UTF_8), () -> "", outcome::complete));
 
             assertThat(outcome).succeedsWithin(Duration.ofSeconds(60)).isEqualTo(true);
             assertThat(maxRunningCount).hasValueLessThanOrEqualTo(4);
@@ -99,7 +100,7 @@ class EffectRunnerTest {
         try (NodeEventLoop loop = new NodeEventLoop("test")) {
             EffectRunner runner = new EffectRunner(service, loop, scheduler, EffectRunner.ATTEMPT_TIMEOUT_MILLIS);
             for (int index = 0; index < effectCount; index++) {
-                loop.run(() -> runner.execute(1, "render", "1".getBytes(StandardCharsets.UTF_8), _ -> {}));
+                loop.run(() -> runner.execute(1, "render", "1".getBytes(StandardCharsets.UTF_8), () -> "", _ -> {}));
             }
             assertThat(started.await(30, TimeUnit.SECONDS))
                     .as("all effects have started")

@@ -2,6 +2,7 @@ package dev.untaint.shard.call;
 
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.Timestamps;
+import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.KeyedRun;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RequestInfo;
@@ -188,6 +189,8 @@ public final class Admission {
             parked.add(call);
         } else if (parts.replayGate.throttlesCall(call, nowMillis)) {
             parked.add(call);
+        } else if (call.cause != null && call.request.id() == Ids.NONE && call.causeEpoch < epoch) {
+            startCauseLookup(call, call.cause);
         } else if (call.epoch == epoch || call.epoch == Call.NO_EPOCH) {
             startStep(call, nowMillis);
         } else if (call.query) {
@@ -224,6 +227,24 @@ public final class Admission {
                         : new StreamMessage.LookupItem(
                                 RequestOrigin.ofPendingChild(call.request, call.ancestry, startMillis), call.epoch),
                 (verdict, lookupEpoch) -> onLookedUp(call, verdict, lookupEpoch));
+    }
+
+    /** A repair finds the consequences that have started before its fence, and this refuses all others. */
+    private void startCauseLookup(Call call, Cause cause) {
+        parts.repair.lookups.addExact(StreamMessage.LookupItem.ofCause(cause), (verdict, lookupEpoch) -> {
+            String effect = "effect " + Ids.formatEffectId(cause.effectId());
+            if (verdict != Verdict.SURVIVING) {
+                parts.runner.abort(call, Outcome.REQUEST_UNDONE, "a repair has undone or changed its cause, " + effect);
+            } else if (cause.epoch() < parts.repair.lookups.getExpiredEpoch()) {
+                parts.runner.abort(
+                        call,
+                        Outcome.INVALID_REQUEST,
+                        "a repair that is past retention may have undone its cause, " + effect);
+            } else {
+                call.causeEpoch = lookupEpoch;
+                retryStep(call);
+            }
+        });
     }
 
     private void onLookedUp(Call call, Verdict verdict, int lookupEpoch) {
@@ -309,6 +330,9 @@ public final class Admission {
                 return false;
             }
             call.request = new RequestInfo(id, Ids.NONE, call.request.principal(), call.request.traceId());
+            if (call.cause != null) {
+                session.clock.observeTimestamp(call.cause.timestamp());
+            }
             Attempt attempt = call.attempt;
             if (attempt != null) {
                 call.keyedRun = new KeyedRun(attempt.abortedRunId == Ids.NONE ? id : attempt.abortedRunId, id);

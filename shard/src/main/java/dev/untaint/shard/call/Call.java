@@ -3,6 +3,7 @@ package dev.untaint.shard.call;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.Ancestry;
 import dev.untaint.model.record.CallOwner;
+import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.KeyedRun;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.StepDetails;
@@ -72,6 +73,12 @@ public final class Call {
     @Nullable KeyedRun keyedRun;
     /** As the sender or the caller has passed it. See {@link #getAncestry}. */
     Ancestry ancestry = Ancestry.NONE;
+    /** Present in the root call of a consequence. */
+    @Nullable Cause cause;
+
+    /** No repair up to this epoch has revoked {@link #cause}. */
+    int causeEpoch;
+
     /** The call has ended without its last step, or before that was durable. */
     boolean aborted;
     /** The call is the root of a child request that a repair has dropped, although it is no member. */
@@ -184,6 +191,15 @@ public final class Call {
                 .map(spelling -> CallOwner.Client.create(spelling, request.principal(), key, handler, digest))
                 .toList());
         attempt.resent = resent;
+    }
+
+    /** Makes the root call of a client's command a consequence, unless the effect is a fact. */
+    public void setCause(@Nullable Cause effect) {
+        if (effect != null && !query && effect.kind() != Cause.Kind.RECONCILED) {
+            cause = effect;
+            causeEpoch = effect.epoch();
+            requiredEpoch = effect.epoch();
+        }
     }
 
     StepParameters.Mode getMode() {

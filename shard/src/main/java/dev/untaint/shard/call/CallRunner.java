@@ -356,6 +356,7 @@ public final class CallRunner {
             Call next = new Call(call.origin, request, Call.NO_EPOCH, "", call.key, call.handler, call.input, false);
             next.attempt = new Attempt(call.attempt.storedOwners);
             next.attempt.resent = true;
+            next.setCause(call.cause);
             next.pausedMillis = call.pausedMillis;
             remove(call);
             startRoot(next);

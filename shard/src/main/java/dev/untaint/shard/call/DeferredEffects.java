@@ -369,6 +369,6 @@ public final class DeferredEffects {
                 session.clock.createTimestamp(timeMillis),
                 StepDetails.create(
                         record.run(), List.of(new StepDetails.PairedEmit(0, emit.effectId(), false, false, pairing)))));
-        parts.effects.add(new StoredEffect(record.key(), request, emit), position);
+        parts.effects.add(new StoredEffect(record.key(), request, emit, parts.repair.getEpoch()), position);
     }
 }

@@ -289,7 +289,8 @@ final class StepRecorder {
                 call.mayHaveOrphans,
                 hasEmits ? listDeferredOps(step) : List.of(),
                 hasSeed ? call.transcript.randomSeed : 0,
-                needsAncestry(call, ops) ? call.getAncestry(context.info.service()) : Ancestry.NONE);
+                needsAncestry(call, ops) ? call.getAncestry(context.info.service()) : Ancestry.NONE,
+                call.stepCount == 1 && recordIndex == 0 ? call.cause : null);
     }
 
     /** A selector may have to decide on such a step's child or effect after the ancestors' records have expired. */

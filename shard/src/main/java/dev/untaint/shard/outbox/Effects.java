@@ -1,6 +1,7 @@
 package dev.untaint.shard.outbox;
 
 import dev.untaint.model.id.Ids;
+import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.store.Store;
@@ -414,6 +415,7 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
     private void startAttempt(PendingEffect entry) {
         if (entry.state == State.NOT_ATTEMPTED) {
             entry.spillPosition = session.stream.append(new StreamRecord.EffectAttempted(entry.id));
+            entry.causeEpoch = host.getEpoch();
         }
         entry.state = State.ATTEMPTING;
         attempting.add(entry);
@@ -428,8 +430,15 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
             return;
         }
         Op.Emit emit = entry.stored.emit();
+        Cause.Kind kind = context.code.hasReconciler(emit.type())
+                ? Cause.Kind.RECONCILED
+                : context.code.hasCompensator(emit.type()) ? Cause.Kind.COMPENSABLE : Cause.Kind.IRREVERSIBLE;
+        int epoch = entry.causeEpoch;
+        long timestamp = session.clock.getTimestamp();
         context.code.executeEffect(
-                entry.id, emit.type(), emit.payload(), session.guard(succeeded -> endAttempt(entry, succeeded)));
+                emit,
+                () -> entry.stored.createCause(context.info.service(), epoch, timestamp, kind),
+                session.guard(succeeded -> endAttempt(entry, succeeded)));
     }
 
     private void endAttempt(PendingEffect entry, boolean succeeded) {

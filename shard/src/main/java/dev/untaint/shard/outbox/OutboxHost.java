@@ -33,6 +33,8 @@ public interface OutboxHost {
     /** Returns whether the activated repair has yet to resolve the effect. */
     boolean isMemberEffect(StoredEffect effect);
 
+    int getEpoch();
+
     Policy getPolicy();
 
     /** Returns whether a split holds the effects of {@code key}. */

@@ -16,6 +16,9 @@ final class PendingEffect extends DueQueue.Entry {
     int failureCount;
     long clearedPolicyVersion;
 
+    /** That of the first attempt, so that all have one cause. After a restart, it is the earlier one of the emit. */
+    int causeEpoch;
+
     /** {@link EffectHolds} has the effect, and will release or hold it. */
     boolean checking;
 
@@ -30,6 +33,7 @@ final class PendingEffect extends DueQueue.Entry {
                         + stored.key().length()
                         + stored.principal().length());
         this.stored = stored;
+        causeEpoch = stored.epoch();
     }
 
     /** Returns the effect whose entry in {@link Table#EFFECT} has {@code value}. */
@@ -51,6 +55,7 @@ final class PendingEffect extends DueQueue.Entry {
         ByteWriter writer = new ByteWriter(Long.BYTES);
         writer.writeUnsigned(failureCount);
         writer.writeUnsigned(clearedPolicyVersion);
+        writer.writeUnsigned(causeEpoch);
         return writer.toByteArray();
     }
 
@@ -58,5 +63,6 @@ final class PendingEffect extends DueQueue.Entry {
         ByteReader reader = new ByteReader(encoded);
         failureCount = (int) reader.readUnsigned();
         clearedPolicyVersion = reader.readUnsigned();
+        causeEpoch = (int) reader.readUnsigned();
     }
 }

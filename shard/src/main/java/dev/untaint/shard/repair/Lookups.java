@@ -86,7 +86,7 @@ public final class Lookups {
     }
 
     /** Always asks the group. That also works for an id without a time, such as a held child's. */
-    void addExact(StreamMessage.LookupItem item, OutboxHost.VerdictListener listener) {
+    public void addExact(StreamMessage.LookupItem item, OutboxHost.VerdictListener listener) {
         unsent.add(new Item(item, listener));
         if (unsent.size() == 1) {
             session.schedule(0, this::sendBatches);

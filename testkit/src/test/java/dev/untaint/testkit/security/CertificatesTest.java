@@ -48,7 +48,8 @@ class CertificatesTest {
         try (Stream<Path> paths = Files.walk(tls.getDirectory())) {
             List<Path> files = paths.filter(Files::isRegularFile).toList();
             assertThat(files)
-                    .hasSize(2 * Authority.values().length + cluster.nodes().size() + 1);
+                    .hasSize(2 * Authority.values().length + cluster.nodes().size() + 2);
+            assertThat(formatMode(tls.getCauseKeyFile())).isEqualTo("rw-------");
             for (Path file : files) {
                 boolean hasKey = Files.readString(file).contains("PRIVATE KEY");
                 assertThat(hasKey).isEqualTo(file.toString().endsWith(".pem"));

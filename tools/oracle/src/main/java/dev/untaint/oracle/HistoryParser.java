@@ -42,7 +42,8 @@ final class HistoryParser {
         for (JsonNode op : line.required("ops")) {
             ops.add(parseOp(op));
         }
-        JsonNode parent = line.path("parent_request_id");
+        // A consequence counts as a child of the request that has emitted its cause.
+        JsonNode parent = line.has("cause") ? line.at("/cause/request_id") : line.path("parent_request_id");
         return new Step(
                 shard,
                 position,

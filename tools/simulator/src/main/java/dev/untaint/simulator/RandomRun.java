@@ -9,6 +9,7 @@ import dev.untaint.simulator.fault.FaultInjector;
 import dev.untaint.simulator.fault.LogRollback;
 import dev.untaint.simulator.fault.MilestoneDetector;
 import dev.untaint.simulator.invariant.Violation;
+import dev.untaint.simulator.workload.CauseWorkload;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.DrainWorkload;
 import dev.untaint.simulator.workload.GrowthWorkload;
@@ -89,6 +90,15 @@ public final class RandomRun {
     /** Gives a test the chance to plant a bug in the environment before {@link #run}. */
     public Simulation getSimulation() {
         return simulation;
+    }
+
+    /** Has consumers answer effects with commands that name their cause. It must precede {@link #run}. */
+    public RandomRun addConsequences() {
+        simulation
+                .getSink()
+                .setCauseListener(
+                        new CauseWorkload(simulation.getCluster(), simulation.getClients(), hasReplays)::onAttempt);
+        return this;
     }
 
     public RunResult run() {

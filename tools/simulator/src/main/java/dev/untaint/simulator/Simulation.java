@@ -129,7 +129,7 @@ public final class Simulation {
                 return List.of(new Violation(ExactlyOnceInvariant.PROMISE, "no convergence: " + work.get()));
             }
         }
-        CorrectedHistories histories = new CorrectedHistories(cluster, calls, deployment);
+        CorrectedHistories histories = new CorrectedHistories(cluster, calls, deployment, clients.getRequests());
         ReferenceModel model = new ReferenceModel(cluster, histories.getEpochs());
         coverage = new TreeMap<>(Coverage.countRules(histories, cluster.getDurableState()));
         coverage.put("out of memory", (long) heapShortage.getErrorCount());

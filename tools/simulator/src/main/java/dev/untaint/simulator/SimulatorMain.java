@@ -3,6 +3,8 @@ package dev.untaint.simulator;
 import dev.untaint.simulator.invariant.Violation;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,9 @@ public final class SimulatorMain implements Callable<Integer> {
     @CommandLine.Option(names = "--all-repairs", description = "Mixes replays, resubmits and reverts with removals.")
     private boolean hasReplays;
 
+    @CommandLine.Option(names = "--causes", description = "Answers effects with commands that name their cause.")
+    private boolean hasCauses;
+
     @CommandLine.Option(names = "--replay", paramLabel = "SEED", description = "Prints the transcript of one seed.")
     private @Nullable Long replayedSeed;
 
@@ -42,21 +47,29 @@ public final class SimulatorMain implements Callable<Integer> {
     }
 
     static Stream<RunResult> runSeeds(long firstSeed, int seedCount, RandomRun.Scale scale, boolean hasReplays) {
+        return runSeeds(firstSeed, seedCount, seed -> new RandomRun(seed, scale, hasReplays, null));
+    }
+
+    static Stream<RunResult> runSeeds(long firstSeed, int seedCount, LongFunction<RandomRun> createRun) {
         return LongStream.range(firstSeed, firstSeed + seedCount)
                 .parallel()
-                .mapToObj(seed -> new RandomRun(seed, scale, hasReplays, null).run());
+                .mapToObj(seed -> createRun.apply(seed).run());
+    }
+
+    private RandomRun createRun(long seed, @Nullable Consumer<String> transcript) {
+        var run = new RandomRun(seed, scale, hasReplays, transcript);
+        return hasCauses ? run.addConsequences() : run;
     }
 
     @Override
     public Integer call() {
         if (replayedSeed != null) {
-            List<Violation> violations = new RandomRun(replayedSeed, scale, hasReplays, System.out::println)
-                    .run()
-                    .violations();
+            List<Violation> violations =
+                    createRun(replayedSeed, System.out::println).run().violations();
             violations.forEach(System.out::println);
             return violations.isEmpty() ? 0 : 1;
         }
-        List<RunResult> results = runSeeds(firstSeed, seedCount, scale, hasReplays)
+        List<RunResult> results = runSeeds(firstSeed, seedCount, seed -> createRun(seed, null))
                 .peek(result -> {
                     if (!result.violations().isEmpty()) {
                         System.out.println(result);

@@ -13,6 +13,7 @@ class RandomRunTest {
     private static final int SEED_COUNT = 2_000;
     private static final int MIXED_SEED_COUNT = 200;
     private static final int MEMBERSHIP_MIXED_SEED_COUNT = 50;
+    private static final int CAUSE_SEED_COUNT = 30;
 
     @Test
     void ownerThatWasPausedPastItsLeaseExecutesNoEffect() {
@@ -44,6 +45,13 @@ class RandomRunTest {
                         .toList());
         results.addAll(SimulatorMain.runSeeds(0, MEMBERSHIP_MIXED_SEED_COUNT, RandomRun.Scale.MEMBERSHIP, true)
                 .toList());
+        for (RandomRun.Scale scale : List.of(RandomRun.Scale.SMALL, RandomRun.Scale.MEMBERSHIP)) {
+            results.addAll(SimulatorMain.runSeeds(
+                            0,
+                            CAUSE_SEED_COUNT,
+                            seed -> new RandomRun(seed, scale, seed % 4 != 0, null).addConsequences())
+                    .toList());
+        }
 
         assertThat(results).filteredOn(result -> !result.violations().isEmpty()).isEmpty();
         assertThat(RunResult.sumCoverage(results))

@@ -7,6 +7,8 @@ import dev.untaint.analysis.replay.message.EngineMessage;
 import dev.untaint.analysis.replay.read.ReplayContext;
 import dev.untaint.analysis.replay.state.CallData;
 import dev.untaint.model.id.Ids;
+import dev.untaint.model.record.Cause;
+import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.MemberBatch;
 import dev.untaint.model.replay.CallExecution;
 import dev.untaint.model.replay.Difference;
@@ -32,6 +34,7 @@ final class CallEvaluator {
     private final Children children;
     private final ChildRoots childRoots;
     private final Executions executions;
+    private final EmitAnnouncer emits;
 
     CallEvaluator(CallScope scope, Callees callees, Children children, Executions executions) {
         this.scope = scope;
@@ -40,6 +43,7 @@ final class CallEvaluator {
         this.executions = executions;
         context = scope.context;
         childRoots = new ChildRoots(scope);
+        emits = new EmitAnnouncer(scope);
     }
 
     void evaluate(CallData data) {
@@ -51,6 +55,10 @@ final class CallEvaluator {
         data.stopped = false;
         data.invalid = false;
         data.awaitedCount = 0;
+        Cause cause = data.original.findCause();
+        data.revokedCause = cause != null && scope.requests.emits.isRevoked(cause)
+                ? new Difference(Difference.Kind.INPUT, 0, "", Value.ABSENT, Value.ABSENT, cause.requestId())
+                : null;
         if (data.isChildRoot()) {
             childRoots.updateRoot(data);
         }
@@ -74,6 +82,7 @@ final class CallEvaluator {
         }
         if (data.settled) {
             children.bindChildren(data);
+            emits.announceChanges(data);
         }
     }
 
@@ -112,7 +121,7 @@ final class CallEvaluator {
     private void evaluatePassive(CallData data) {
         long id = data.call.requestId;
         data.placeBaseSteps(false);
-        Difference difference = findDifference(data);
+        Difference difference = data.revokedCause != null ? data.revokedCause : findDifference(data);
         data.difference = difference;
         if (!context.replays) {
             if (difference != null) {
@@ -175,6 +184,8 @@ final class CallEvaluator {
     private void evaluateActive(CallData data) {
         CallBinding binding = data.links.binding;
         StopReason own = data.original.findObstacle();
+        // A provisional reason must stay, since it decides when the stop is final.
+        own = data.revokedCause != null && (own == null || !own.isProvisional()) ? StopReason.CAUSE_CHANGED : own;
         Boolean permission = binding != null
                 ? Boolean.valueOf(binding.permitted())
                 : own != null ? Boolean.FALSE : executions.findResubmittable(data);

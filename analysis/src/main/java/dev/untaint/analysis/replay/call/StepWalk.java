@@ -119,6 +119,10 @@ final class StepWalk {
     }
 
     private Result placeSteps(int originalCount) {
+        if (data.revokedCause != null) {
+            difference = data.revokedCause;
+            return Result.DIFFERENT;
+        }
         if (steps.isEmpty() || !Arrays.equals(data.findChangedInput(), execution == null ? null : execution.input())) {
             return differ(
                     Difference.Kind.INPUT,

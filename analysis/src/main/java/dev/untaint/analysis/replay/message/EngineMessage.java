@@ -79,6 +79,10 @@ public sealed interface EngineMessage {
     @Tag(14)
     record LastStop(int pass, long timestamp) implements Broadcast {}
 
+    /** What the call {@code path} of a request does to its emits with {@code emitId}. */
+    @Tag(20)
+    record EmitChanged(long requestId, String path, long emitId, EmitChange change) implements Broadcast {}
+
     /** The request joins the removed ones. */
     @Tag(10)
     record Join(long requestId, Removal removal) implements RequestUpdate {}

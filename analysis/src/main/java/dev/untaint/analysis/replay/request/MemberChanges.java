@@ -1,6 +1,7 @@
 package dev.untaint.analysis.replay.request;
 
 import dev.untaint.analysis.replay.read.ReplayContext;
+import dev.untaint.model.id.Ids;
 import dev.untaint.model.repair.Closure;
 import dev.untaint.model.repair.MemberBatch;
 import dev.untaint.model.replay.Removal;
@@ -48,6 +49,11 @@ public final class MemberChanges {
         }
     }
 
+    /** Must follow each change of the table's emits. */
+    public void onEmitChange(long emitId) {
+        changedIds.add(emitId);
+    }
+
     private Category categorize(long requestId) {
         Removal removal = table.findRemoval(requestId);
 
@@ -76,11 +82,13 @@ public final class MemberChanges {
         LongArrayList addedCauses = new LongArrayList();
         for (long id : ids) {
             Removal removal = table.findRemoval(id);
-            long cause = removal != null
-                    ? removal.cause()
-                    : table.isDropped(id)
-                            ? MemberBatch.DROPPED
-                            : categorize(id) == Category.RESTORED ? MemberBatch.RESTORED : Closure.NO_CAUSE;
+            long cause = Ids.isEmitId(id)
+                    ? table.emits.findClosureCause(id)
+                    : removal != null
+                            ? removal.cause()
+                            : table.isDropped(id)
+                                    ? MemberBatch.DROPPED
+                                    : categorize(id) == Category.RESTORED ? MemberBatch.RESTORED : Closure.NO_CAUSE;
             long previous = causes.put(id, cause);
             if (cause != previous && previous != Closure.NO_CAUSE) {
                 withdrawnIds.add(id);

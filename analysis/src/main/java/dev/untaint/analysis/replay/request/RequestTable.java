@@ -35,6 +35,8 @@ public final class RequestTable {
         boolean needsSender;
     }
 
+    public final EmitTable emits;
+
     private final ReplayContext context;
     private final long[] candidateIds;
     private long dueChildCount;
@@ -42,6 +44,7 @@ public final class RequestTable {
 
     public RequestTable(ReplayContext context) {
         this.context = context;
+        emits = new EmitTable(context, this);
         candidateIds = Arrays.stream(context.job.candidateIds())
                 .filter(id -> context.earlier.isRemoved(id)
                         && context.earlier.findCause(id) != MemberBatch.ABORTED
@@ -234,6 +237,6 @@ public final class RequestTable {
     }
 
     public long getAllocatedBytes() {
-        return ((long) statuses.size() + candidateIds.length) * BYTES_PER_REQUEST;
+        return ((long) statuses.size() + candidateIds.length) * BYTES_PER_REQUEST + emits.getAllocatedBytes();
     }
 }

@@ -102,6 +102,10 @@ public final class CallData {
     public int committedCount;
 
     public @Nullable Difference difference;
+
+    /** Present during an evaluation of the root of a consequence whose effect has lost its emit. */
+    public @Nullable Difference revokedCause;
+
     public PublishedRevision published = PublishedRevision.NONE;
 
     /** The tie path of the call within its request. */

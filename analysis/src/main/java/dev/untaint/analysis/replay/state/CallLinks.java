@@ -38,7 +38,8 @@ public final class CallLinks {
             List<Child> children,
             long reportHash,
             EngineMessage.@Nullable Sent announced,
-            @Nullable StopReason obstacle) {}
+            @Nullable StopReason obstacle,
+            List<EngineMessage.EmitChanged> emitChanges) {}
 
     public final Map<Long, Callee> callees = new LinkedHashMap<>();
     public final Map<Long, Child> children = new LinkedHashMap<>();
@@ -53,6 +54,9 @@ public final class CallLinks {
 
     /** The one that this call has announced. */
     public @Nullable StopReason obstacle;
+
+    /** Those that this call has announced, and not taken back. */
+    public List<EngineMessage.EmitChanged> emitChanges = List.of();
 
     public @Nullable CallReport findReport(long calleeId) {
         Callee callee = callees.get(calleeId);
@@ -73,7 +77,8 @@ public final class CallLinks {
                 List.copyOf(children.values()),
                 reportHash,
                 announced,
-                obstacle);
+                obstacle,
+                emitChanges);
     }
 
     void unpack(Packed packed) {
@@ -84,5 +89,6 @@ public final class CallLinks {
         reportHash = packed.reportHash;
         announced = packed.announced;
         obstacle = packed.obstacle;
+        emitChanges = packed.emitChanges;
     }
 }

@@ -4,6 +4,7 @@ import dev.untaint.analysis.replay.read.LoadedRecord;
 import dev.untaint.analysis.replay.read.ReplayRefusedException;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.Timestamps;
+import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RecordedOutput;
 import dev.untaint.model.record.StepDetails;
@@ -102,6 +103,11 @@ public final class Original {
     /** Such a reply does not come from the callee. */
     public static boolean isInterruption(@Nullable RecordedOutput reply) {
         return reply != null && (reply.outcome().isInterruption() || reply.outcome() == Outcome.OVERLOADED);
+    }
+
+    /** Returns null unless this is the root call of a consequence. */
+    public @Nullable Cause findCause() {
+        return records.isEmpty() ? null : records.getFirst().getStep().details().cause();
     }
 
     public @Nullable LoadedRecord findRecord(int stepIndex) {

@@ -31,6 +31,11 @@ public record GroupClosure(
         boolean committed,
         long repairOffset,
         long lossMillis) {
+    /** Reports list requests only. */
+    public GroupClosure {
+        closure = closure.withoutEmits();
+    }
+
     /** Reads a repair's closure on the owner thread of {@code group}, or throws {@link ReportException}. */
     public static GroupClosure read(int groupIndex, GroupView group, long repairId) {
         Closure closure = group.findClosure(repairId);

@@ -4,6 +4,7 @@ import dev.untaint.analysis.fold.FoldState;
 import dev.untaint.analysis.fold.RemovalLookup;
 import dev.untaint.analysis.history.History;
 import dev.untaint.analysis.trace.collection.PageAllocator;
+import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.Terms;
 import dev.untaint.model.repair.BatchSpiller;
@@ -62,6 +63,13 @@ public final class TraceContext implements RemovalLookup {
     /** Returns the cause with which the child request of {@code sender} joins. */
     public long getChildCause(RequestInfo sender, long childId) {
         return matchesChild(sender, childId) ? MemberBatch.MARKED : sender.id();
+    }
+
+    /** Adds {@code requestId}, whose first step is at {@code offset} and has a member as {@code cause}. */
+    public void addConsequence(long requestId, long offset, Cause cause, Candidates found) {
+        if (!job.frozen() && findRemovalEpoch(requestId, offset) == FoldState.SURVIVES) {
+            found.add(requestId, cause.requestId());
+        }
     }
 
     public boolean matchesChild(RequestInfo sender, long childId) {

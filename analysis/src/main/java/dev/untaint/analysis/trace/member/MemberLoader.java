@@ -1,6 +1,7 @@
 package dev.untaint.analysis.trace.member;
 
 import dev.untaint.analysis.fold.FoldState;
+import dev.untaint.analysis.history.Consequences;
 import dev.untaint.analysis.history.HistoryReader;
 import dev.untaint.analysis.history.WriteCursor;
 import dev.untaint.analysis.trace.closure.Candidates;
@@ -23,8 +24,8 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Reads the steps in which members write, send or emit. Children become members, effects go to the feeds, and writes
- * go to their partitions. Each step of a member is loaded once. Only the tracer's thread calls it.
+ * Reads the steps in which members write, send or emit. Children and consequences become members, effects go to the
+ * feeds, and writes go to their partitions. Each step of a member is loaded once. Only the tracer's thread calls it.
  *
  * <p>A task whose {@link EffectBuffer} is full defers the effects of its further steps to later phases, so large
  * payloads cannot exceed the memory budget by much between two checks.
@@ -159,6 +160,12 @@ public final class MemberLoader {
             for (RecordView step; (step = steps.readNext()) != null; ) {
                 loadStep(steps.getOffset(), steps.getShardId(), step);
             }
+            new Consequences(reader)
+                    .visitAll(
+                            ids,
+                            context.endOffset,
+                            (offset, step, cause) ->
+                                    context.addConsequence(step.getRequestId(), offset, cause, children));
             reader.clearCache();
         }
 

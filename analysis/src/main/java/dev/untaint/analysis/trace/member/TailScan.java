@@ -1,9 +1,11 @@
 package dev.untaint.analysis.trace.member;
 
 import dev.untaint.analysis.history.HistoryReader;
+import dev.untaint.analysis.trace.closure.Candidates;
 import dev.untaint.analysis.trace.closure.TraceContext;
 import dev.untaint.analysis.trace.field.Partitions;
 import dev.untaint.analysis.trace.field.TailAccesses;
+import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.RecordView;
 import dev.untaint.model.record.Terms;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -27,6 +29,7 @@ public final class TailScan {
     private final HistoryReader reader;
     private final LongArrayList offsets = new LongArrayList();
     private final LongArrayList memberStepOffsets = new LongArrayList();
+    private final Candidates consequences = new Candidates();
 
     public TailScan(TraceContext context, Partitions partitions, MemberLoader memberLoader, MarkedSearch markedSearch) {
         this.context = context;
@@ -51,6 +54,7 @@ public final class TailScan {
         context.endOffset = recordCount < offsets.size() ? offsets.getLong(recordCount) : toOffset;
         partitions.addTail(accesses, opCount / OPS_PER_UNIT);
         markedSearch.addMembers();
+        context.members.addFound(consequences);
         long work = recordCount + 1 + memberLoader.loadSteps(memberStepOffsets);
         memberStepOffsets.clear();
         return work;
@@ -66,6 +70,10 @@ public final class TailScan {
             markedSearch.checkStepAndPins(record, offset, reader.getShardId());
             if (context.members.contains(record.getRequestId())) {
                 memberStepOffsets.add(offset);
+            }
+            Cause cause = record.findCause();
+            if (cause != null && context.members.contains(cause.requestId())) {
+                context.addConsequence(record.getRequestId(), offset, cause, consequences);
             }
         }
         long keyTerm = Terms.ofKey(context.getServiceHash(reader.getShardId()), record.getKey());

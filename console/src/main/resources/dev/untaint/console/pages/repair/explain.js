@@ -29,6 +29,7 @@ const FIELDS = [
 function renderCause({ reason, via, cause_request_id: causeId }) {
   if (reason === "marked") return renderMuted("Selected as malicious.");
   if (reason === "sent") return renderMuted("Sent by the request below.");
+  if (reason === "caused") return renderMuted("Caused by an effect of the request below.");
   if (reason === "retained") return renderMuted("Stays removed: the selector of another repair marks it.");
   if (reason === "restored") return renderMuted("An earlier repair had removed it.");
   if (via === null) return renderMuted(causeId ? "Depended on the request below." : "Read a value that has changed.");

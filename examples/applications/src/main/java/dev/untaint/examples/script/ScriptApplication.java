@@ -60,8 +60,9 @@ public final class ScriptApplication implements Application {
                         getQuery(name),
                         (context, script) -> ScriptInterpreter.runQuery(context, parser.parseQuery(script)),
                         PUBLIC_IN_DEVELOPMENT)
-                .effect(EMAIL, endpoint.createHandler(EMAIL))
-                .effect(RESERVATION, endpoint.createHandler(RESERVATION), endpoint.createCompensator(RESERVATION))
+                .causalEffect(EMAIL, endpoint.createCausalHandler(EMAIL))
+                .causalEffect(
+                        RESERVATION, endpoint.createCausalHandler(RESERVATION), endpoint.createCompensator(RESERVATION))
                 .build();
     }
 }

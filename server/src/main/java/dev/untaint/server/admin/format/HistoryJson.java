@@ -122,6 +122,11 @@ public final class HistoryJson {
         startLine("step", stored);
         json.writeStringProperty("request_id", Ids.formatRequestId(request.id()));
         json.writeStringProperty("parent_request_id", Json.formatRequestId(request.parentId()));
+        if (step.details().cause() != null) {
+            json.writePOJOProperty(
+                    RequestRows.CAUSE_MEMBER,
+                    RequestRows.describeCause(step.details().cause()));
+        }
         json.writeStringProperty("call_path", step.callPath());
         json.writeStringProperty("trace_id", Json.formatTraceId(request.traceId()));
         json.writeStringProperty("principal", request.principal());

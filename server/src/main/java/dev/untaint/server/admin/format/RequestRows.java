@@ -2,6 +2,7 @@ package dev.untaint.server.admin.format;
 
 import dev.untaint.analysis.selection.GroupHistory;
 import dev.untaint.model.id.Ids;
+import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.TraceId;
 import dev.untaint.model.selector.FoundRequest;
@@ -16,6 +17,8 @@ public final class RequestRows {
             List.of("request_id", "parent_request_id", "principal", "trace_id", "time", "service", "key", "handler");
 
     public static final String UNDOING_REPAIR_COLUMN = "undone_by_repair";
+
+    static final String CAUSE_MEMBER = "cause";
 
     private static final byte[] NO_INPUT = {};
 
@@ -40,10 +43,24 @@ public final class RequestRows {
             return row;
         }
         row.put("service", call.service()).put("key", call.key()).put("handler", call.handler());
+        if (found.cause() != null) {
+            row.set(CAUSE_MEMBER, describeCause(found.cause()));
+        }
         return withInput ? row.set("input", Json.parseDocument(call.input())) : row;
     }
 
-    /** The inverse of {@link #createRow}. */
+    static ObjectNode describeCause(Cause cause) {
+        return Json.createObject()
+                .put("request_id", Ids.formatRequestId(cause.requestId()))
+                .put("effect_id", Ids.formatEffectId(cause.effectId()));
+    }
+
+    /** Returns the request whose effect has caused that of {@code row}, or {@link Ids#NONE}. */
+    public static long getEmitterId(JsonNode row) {
+        return Json.getRequestId(row.path(CAUSE_MEMBER), "request_id");
+    }
+
+    /** The inverse of {@link #createRow}, without the cause. */
     public static FoundRequest parseRow(JsonNode row) {
         return new FoundRequest(
                 new RequestInfo(

@@ -110,6 +110,8 @@ public final class ExplainEndpoint {
             ObjectNode request = requests.getOrDefault(Ids.formatRequestId(id), RequestRows.createUnknown(id));
             if (cause == null || cause.equals(Json.getText(request, "parent_request_id"))) {
                 links.add(new Link(request, cause == null ? "marked" : "sent", cause, null));
+            } else if (chain.getCause(index) == RequestRows.getEmitterId(request)) {
+                links.add(new Link(request, "caused", cause, null));
             } else {
                 links.add(new Link(request, "read", cause, findVia(id, candidates)));
             }

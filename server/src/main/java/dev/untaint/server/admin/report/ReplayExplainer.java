@@ -171,7 +171,9 @@ final class ReplayExplainer {
         long sourceId = first != null && first.sourceId != Ids.NONE
                 ? first.sourceId
                 : MemberBatch.isRequestId(cause) ? cause : Ids.NONE;
-        return new Link(request, result, "read", Json.formatRequestId(sourceId), via, finding.stop);
+        boolean isCaused = via == null && sourceId != Ids.NONE && sourceId == RequestRows.getEmitterId(request);
+        return new Link(
+                request, result, isCaused ? "caused" : "read", Json.formatRequestId(sourceId), via, finding.stop);
     }
 
     private void sendFinding(Context context) {

@@ -39,6 +39,8 @@ final class Originals {
         }
     }
 
+    final Causes causes = new Causes();
+
     private final StepCodec codec = new StepCodec();
     private final Long2ObjectMap<Entry> entries = new Long2ObjectOpenHashMap<>();
 

@@ -80,6 +80,7 @@ final class Pass {
     final List<RepairResult.Child> newChildren = new ArrayList<>();
     final LongSet movedIds = new LongOpenHashSet();
     final List<RepairResult.Emit> emits = new ArrayList<>();
+    final Causes.PassEmits causeEmits;
 
     private final Setup setup;
     private final boolean isReplay;
@@ -108,6 +109,7 @@ final class Pass {
         this.isReplay = isReplay;
         this.removed = removed;
         this.listener = listener;
+        causeEmits = setup.originals.causes.new PassEmits();
         application = setup.claim.application();
         this.state = state;
         isScoped = state instanceof KeyLogs.ScopedState;
@@ -189,6 +191,7 @@ final class Pass {
                         computeDueOrder(child.id(), order, send.delayMillis())));
             } else if (action instanceof Action.Emit emit) {
                 emits.add(new RepairResult.Emit(request.id(), key, emit.type(), emit.payload(), emit.delayMillis()));
+                causeEmits.addEmit(emits.getLast(), order);
             }
         }
         overlay.getWrites().forEach((field, value) -> {
@@ -355,7 +358,11 @@ final class Pass {
         if (request.isChild()) {
             sentIds.add(request.id());
         }
-        if (!removed.contains(request)) {
+        if (!removed.contains(request) && causeEmits.stopsRequest(request.id(), setup.claim)) {
+            Set<StopCause> causes = root.run.listStopCauses();
+            causes.add(StopCause.CAUSE_CHANGED);
+            stopRequest(request.id(), causes);
+        } else if (!removed.contains(request)) {
             pushCall(root.run.createRoot(null, null));
         } else if (request.isChild() && removed.isOnlyAborted(request)) {
             throw new IllegalStateException("the scope lacks the sender of the aborted child " + request.id());

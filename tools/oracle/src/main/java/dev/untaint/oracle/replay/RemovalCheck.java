@@ -50,6 +50,15 @@ final class RemovalCheck implements Pass.StepListener {
                 ops.add(convertAction(action, observation, fields));
             }
         }
+        if (actions.stream().anyMatch(Action.Emit.class::isInstance)) {
+            // A consequence counts as a child of its cause's emitter.
+            for (long id : setup.originals().causes.listConsequenceIds(request.id())) {
+                Originals.Entry entry = setup.originals().findEntry(id, setup.epoch());
+                if (entry != null && !earlier.contains(entry.request)) {
+                    ops.add(new Op.Send(id));
+                }
+            }
+        }
         ShardId shard = new ShardId(key.service(), 0);
         shards.add(shard);
         oracle.addStep(new Step(

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,29 @@ public final class ReplayOracle {
         state = new State(evaluator);
     }
 
+    /** Declares that {@code requestId} names an effect of {@code emitterId} as its cause. It must precede all steps. */
+    public void addCause(long requestId, long emitterId, long effectId) {
+        originals.causes.addCause(requestId, new Causes.EffectName(emitterId, effectId));
+    }
+
+    /** Like {@link #addCause}, for a command that may have been refused. */
+    public void addEmitter(long emitterId) {
+        originals.causes.addEmitter(emitterId);
+    }
+
+    /** Returns whether a repair up to {@code lastEpoch} justifies the refusal of a consequence of the effect. */
+    public boolean mayRefuseCause(long emitterId, long effectId, int lastEpoch) {
+        var name = new Causes.EffectName(emitterId, effectId);
+        return IntStream.rangeClosed(1, lastEpoch)
+                .anyMatch(number -> originals.causes.findRevocation(name, number) != null);
+    }
+
+    /** Returns whether the corrected history of {@code startEpoch} lacks the effect's emit. */
+    public boolean mustRefuseCause(long emitterId, long effectId, int startEpoch) {
+        return Boolean.TRUE.equals(
+                originals.causes.findRevocation(new Causes.EffectName(emitterId, effectId), startEpoch));
+    }
+
     /** The steps of one key must arrive in order, and those of an epoch before any other method needs them. */
     public synchronized void addStep(RecordedStep step) {
         originals.addStep(step, !step.request().isChild());
@@ -62,7 +86,10 @@ public final class ReplayOracle {
             if (action instanceof Action.Emit emit) {
                 var emitted = new RepairResult.Emit(
                         step.request().id(), step.target().key(), emit.type(), emit.payload(), emit.delayMillis());
-                addOutput(step.order().epoch(), () -> effects.addEffect(emit.effectId(), emitted));
+                addOutput(step.order().epoch(), () -> {
+                    effects.addEffect(emit.effectId(), emitted);
+                    originals.causes.addEffect(emit.effectId(), emitted, step.order());
+                });
             } else if (action instanceof Action.Send send) {
                 addOutput(step.order().epoch(), () -> outbox.addSend(send));
             }
@@ -76,6 +103,7 @@ public final class ReplayOracle {
                 violations.add(Check.EFFECTS, "effect " + effectId + " releases " + emit + ", which is not held");
             }
             effects.addEffect(effectId, emit);
+            originals.causes.addEffect(effectId, emit, Order.LAST);
         });
     }
 
@@ -106,11 +134,24 @@ public final class ReplayOracle {
         replays = pass.replays;
         hasLiveSteps = false;
         outbox.replaceEntries(pass);
-        return pass.createResult(
-                before.listChangesTo(state),
-                markedWrites,
-                run.stopCauses,
-                effects.pairEffects(pass.emits, facts, claim.application()));
+        pass.causeEmits.commit(epoch, claim.application());
+        EffectPairing pairing = effects.pairEffects(pass.emits, facts, claim.application());
+        checkConsequences(pairing, facts);
+        return pass.createResult(before.listChangesTo(state), markedWrites, run.stopCauses, pairing);
+    }
+
+    /** A consequence stays only if its effect is unchanged. The passes decide that without the pairing. */
+    private void checkConsequences(EffectPairing pairing, EffectFacts facts) {
+        originals.causes.getCauses().forEach((requestId, cause) -> {
+            Originals.Entry entry = originals.findEntry(requestId, epoch);
+            if (entry != null
+                    && !removed.contains(entry.request)
+                    && (pairing.getStatus(cause.effectId()) != EffectPairing.Status.UNCHANGED
+                            || facts.isCompensated().test(cause.effectId()))) {
+                violations.add(
+                        Check.CLOSED_UNDER_SEND, "repair " + epoch + " keeps " + requestId + ", but not its " + cause);
+            }
+        });
     }
 
     /**

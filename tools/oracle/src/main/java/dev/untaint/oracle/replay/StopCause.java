@@ -15,6 +15,8 @@ public enum StopCause {
     UNFINISHED,
     /** It would make another write to a pinned field, or move one. */
     PINNED_WRITE,
+    /** It is the consequence of an effect that has lost its emit. */
+    CAUSE_CHANGED,
     /** The repair is a removal, which runs nothing again. */
     TAINTED;
 
@@ -27,6 +29,7 @@ public enum StopCause {
             case "call_interrupted" -> Set.of(INTERRUPTED);
             case "not_reproducible", "record_incomplete", "seed_missing", "withheld_emit" -> Set.of(NOT_REPRODUCIBLE);
             case "pinned_field" -> Set.of(PINNED_WRITE);
+            case "cause_changed" -> Set.of(CAUSE_CHANGED);
             case "still_running" -> Set.of(UNFINISHED);
             default -> Set.of();
         };

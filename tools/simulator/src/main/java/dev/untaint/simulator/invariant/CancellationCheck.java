@@ -175,6 +175,7 @@ record CancellationCheck(RunRecord run, Repair repair) {
         return Arrays.binarySearch(getSelector().listNamedIds(), requestId) >= 0
                 || IntStream.rangeClosed(0, run.getDurableState().getEpoch())
                         .anyMatch(epoch -> new TaintBounds(
+                                        run.model(),
                                         run.model()
                                                 .listSteps(run.getDurableState().getRecords(), epoch),
                                         getSelector()::matches,

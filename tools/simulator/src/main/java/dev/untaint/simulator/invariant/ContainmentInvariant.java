@@ -165,6 +165,7 @@ final class ContainmentInvariant implements Invariant {
             List<ContainedPeriod> traced = periods.size() > 1 ? run.responder().getPeriods() : periods;
             return run.histories().listPossiblePins(epoch).stream()
                     .map(pins -> new TaintBounds(
+                            run.model(),
                             CorrectedHistories.removePinnedOps(steps, pins),
                             request -> hasPrincipal(traced, request),
                             request -> !honestIds.contains(request.id())

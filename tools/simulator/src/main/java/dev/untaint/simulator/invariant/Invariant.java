@@ -19,6 +19,7 @@ public interface Invariant {
             new SurvivingEmitInvariant(),
             new PairingInvariant(),
             new ReplayInvariant(),
+            new CauseInvariant(),
             new ContainmentInvariant());
 
     /** Returns the promise's id, such as {@code P1}. */

@@ -38,6 +38,7 @@ public final class ReferenceModel {
     private final Limits limits;
     private final List<Closure> closures;
     private final Map<Long, Integer> removalEpochs = new HashMap<>();
+    private final Map<Long, Long> emitterIds = new HashMap<>();
     private final Map<ServiceKey, List<DurableRecord>> writesByKey = new LinkedHashMap<>();
     private final Map<Integer, CorrectedHistories.Epoch> correctedEpochs = new HashMap<>();
 
@@ -53,11 +54,16 @@ public final class ReferenceModel {
                 .forEach(epoch -> correctedEpochs.put(epoch.closure().epoch(), epoch));
         DurableState durableState = cluster.getDurableState();
         limits = cluster.getOptions().shardOptions().limits();
-        closures = durableState.getClosures(0);
+        closures =
+                durableState.getClosures(0).stream().map(Closure::withoutEmits).toList();
         for (Closure closure : closures) {
             streamMembers(closure).forEach(id -> removalEpochs.putIfAbsent(id, closure.epoch()));
         }
         for (DurableRecord durable : durableState.getRecords()) {
+            if (durable.record() instanceof StreamRecord.Step step
+                    && step.details().cause() != null) {
+                emitterIds.put(step.request().id(), step.details().cause().requestId());
+            }
             if (durable.record() instanceof StreamRecord.Step step
                     && step.ops().stream().anyMatch(Op.Write.class::isInstance)) {
                 ServiceKey key = new ServiceKey(durable.shard().service(), step.key());
@@ -71,7 +77,12 @@ public final class ReferenceModel {
     }
 
     static LongStream streamMembers(Closure closure) {
-        return closure.batches().stream().flatMapToLong(batch -> Arrays.stream(batch.ids()));
+        return closure.withoutEmits().batches().stream().flatMapToLong(batch -> Arrays.stream(batch.ids()));
+    }
+
+    /** Returns, by consequence, the request that has emitted its cause. */
+    Map<Long, Long> getEmitterIds() {
+        return emitterIds;
     }
 
     public Set<ServiceKey> getWrittenKeys() {

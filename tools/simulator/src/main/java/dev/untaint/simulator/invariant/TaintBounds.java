@@ -35,6 +35,7 @@ final class TaintBounds {
         long timestamp;
     }
 
+    private final Map<Long, Long> emitterIds;
     private final Set<Long> possibleIds = new HashSet<>();
     /** For each certain member, a logical time at which the durable records sufficed to find it. */
     private final Map<Long, Long> joinTimestamps = new HashMap<>();
@@ -49,7 +50,12 @@ final class TaintBounds {
      *
      * @param steps in commit order, without those of undone requests
      */
-    TaintBounds(List<DurableRecord> steps, Predicate<RequestInfo> mayBeMarked, Predicate<RequestInfo> isMarked) {
+    TaintBounds(
+            ReferenceModel model,
+            List<DurableRecord> steps,
+            Predicate<RequestInfo> mayBeMarked,
+            Predicate<RequestInfo> isMarked) {
+        emitterIds = model.getEmitterIds();
         steps.stream()
                 .map(TaintBounds::getRequest)
                 .filter(mayBeMarked)
@@ -93,10 +99,21 @@ final class TaintBounds {
                 StreamRecord.Step step = (StreamRecord.Step) durable.record();
                 Map<String, Field> fields = keys.computeIfAbsent(
                         new ServiceKey(durable.shard().service(), step.key()), _ -> new HashMap<>());
+                foldCause(durable, step);
                 Set<String> derivedFields = new HashSet<>();
                 step.ops().forEach(op -> foldOp(durable, op, fields, derivedFields));
             }
         } while (memberCount < possibleIds.size() + joinTimestamps.size());
+    }
+
+    private void foldCause(DurableRecord durable, StreamRecord.Step step) {
+        Long emitterId = emitterIds.get(step.request().id());
+        if (emitterId != null && possibleIds.contains(emitterId)) {
+            possibleIds.add(step.request().id());
+        }
+        if (emitterId != null && step.callPath().isEmpty() && durable.timestamp() >= retainedTimestamp) {
+            addCertainMember(step.request().id(), durable, joinTimestamps.getOrDefault(emitterId, DurableState.NEVER));
+        }
     }
 
     /** {@code derivedFields} has the fields of the step's earlier derived reads, which a get_all does not observe. */

@@ -34,7 +34,10 @@ final class UnfinishedClosure {
         Predicate<RequestInfo> isUnfinished = request -> unfinishedIds.contains(request.id());
         return run.histories().listPossiblePins(epoch).stream()
                 .allMatch(pins -> new TaintBounds(
-                                CorrectedHistories.removePinnedOps(earlierSteps, pins), isUnfinished, isUnfinished)
+                                run.model(),
+                                CorrectedHistories.removePinnedOps(earlierSteps, pins),
+                                isUnfinished,
+                                isUnfinished)
                         .isCertainMember(requestId, timestamp));
     }
 }

@@ -2,6 +2,7 @@ package dev.untaint.simulator.replay;
 
 import dev.untaint.control.coordinator.Repair;
 import dev.untaint.model.id.Ids;
+import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.EffectPairing;
 import dev.untaint.model.record.EffectStatus;
 import dev.untaint.model.record.Op;
@@ -31,6 +32,7 @@ import dev.untaint.simulator.cluster.DurableRecord;
 import dev.untaint.simulator.cluster.DurableState;
 import dev.untaint.simulator.environment.EventQueue;
 import dev.untaint.simulator.workload.CallRegistry;
+import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.Deployment;
 import dev.untaint.simulator.workload.ServiceKey;
 import dev.untaint.simulator.workload.ServiceOperation;
@@ -75,7 +77,8 @@ public final class CorrectedHistories {
     private final Deployment deployment;
     private final long retentionMillis;
 
-    public CorrectedHistories(Cluster cluster, CallRegistry registry, Deployment deployment) {
+    public CorrectedHistories(
+            Cluster cluster, CallRegistry registry, Deployment deployment, List<ClientRequest> requests) {
         this.deployment = deployment;
         retentionMillis = cluster.getOptions().retentionMillis();
         state = cluster.getDurableState();
@@ -84,6 +87,7 @@ public final class CorrectedHistories {
         createApplication = version -> new SimulatedApplication(registry, deployment, version, limits, records);
         List<SentChild> children = SentChild.listAll(state);
 
+        addCauses(requests);
         records.listSteps().forEach(oracle::addStep);
         for (DurableRecord durable : state.getRecords()) {
             if (durable.record() instanceof StreamRecord.EffectReleased(int _, EffectPairing released)) {
@@ -101,7 +105,7 @@ public final class CorrectedHistories {
                         child.request().id()));
         LongSet removedIds = new LongOpenHashSet();
         for (Closure closure : state.getClosures(0)) {
-            for (MemberBatch batch : closure.batches()) {
+            for (MemberBatch batch : closure.withoutEmits().batches()) {
                 Arrays.stream(batch.ids()).forEach(removedIds::remove);
                 Arrays.stream(batch.ids())
                         .filter(id -> !MemberBatch.isKept(closure.findCause(id)))
@@ -113,6 +117,18 @@ public final class CorrectedHistories {
 
             epochs.add(new Epoch(closure, result, copyState(), copySteps(closure), calls));
             logEpoch(cluster.getEvents(), epochs.getLast());
+        }
+    }
+
+    private void addCauses(List<ClientRequest> requests) {
+        requests.stream()
+                .flatMap(request -> Stream.ofNullable(request.getCause()))
+                .forEach(cause -> oracle.addEmitter(cause.requestId()));
+        for (DurableRecord durable : state.getRecords()) {
+            if (durable.record() instanceof StreamRecord.Step step
+                    && step.details().cause() instanceof Cause cause) {
+                oracle.addCause(step.request().id(), cause.requestId(), cause.effectId());
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.untaint.simulator.workload;
 
+import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.TraceId;
 import dev.untaint.shard.IngressResponse;
@@ -16,6 +17,7 @@ public final class ClientRequest {
     private final String principal;
     private final TraceId traceId;
     private final @Nullable String idempotencyKey;
+    private final @Nullable Cause cause;
     private final SimulatedProcess server;
     private final long startTimestamp;
     private @Nullable IngressResponse response;
@@ -28,8 +30,10 @@ public final class ClientRequest {
             String principal,
             TraceId traceId,
             @Nullable String idempotencyKey,
+            @Nullable Cause cause,
             SimulatedProcess server,
             long startTimestamp) {
+        this.cause = cause;
         this.program = program;
         this.principal = principal;
         this.traceId = traceId;
@@ -62,6 +66,10 @@ public final class ClientRequest {
 
     public @Nullable String getIdempotencyKey() {
         return idempotencyKey;
+    }
+
+    public @Nullable Cause getCause() {
+        return cause;
     }
 
     public TraceId getTraceId() {

@@ -1,5 +1,6 @@
 package dev.untaint.simulator.workload;
 
+import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.TraceId;
 import dev.untaint.model.step.CallOutput;
@@ -30,14 +31,33 @@ public final class Clients {
     /** Each attempt with one {@code idempotencyKey} is a request of its own, with its own trace id. */
     public ClientRequest submit(
             ShardNode.Instance server, String principal, Program program, @Nullable String idempotencyKey) {
+        return submit(server, principal, program, idempotencyKey, null);
+    }
+
+    /** Submits a request that names {@code cause}. */
+    public ClientRequest submit(
+            ShardNode.Instance server,
+            String principal,
+            Program program,
+            @Nullable String idempotencyKey,
+            @Nullable Cause cause) {
         TraceId traceId = new TraceId(1, requests.size());
         ClientRequest request = new ClientRequest(
-                program, principal, traceId, idempotencyKey, server.process(), events.createTimestamp());
+                program, principal, traceId, idempotencyKey, cause, server.process(), events.createTimestamp());
         requests.add(request);
-        events.log(() -> principal + " submits " + request + ": " + program.instructions());
+        events.log(() -> principal + " submits " + request + (cause == null ? "" : " with " + cause) + ": "
+                + program.instructions());
         byte[] input = registry.encode(program, 0);
         var ingress = new IngressRequest(
-                program.target().key(), program.getHandler(), principal, traceId, input, idempotencyKey);
+                program.target().key(),
+                program.getHandler(),
+                principal,
+                traceId,
+                input,
+                idempotencyKey,
+                0,
+                false,
+                cause);
         server.process()
                 .executeAfter(
                         0,

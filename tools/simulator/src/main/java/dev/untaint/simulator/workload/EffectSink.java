@@ -1,5 +1,6 @@
 package dev.untaint.simulator.workload;
 
+import dev.untaint.model.record.Cause;
 import dev.untaint.simulator.environment.EventQueue;
 import dev.untaint.simulator.environment.SimulatedProcess;
 import java.nio.charset.StandardCharsets;
@@ -15,6 +16,7 @@ public final class EffectSink {
 
     private final EventQueue events;
     private final List<Delivery> deliveries = new ArrayList<>();
+    private Consumer<Cause> causeListener = _ -> {};
     private double failureProbability;
     private long delayMillis;
 
@@ -29,6 +31,15 @@ public final class EffectSink {
     /** Adds {@code delayMillis} to the time that each answer takes. */
     public void setDelayMillis(long delayMillis) {
         this.delayMillis = delayMillis;
+    }
+
+    /** {@code listener} gets the cause of each attempt, also of one that fails. */
+    public void setCauseListener(Consumer<Cause> listener) {
+        causeListener = listener;
+    }
+
+    void publishCause(Cause cause) {
+        causeListener.accept(cause);
     }
 
     public List<Delivery> getDeliveries() {

@@ -1,5 +1,7 @@
 package dev.untaint.simulator.workload;
 
+import dev.untaint.model.record.Cause;
+import dev.untaint.model.record.Op;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.step.Execution;
 import dev.untaint.model.step.HandlerCode;
@@ -12,6 +14,7 @@ import dev.untaint.simulator.environment.SimulatedProcess;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The code of every simulated service, in one process: a command handler and a query handler that run programs. */
@@ -99,6 +102,12 @@ public record ProgramService(
     @Override
     public void executeEffect(long effectId, String type, byte[] payload, Consumer<Boolean> onCompletion) {
         sink.deliver(effectId, payload, false, process, onCompletion);
+    }
+
+    @Override
+    public void executeEffect(Op.Emit emit, Supplier<Cause> cause, Consumer<Boolean> onCompletion) {
+        executeEffect(emit.effectId(), emit.type(), emit.payload(), onCompletion);
+        sink.publishCause(cause.get());
     }
 
     @Override

@@ -1,0 +1,72 @@
+package dev.untaint.runtime.handler;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.untaint.api.ErrorCode;
+import dev.untaint.api.InvalidRequestException;
+import dev.untaint.api.UntaintException;
+import dev.untaint.config.InvalidConfigException;
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.record.Cause;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+class CauseTokensTest {
+    private static final Cause CAUSE =
+            new Cause(1L << 50, (1L << 50) + 9, Ids.createEmitId(-1), 3, 1L << 51, Cause.Kind.COMPENSABLE);
+
+    private final CauseTokens tokens = createTokens("cluster", "key");
+
+    @Test
+    void anotherProcessVerifiesAToken() {
+        String token = tokens.sign(CAUSE);
+
+        assertThat(token).matches("[A-Za-z0-9_-]{1,100}");
+        assertThat(createTokens("cluster", "key").verify(token)).isEqualTo(CAUSE);
+    }
+
+    @Test
+    void refusesAlteredTruncatedAndForeignTokens() {
+        String token = tokens.sign(CAUSE);
+        List<String> invalid = new ArrayList<>(List.of(
+                "not base64!",
+                token + "AAAA",
+                createTokens("other", "key").sign(CAUSE),
+                createTokens("cluster", "other").sign(CAUSE)));
+        // The last character may have unused bits.
+        for (int index = 0; index < token.length() - 1; index++) {
+            invalid.add(token.substring(0, index));
+            invalid.add(
+                    token.substring(0, index) + (token.charAt(index) == 'A' ? 'B' : 'A') + token.substring(index + 1));
+        }
+
+        assertThat(invalid)
+                .allSatisfy(text ->
+                        assertThatThrownBy(() -> tokens.verify(text)).isInstanceOf(InvalidRequestException.class));
+    }
+
+    @Test
+    void missingKeyIsAnOutageThatEndsWhenTheFileAppears() {
+        var exists = new AtomicBoolean();
+        var late = new CauseTokens("cluster", () -> {
+            InvalidConfigException.require(exists.get(), "no key");
+            return "key".getBytes(UTF_8);
+        });
+        String token = tokens.sign(CAUSE);
+
+        assertThatThrownBy(() -> late.verify(token))
+                .isInstanceOfSatisfying(
+                        UntaintException.class,
+                        error -> assertThat(error.code()).isEqualTo(ErrorCode.UNAVAILABLE));
+        exists.set(true);
+        assertThat(late.verify(token)).isEqualTo(CAUSE);
+    }
+
+    private static CauseTokens createTokens(String clusterId, String key) {
+        return new CauseTokens(clusterId, () -> key.getBytes(UTF_8));
+    }
+}

@@ -1,0 +1,73 @@
+package dev.untaint.simulator.invariant;
+
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.id.Timestamps;
+import dev.untaint.model.record.Cause;
+import dev.untaint.model.record.Outcome;
+import dev.untaint.model.record.StreamRecord;
+import dev.untaint.model.record.TraceId;
+import dev.untaint.simulator.cluster.DurableState;
+import dev.untaint.simulator.workload.ClientRequest;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A command is refused for its cause only if a repair has taken the effect's emit away, and starts only if the emit is
+ * there. Its record has the cause, unless the effect has a reconciler. The oracles check what repairs do with it.
+ */
+final class CauseInvariant implements Invariant {
+    @Override
+    public String getPromise() {
+        return "causes";
+    }
+
+    @Override
+    public void check(RunRecord run, Consumer<String> report) {
+        Map<TraceId, Cause> namedCauses = new HashMap<>();
+        for (ClientRequest request : run.requests()) {
+            Cause cause = request.getCause();
+            if (cause != null && cause.kind() != Cause.Kind.RECONCILED) {
+                namedCauses.put(request.getTraceId(), cause);
+            }
+            if (cause != null
+                    && isRefusedForCause(request)
+                    && (cause.kind() == Cause.Kind.RECONCILED
+                            || !run.histories()
+                                    .getOracle()
+                                    .mayRefuseCause(
+                                            cause.requestId(),
+                                            cause.effectId(),
+                                            request.getResponse().epoch()))) {
+                report.accept(request + " is refused, but no repair has revoked " + cause);
+            }
+        }
+        run.forEachRecord(StreamRecord.Step.class, (_, step) -> {
+            if (step.input() != null && step.request().parentId() == Ids.NONE) {
+                checkFirstStep(run, step, namedCauses.get(step.request().traceId()), report);
+            }
+        });
+    }
+
+    private static boolean isRefusedForCause(ClientRequest request) {
+        return request.getEndTimestamp() != DurableState.NEVER
+                && request.getResponse().output().outcome() == Outcome.REQUEST_UNDONE
+                && request.getResponse().requestId() == Ids.NONE;
+    }
+
+    private static void checkFirstStep(
+            RunRecord run, StreamRecord.Step step, @Nullable Cause cause, Consumer<String> report) {
+        if (!Objects.equals(cause, step.details().cause())) {
+            report.accept(step.request() + " has named " + cause + ", but its record has "
+                    + step.details().cause());
+        } else if (cause != null
+                && Timestamps.compare(step.epoch(), step.timestamp(), cause.epoch(), cause.timestamp()) <= 0) {
+            report.accept(step.request() + " precedes its " + cause);
+        } else if (cause != null
+                && run.histories().getOracle().mustRefuseCause(cause.requestId(), cause.effectId(), step.epoch())) {
+            report.accept(step.request() + " has started in epoch " + step.epoch() + ", which lacks " + cause);
+        }
+    }
+}

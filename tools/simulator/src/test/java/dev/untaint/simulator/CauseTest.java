@@ -1,0 +1,182 @@
+package dev.untaint.simulator;
+
+import static dev.untaint.simulator.Scenario.A;
+import static dev.untaint.simulator.Scenario.B;
+import static dev.untaint.simulator.Scenario.FORGER;
+import static dev.untaint.simulator.Scenario.GET;
+import static dev.untaint.simulator.Scenario.USER;
+import static dev.untaint.simulator.Scenario.add;
+import static dev.untaint.simulator.Scenario.set;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.record.Cause;
+import dev.untaint.model.record.Outcome;
+import dev.untaint.model.record.Value;
+import dev.untaint.model.repair.RepairKind;
+import dev.untaint.protocol.message.StreamMessage;
+import dev.untaint.simulator.workload.ClientRequest;
+import dev.untaint.simulator.workload.EffectType;
+import dev.untaint.simulator.workload.Instruction;
+import dev.untaint.simulator.workload.Program;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** An effect on A causes a credit on B, through a consumer outside the cluster. */
+class CauseTest {
+    private static final long EFFECT_MILLIS = 1_000;
+    private static final Value CREDIT = new Value.Int(7);
+
+    private final Scenario scenario = new Scenario();
+    private final List<Cause> causes = new ArrayList<>();
+
+    @BeforeEach
+    void forgeRate() {
+        scenario.getSimulation().getSink().setCauseListener(causes::add);
+        scenario.runCommand(USER, A, set(80));
+        scenario.runCommand(FORGER, A, set(99));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"REMOVE", "REPLAY"})
+    void repairUndoesAConsequenceAndRefusesALateOneUntilItIsReverted(RepairKind kind) {
+        Cause cause = publishRate(EffectType.PAYOUT);
+        assertThat(consume(cause)).isEqualTo(Outcome.OK);
+
+        long repairId = scenario.runRepair(kind, FORGER);
+        assertThat(scenario.readField(B)).isEqualTo(Value.ABSENT);
+        assertThat(consume(cause)).isEqualTo(Outcome.REQUEST_UNDONE);
+
+        scenario.runRepair(RepairKind.REVERT, repairId);
+        assertThat(scenario.readField(B)).isEqualTo(CREDIT);
+        assertThat(consume(cause)).isEqualTo(Outcome.OK);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void replayKeepsTheConsequencesOfTheUnchangedEffectOfAChangedRequest() {
+        scenario.runCommand(
+                USER, A, GET, emitRate(EffectType.PAYOUT), new Instruction.Emit(EffectType.PAYOUT, 0, "fixed"));
+        scenario.runFor(EFFECT_MILLIS);
+        causes.sort(Comparator.comparingLong(Cause::effectId));
+        causes.forEach(this::consume);
+
+        scenario.runRepair(RepairKind.REPLAY, FORGER);
+
+        assertThat(scenario.readField(B)).isEqualTo(CREDIT);
+        assertThat(causes).map(this::consume).containsExactly(Outcome.REQUEST_UNDONE, Outcome.OK);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void consequenceOfAReconciledEffectStays() {
+        Cause cause = publishRate(EffectType.TRANSFER);
+        consume(cause);
+
+        scenario.runRepair(RepairKind.REMOVE, FORGER);
+
+        assertThat(scenario.readField(B)).isEqualTo(CREDIT);
+        assertThat(consume(cause)).isEqualTo(Outcome.OK);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void revertRestoresOnlyTheConsequenceOfTheReleaseOfACompensatedEffect() {
+        Cause cause = publishRate(EffectType.RESERVATION);
+        consume(cause);
+
+        scenario.runRepair(RepairKind.REVERT, scenario.runRepair(RepairKind.REMOVE, FORGER));
+        assertThat(scenario.readField(B)).isEqualTo(Value.ABSENT);
+        scenario.releaseHeldWork();
+
+        assertThat(causes).map(this::consume).containsExactly(Outcome.REQUEST_UNDONE, Outcome.OK);
+        assertThat(scenario.readField(B)).isEqualTo(CREDIT);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void consequenceThatTheFenceHoldsIsRefusedAfterTheCutover() {
+        Cause cause = publishRate(EffectType.PAYOUT);
+        Scenario.Hold decision = scenario.holdMessages(Scenario::isCommitDecision);
+        scenario.startRepair();
+        decision.waitForMessage();
+
+        ClientRequest consequence = startConsequence(cause);
+        scenario.runFor(100);
+        assertThat(consequence.isPending()).isTrue();
+        decision.release();
+
+        assertThat(scenario.waitForOutcome(consequence)).isEqualTo(Outcome.REQUEST_UNDONE);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void lookupThatMissesTheRevocationIsDetected() {
+        Cause cause = publishRate(EffectType.PAYOUT);
+        scenario.runRepair(RepairKind.REPLAY, FORGER);
+        scenario.getCluster()
+                .getNetwork()
+                .addFilter(envelope -> envelope.message() instanceof StreamMessage.LookupResult result
+                        ? envelope.withMessage(new StreamMessage.LookupResult(result.lookupId(), new long[0], 0))
+                        : envelope);
+
+        consume(cause);
+
+        assertThat(scenario.getSimulation().finish())
+                .anyMatch(violation -> violation.description().contains("has started in epoch 1"));
+    }
+
+    @Test
+    void replayThatMissesTheChangedEmitIsDetected() {
+        Cause cause = publishRate(EffectType.PAYOUT);
+        consume(new Cause(
+                cause.requestId(), cause.effectId(), Ids.createEmitId(1), 0, cause.timestamp(), cause.kind()));
+
+        scenario.runRepair(RepairKind.REPLAY, FORGER);
+
+        assertThat(scenario.getSimulation().finish())
+                .anyMatch(violation -> violation.description().contains("which stops: [CAUSE_CHANGED]"))
+                .anyMatch(violation -> violation.description().contains("CLOSED_UNDER_SEND"));
+    }
+
+    @Test
+    void consequenceOutsideTheClosureOfItsEmitterIsDetected() {
+        Cause cause = publishRate(EffectType.PAYOUT);
+        scenario.runRepair(RepairKind.REMOVE, FORGER);
+        // The token claims an attempt after the repair, so the shard looks nothing up.
+        consume(new Cause(cause.requestId(), cause.effectId(), cause.emitId(), 1, cause.timestamp(), cause.kind()));
+
+        assertThat(scenario.getSimulation().finish())
+                .anyMatch(violation -> violation.description().contains("CLOSED_UNDER_SEND: repair 1 omits"));
+    }
+
+    private static Instruction emitRate(EffectType type) {
+        return new Instruction.PlusRegister(new Instruction.Emit(type, 0));
+    }
+
+    private Cause publishRate(EffectType type) {
+        scenario.runCommand(USER, A, GET, emitRate(type));
+        scenario.runFor(EFFECT_MILLIS);
+        return causes.getLast();
+    }
+
+    private ClientRequest startConsequence(Cause cause) {
+        return scenario.getSimulation()
+                .getClients()
+                .submit(
+                        scenario.getShard(B).getNewestInstance(),
+                        "consumer",
+                        Program.createCommand(B, add(7)),
+                        null,
+                        cause);
+    }
+
+    private Outcome consume(Cause cause) {
+        return scenario.waitForOutcome(startConsequence(cause));
+    }
+}
