@@ -36,7 +36,7 @@ class PlantedBugTest {
     private static void assertSimulationDetects(
             String promise, String description, boolean hasReplays, Consumer<Simulation> plantBug) {
         Pattern pattern = Pattern.compile(description);
-        boolean isDetected = LongStream.range(0, MAX_SEED_COUNT).parallel().anyMatch(seed -> {
+        boolean isDetected = LongStream.range(0, MAX_SEED_COUNT).anyMatch(seed -> {
             RandomRun run = new RandomRun(seed, RandomRun.Scale.SMALL, hasReplays, null);
             plantBug.accept(run.getSimulation());
             return run.run().violations().stream()

@@ -121,7 +121,10 @@ public final class SimulatedReports implements RequestSource, ShardAccess, Shard
 
     @Override
     public long findCoveredFromMillis(long retainedFromMillis) {
-        return 0;
+        return IntStream.range(0, state.getTopology().getGroupCount())
+                .mapToLong(group -> openHistory(group).findCoveredFromMillis(retainedFromMillis))
+                .max()
+                .orElseThrow();
     }
 
     @Override
