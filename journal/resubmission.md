@@ -109,7 +109,7 @@ history, or a stop or a refusal. The old faults of the scheduler, such as a dela
 | `LateRestoredChildTest` | 4 | 0 | `ResubmitRetentionTest`, `ResubmitTimerTest` |
 | `UnfinishedChildResubmissionTest` | 4 | 0 | `ResubmitFaultTest`, `ResubmitSequenceTest` |
 | `UpgradedNewRunResubmissionTest` | 4 | 0 | `ResubmitNewRunTest`, without the records of schema version 4 |
-| `RandomResubmissionTest` | 2 | 0 | `ResubmitFaultTest`, with 10 runs instead of 150 |
+| `RandomResubmissionTest` | 2 | 0 | `RandomResubmitTest` |
 | `ResubmissionAfterMoveTest`, `RetryPendingTest`, `StaleWorklistTest` | 3 | 0 | `ResubmitFaultTest`, `ResubmitTimerTest`; the worklist's cache is gone |
 | `DelayedChildTest` | 2 | 0 | `ResubmitRetentionTest` |
 | `DeferredEffectsTest` | 2 | 0 | the same class; the request is now stopped |

@@ -22,7 +22,8 @@ selector without a start would give for the request and its ancestors, or `UNKNO
 
 **Checked.** `ExpiredOriginTest` compares 5,000 seeded chains and selectors with a model that has the ancestors' names, through the stored encodings, and fails if the
 ancestry lacks its root. `ExpiredSenderTest` and `ExpiredTraceTest` run the scenarios in the simulator, and `RetentionTest` the list on a cluster.
-The simulator's random runs have no invariant for this.
+`RandomExpiredWorkTest` takes random chains and selectors through the resolver, a repair and faults, and compares the executed effects with a model. It is a run of its own:
+the invariants of `RandomRun` assume that every child of a surviving request starts.
 
 ## What is left
 

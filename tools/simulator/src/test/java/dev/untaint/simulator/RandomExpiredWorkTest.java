@@ -1,35 +1,36 @@
 package dev.untaint.simulator;
-import dev.untaint.analysis.selection.RetentionWindow;
-import java.util.SplittableRandom;
-import java.util.function.UnaryOperator;
-import dev.untaint.simulator.workload.ClientRequest;
-import dev.untaint.simulator.cluster.DurableState;
-import dev.untaint.model.selector.Selector;
-import dev.untaint.model.record.Outcome;
-import java.util.List;
-import dev.untaint.simulator.workload.EffectType;
-import org.junit.jupiter.api.Test;
-import dev.untaint.model.record.TraceId;
-import dev.untaint.simulator.workload.Instruction;
-import java.util.stream.LongStream;
-import dev.untaint.simulator.workload.ServiceKey;
-import java.util.ArrayList;
-import java.util.stream.IntStream;
-import java.util.random.RandomGenerator;
-import dev.untaint.simulator.workload.Program;
-import dev.untaint.simulator.invariant.SimulatedReports;
-import dev.untaint.simulator.fault.FaultInjector;
-import dev.untaint.analysis.selection.Selection;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import dev.untaint.model.selector.RootCallFilter;
-import dev.untaint.model.selector.ChildFilter;
-import dev.untaint.analysis.selection.SelectorResolver;
 
 import static dev.untaint.simulator.Scenario.FORGER;
 import static dev.untaint.simulator.Scenario.USER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
+import dev.untaint.analysis.selection.RetentionWindow;
+import dev.untaint.analysis.selection.Selection;
+import dev.untaint.analysis.selection.SelectorResolver;
+import dev.untaint.model.record.Outcome;
+import dev.untaint.model.record.TraceId;
+import dev.untaint.model.selector.ChildFilter;
+import dev.untaint.model.selector.RootCallFilter;
+import dev.untaint.model.selector.Selector;
+import dev.untaint.simulator.cluster.DurableState;
+import dev.untaint.simulator.fault.FaultInjector;
+import dev.untaint.simulator.invariant.SimulatedReports;
+import dev.untaint.simulator.workload.ClientRequest;
+import dev.untaint.simulator.workload.EffectType;
+import dev.untaint.simulator.workload.Instruction;
+import dev.untaint.simulator.workload.Program;
+import dev.untaint.simulator.workload.ServiceKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 
 /**
  * One selector decides for recorded requests, pending children and pending effects. Random chains of child requests
@@ -126,8 +127,10 @@ class RandomExpiredWorkTest {
             scenario.getSimulation()
                     .getAdministrator()
                     .createRepair(nowMillis -> plantBug.apply(resolveSelector(criteria, nowMillis)), true, _ -> {});
-            scenario.waitUntil("the repair is created", () -> !state.getRepairs().isEmpty());
-            var faults = new FaultInjector(scenario.getCluster(), scenario.getSimulation().getSink(), 2, _ -> {});
+            scenario.waitUntil(
+                    "the repair is created", () -> !state.getRepairs().isEmpty());
+            var faults = new FaultInjector(
+                    scenario.getCluster(), scenario.getSimulation().getSink(), 2, _ -> {});
             for (int count = (int) (seed % 3); count > 0; count--) {
                 faults.scheduleFault(random.nextLong(60_000));
             }
@@ -145,7 +148,9 @@ class RandomExpiredWorkTest {
             startChain(
                     work,
                     random.nextInt(4) == 0 ? USER : FORGER,
-                    Stream.generate(() -> drawElement(HANDLERS)).limit(random.nextInt(minLength, 4)).toList());
+                    Stream.generate(() -> drawElement(HANDLERS))
+                            .limit(random.nextInt(minLength, 4))
+                            .toList());
         }
 
         void startChain(Work work, String principal, List<Handler> handlers) {
@@ -179,7 +184,11 @@ class RandomExpiredWorkTest {
             return new Criteria(
                     hasTraces && random.nextBoolean() ? null : FORGER,
                     hasTraces
-                            ? chains.stream().map(Chain::traceId).filter(_ -> random.nextBoolean()).sorted().toList()
+                            ? chains.stream()
+                                    .map(Chain::traceId)
+                                    .filter(_ -> random.nextBoolean())
+                                    .sorted()
+                                    .toList()
                             : null,
                     filterLevel > 0 ? rootCall.service : null,
                     filterLevel > 1 ? rootCall.name : null,
@@ -203,7 +212,9 @@ class RandomExpiredWorkTest {
         List<Decision> decisions = runSeeds(SEED_COUNT, selector -> selector);
 
         assertThat(decisions).filteredOn(decision -> !decision.isCorrect()).isEmpty();
-        assertThat(decisions.stream().map(decision -> List.of(decision.chain.work, decision.isStopped)).distinct())
+        assertThat(decisions.stream()
+                        .map(decision -> List.of(decision.chain.work, decision.isStopped))
+                        .distinct())
                 .as("each kind of work is both stopped and kept")
                 .hasSize(2 * Work.values().length);
     }

@@ -8,7 +8,6 @@ import static dev.untaint.simulator.Scenario.FORGER;
 import static dev.untaint.simulator.Scenario.GET;
 import static dev.untaint.simulator.Scenario.USER;
 import static dev.untaint.simulator.Scenario.add;
-import static dev.untaint.simulator.Scenario.call;
 import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,13 +19,8 @@ import dev.untaint.model.repair.TraceCounts;
 import dev.untaint.model.topology.LayoutChange;
 import dev.untaint.simulator.cluster.GroupBackup;
 import dev.untaint.simulator.cluster.ShardNode;
-import dev.untaint.simulator.environment.EventQueue;
 import dev.untaint.simulator.environment.SimulatedStore;
-import dev.untaint.simulator.fault.FaultInjector;
-import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.Instruction;
-import dev.untaint.simulator.workload.Program;
-import dev.untaint.simulator.workload.ProgramGenerator;
 import dev.untaint.simulator.workload.ServiceKey;
 import java.util.List;
 import java.util.Objects;
@@ -317,62 +311,6 @@ class ResubmitFaultTest extends ResubmitTestBase {
         removeAndResubmit(FORGER);
 
         keys.forEach(key -> assertValue(key, 1));
-    }
-
-    /** The programs read the forged rate, and ignore it. */
-    @ParameterizedTest
-    @CsvSource({"1, 0", "2, 0", "3, 0", "4, 0", "5, 0", "6, 6", "7, 6", "8, 6", "9, 6", "10, 6"})
-    void restoresTheValuesOfConcurrentRandomPrograms(long seed, int faultCount) {
-        var events = new EventQueue(seed, null);
-        List<ServiceKey> keys = IntStream.range(0, 12)
-                .mapToObj(index -> new ServiceKey("s" + index % 2, "k" + index))
-                .toList();
-        var generator = new ProgramGenerator(events, keys, false);
-        Stream.generate(() -> generator.drawProgram(false))
-                .filter(ResubmitFaultTest::isRepeatable)
-                .limit(40)
-                .forEach(program -> {
-                    Instruction[] instructions = program.instructions().toArray(Instruction[]::new);
-                    scenario.startCommand(USER, program.target(), prependInstruction(READ_RATE, instructions));
-                    scenario.runFor(events.getRandom().nextLong(150));
-                });
-        scenario.runFor(1_500);
-        List<Object> expected = readAllFields(keys);
-        long repairId = removeRequests(FORGER);
-        assertThat(readAllFields(keys)).isNotEqualTo(expected);
-
-        startResubmit(repairId);
-        var faults = new FaultInjector(
-                scenario.getCluster(), scenario.getSimulation().getSink(), faultCount, _ -> {});
-        for (int fault = 0; fault < faultCount; fault++) {
-            faults.scheduleFault(events.drawMicros(100, 500));
-            scenario.runFor(500);
-        }
-        faults.healAll();
-        waitForLastRepair();
-        scenario.assertPromisesHold();
-
-        assertThat(readAllFields(keys)).isEqualTo(expected);
-    }
-
-    /** Excludes failures, timeouts and long delays. */
-    private static boolean isRepeatable(Program program) {
-        return program.instructions().stream().allMatch(instruction -> switch (instruction) {
-            case Instruction.Compute _, Instruction.Fail _ -> false;
-            case Instruction.Sleep sleep -> sleep.millis() < 100;
-            case Instruction.Send send -> send.delayMillis() < 100 && isRepeatable(send.child());
-            case Instruction.Call call -> call.callees().stream().allMatch(ResubmitFaultTest::isRepeatable);
-            case Instruction.Put put -> put.value().add(Integer.MAX_VALUE) != null;
-            default -> true;
-        });
-    }
-
-    private List<Object> readAllFields(List<ServiceKey> keys) {
-        List<ClientRequest> queries = keys.stream()
-                .map(key -> scenario.startQuery(key, new Instruction.GetAll()))
-                .toList();
-        queries.forEach(scenario::waitForOutcome);
-        return queries.stream().map(Scenario::getLastResult).toList();
     }
 
     /** Sends a child that debits {@code A}, runs {@code beforeCredit}, and credits {@code B}. */

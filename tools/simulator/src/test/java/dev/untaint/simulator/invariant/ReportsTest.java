@@ -189,9 +189,12 @@ class ReportsTest {
                     block -> block.forEachLine(line -> rows.add(run.reports.decodeRow(line))));
 
             assertThat(rows)
-                    .<Object>map(row -> row instanceof ReportRow.Effect effect
-                            ? effect.effect().effectId()
-                            : row)
+                    .<Object>map(row -> switch (row) {
+                        case ReportRow.Effect effect -> effect.effect().effectId();
+                        case ReportRow.Pairing paired
+                        when paired.pairing().emit() == null -> paired.pairing().getEffectId();
+                        default -> row;
+                    })
                     .containsExactlyInAnyOrderElementsOf(expected);
             assertThat(summary.total()).isEqualTo(changeCount);
             return changeCount;
