@@ -16,7 +16,7 @@ and a repair guessed the recorded version's encoding from the shapes of its resu
 | A class's own serializer counts only if it writes a scalar that reads back equal | Refusing classes without `equals` | Their fields can be stored. |
 | A repair that repeats an operation without a schema needs a confirmation, and its plan names the fields | Inferring the recorded members from the result's shapes | Each inference left a wrong case. The fold counts a field once it has made such an operation symbolic, also if its request joins the closure later. |
 | A passed value is compared with its copy field by field, after `equals` | Comparing their canonical JSON | That refuses classes that are never stored, such as subtypes without a type id, and cannot name the field. |
-| A resumed call does not check its recorded values again | Checking always | A child that an earlier release had left unfinished was interrupted after its debit. |
+| A resumed call does not check its recorded values again | Checking always | A child that an earlier release had left unfinished was interrupted after its debit. A handler that had caught a refusal then diverges, so it runs once more with the checks. Whether a record has a seed does not tell the releases apart. |
 | An embedded shard returns canonical JSON if the response does not read back, and the node that took the call converts it for any other caller | A flag in the request | A replay would need it in the record. A marker in the input would let a client ask for private fields. |
 
 **Costs.** Sets of objects are sorted by their sorted members, so their order can change at the first write after the upgrade. Setters no longer run,
@@ -66,6 +66,5 @@ A record with n members grows by 8(n + 2) bytes, and by 8 for each member of its
 - The operations of `ea9fb750` have no type entries, and are checked by their names alone. An operation whose value and argument are both scalars has no schema.
 - The operations of a failed step have no schema, so repeating an earlier release's needs no confirmation.
 - A forged write of an equal value over an earlier release's bytes taints its readers.
-- A resumed handler diverges if it has caught the refusal of a call's input, and has then ended the step without another op.
 - A replay does not reproduce an earlier release's request whose passed value is now refused, or whose embedded output is now canonical.
 - The simulator has no JSON fields.

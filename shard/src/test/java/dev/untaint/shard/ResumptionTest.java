@@ -137,6 +137,19 @@ class ResumptionTest extends ShardFixture {
         assertValue("k", 1);
     }
 
+    /** The host checks an input only if the step has no recorded ops to compare it with. */
+    @Test
+    void resumedHandlerGetsTheRefusalOfAnInputAgain() {
+        StepResult refusedCall = createCall("remote", "refused", "increment");
+        service.define("child", step -> step.findRemainingOps() == null ? CALL : refusedCall, createAdd(1, DONE));
+        receiveFromRemote(delivery);
+        crashAndDeliver();
+        reply(takeAttempt(), Outcome.OK, 0, true);
+
+        assertThat(takeMessage(CallMessage.ChildEnded.class).outcome()).isEqualTo(Outcome.OK);
+        assertValue("k", 1);
+    }
+
     @Test
     void childRunsAgainAfterItsStepHasMetAFullHeap() {
         service.define("child", createAdd(1, StepResult.Defer.OUT_OF_MEMORY));

@@ -33,6 +33,7 @@ public final class RecordedStep implements KeyView {
 
     private @Nullable RecordedWrites writes;
     private int idCount;
+    private boolean checksValues;
 
     /** {@code observedFields} has the values that the step has read, and not written. */
     public RecordedStep(List<Op> ops, List<ResumePoint.ObservedField> observedFields) {
@@ -181,8 +182,13 @@ public final class RecordedStep implements KeyView {
     }
 
     @Override
-    public List<Op> findRemainingOps(List<Op> previousOps) {
-        return ops.subList(Math.min(previousOps.size(), ops.size()), ops.size());
+    public @Nullable List<Op> findRemainingOps(List<Op> previousOps) {
+        return checksValues ? null : ops.subList(Math.min(previousOps.size(), ops.size()), ops.size());
+    }
+
+    /** Makes the host check what the step sends, emits and passes to callees, as in a new step. */
+    public void enableValueChecks() {
+        checksValues = true;
     }
 
     @Override

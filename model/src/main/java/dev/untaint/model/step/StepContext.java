@@ -54,7 +54,7 @@ public interface StepContext {
     /** Ends the step. It does nothing if the execution has been aborted. */
     void end(StepResult result);
 
-    /** Returns the recorded ops that a step of a resumed call has yet to repeat, or null in a new step. */
+    /** Returns the recorded ops that a step of a resumed call has yet to repeat, or null to check all values. */
     default @Nullable List<Op> findRemainingOps() {
         return null;
     }

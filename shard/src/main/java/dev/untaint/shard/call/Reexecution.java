@@ -37,6 +37,12 @@ final class Reexecution {
 
     private int recordIndex;
 
+    /**
+     * No record shows whether the first run has refused a call's input, or an earlier release has accepted it. So a
+     * handler that diverges without those checks runs once more with them.
+     */
+    private boolean checksValues;
+
     /** One step. {@code suspensionIndex} is that of the suspension after it, or their number if it has the record. */
     private final class Step implements StepSink {
         final StreamRecord.Step record;
@@ -49,6 +55,9 @@ final class Reexecution {
             this.record = record;
             this.suspensionIndex = suspensionIndex;
             recorded = new RecordedStep(hasRecord() ? record : null);
+            if (checksValues) {
+                recorded.enableValueChecks();
+            }
             executor = new StepExecutor(
                     recorded,
                     this,
@@ -96,6 +105,10 @@ final class Reexecution {
 
     void start() {
         call.enterState(Call.State.RUNNING);
+        runHandler();
+    }
+
+    private void runHandler() {
         call.stepCount = recordCount;
         call.transcript.recordCount = recordCount;
         StreamRecord.Step last = readRecord(recordCount - 1);
@@ -229,7 +242,16 @@ final class Reexecution {
     }
 
     private void stopOnDivergence(Step step, String difference) {
-        stop("has diverged from its record in step " + step.getIndex() + ": " + difference);
+        if (checksValues) {
+            stop("has diverged from its record in step " + step.getIndex() + ": " + difference);
+            return;
+        }
+        checksValues = true;
+        recordIndex = 0;
+        CallRunner.releaseExecution(call);
+        call.executionEnded = false;
+        call.nextCalleeIndex = 0;
+        runHandler();
     }
 
     private void stop(String reason) {
