@@ -63,7 +63,7 @@ Each field that such a call or a member writes gets a revision, even if no step 
 
 - 3 were an older deadlock. With two lost repairs, the first one's reconciler waited for the second, which waited for the first to finish.
 - 16 were reconcilers. A lost one runs again, at another time, and its child in another group books twice. Nothing identifies the two children as one.
-  A `reapply` therefore needs `allow_history_gaps` if such a child exists. A lost removal is applied again without that.
+  A `reapply` therefore needs `allow_history_gaps` if such a child exists. A lost removal cannot wait for a person, so there the reconciler fails at its send, and is on the worklist.
 
 ## Not built
 

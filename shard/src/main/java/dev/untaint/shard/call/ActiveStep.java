@@ -3,12 +3,15 @@ package dev.untaint.shard.call;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.EffectPairing;
 import dev.untaint.model.record.Op;
+import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.StepDetails;
 import dev.untaint.model.record.StreamRecord;
+import dev.untaint.model.step.StepException;
 import dev.untaint.model.step.StepExecutor;
 import dev.untaint.model.step.StepParameters;
 import dev.untaint.model.step.StepResult;
 import dev.untaint.model.step.StepSink;
+import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.shard.key.KeyState;
 import dev.untaint.shard.stream.SessionScope;
 import dev.untaint.shard.stream.ShardContext;
@@ -34,6 +37,9 @@ final class ActiveStep implements StepSink {
     private final long timeMillis;
     private final @Nullable EmitPairing pairing;
 
+    /** A reconciler's lost step may have sent a child request to another log group, which would then book twice. */
+    private final boolean mayRepeatLostStep;
+
     private int idCount;
 
     ActiveStep(CallComponents parts, Call call, KeyState key, long nowMillis) {
@@ -43,6 +49,7 @@ final class ActiveStep implements StepSink {
         this.call = call;
         this.key = key;
         startMillis = nowMillis;
+        mayRepeatLostStep = Reconciliations.isPartOfRepair(call) && parts.repair.isWorkRepeatedAfterLoss();
         idFloorMillis = call.queryHandler ? Long.MAX_VALUE : context.ids.getFloorMillis();
         // A step that has waited for confirmations before its first op is still one step to its handler.
         timeMillis = call.transcript.observedTimeMillis != 0
@@ -106,7 +113,14 @@ final class ActiveStep implements StepSink {
 
     @Override
     public void checkSend(String service, String childKey, String handler, byte[] input) {
-        OutgoingCalls.findOwner(context, service, childKey, handler, input);
+        ShardInfo owner = OutgoingCalls.findOwner(context, service, childKey, handler, input);
+        if (mayRepeatLostStep
+                && owner.group() != context.topology.getShard(context.info.id()).group()) {
+            throw new StepException(
+                    Outcome.HANDLER_FAILED,
+                    "it may have sent its child request to service " + service + " before an accepted loss; if so,"
+                            + " the repair's list `orphans` has that child");
+        }
     }
 
     @Override

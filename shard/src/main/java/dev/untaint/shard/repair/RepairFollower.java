@@ -161,6 +161,11 @@ public final class RepairFollower {
         return work != null && work.pairer.holdsCalls(key);
     }
 
+    /** Returns whether the activated repair has committed before an accepted loss of this stream. */
+    public boolean isWorkRepeatedAfterLoss() {
+        return work != null && work.getCommitMillis() < context.lossMillis;
+    }
+
     public void onReconcilerEnded() {
         addProgress();
         if (work != null && workStarted) {

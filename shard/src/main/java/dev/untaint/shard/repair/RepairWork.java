@@ -1,5 +1,6 @@
 package dev.untaint.shard.repair;
 
+import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.protocol.message.StreamMessage.Commit;
 import dev.untaint.shard.stream.SessionScope;
@@ -44,6 +45,11 @@ final class RepairWork {
         resolver = new EffectResolver(repair, epoch, feed.getEffects(), pacer);
         pairer = new EffectPairer(repair, commit, feed.getEffects().emits, resolver, pacer);
         expiredEffects = new ExpiredEffects(repair, commit, expiredBeforeMillis, resolver);
+    }
+
+    /** For a repair of an earlier release, the result may be earlier. */
+    long getCommitMillis() {
+        return Math.max(commit.selectorEndMillis(), Timestamps.getTimeMillis(commit.cutoverTimestamp()));
     }
 
     void start() {

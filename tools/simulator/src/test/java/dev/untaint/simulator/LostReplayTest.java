@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.control.coordinator.MetadataCommand;
 import dev.untaint.control.coordinator.Repair;
 import dev.untaint.control.coordinator.RepairStatus;
+import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.Confirmation;
 import dev.untaint.model.repair.Finding;
@@ -100,19 +101,30 @@ class LostReplayTest {
         assertThat(countWarnings(scenario)).isZero();
     }
 
-    @Test
-    void reconcilerOfALostRepairRunsBeforeTheNextLostRepair() {
+    /** The reconciler sends a child to the group of {@code A}, where it outlasts a loss of the other group. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void reconcilerOfALostRemovalBooksOnceOrFails(int group) {
         var scenario = new Scenario();
-        scenario.runCommand(FORGER, B, new Instruction.Emit(EffectType.TRANSFER, 0, "7"));
-        scenario.runCommand(SECOND_FORGER, B, add(100));
+        ServiceKey key = group == 0 ? A : B;
+        scenario.runCommand(FORGER, key, new Instruction.Emit(EffectType.TRANSFER, 0, "7"));
+        scenario.runCommand(SECOND_FORGER, key, add(100));
         scenario.runFor(2_000);
-        GroupBackup backup = GroupBackup.create(scenario.getCluster(), 1);
+        GroupBackup backup = GroupBackup.create(scenario.getCluster(), group);
         scenario.runRepair(RepairKind.REMOVE, FORGER);
         scenario.runRepair(RepairKind.REMOVE, SECOND_FORGER);
+        scenario.runFor(2_000);
+        Object booked = readAllFields(scenario).getFirst();
 
         scenario.restoreAndAcceptLoss(backup);
 
-        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(-7));
+        assertThat(readAllFields(scenario).getFirst()).isEqualTo(booked);
+        assertThat(scenario.readField(key)).isEqualTo(group == 0 ? new Value.Int(-7) : Value.ABSENT);
+        assertThat(scenario.listDurableRecords(key, StreamRecord.EffectsPaired.class))
+                .flatMap(StreamRecord.EffectsPaired::pairings)
+                .filteredOn(pairing -> pairing.reconciliation() != null
+                        && pairing.reconciliation().error().contains("orphans"))
+                .hasSize(group);
     }
 
     /** The reconciler on {@code B} sends a child to the other group, whose step outlasts the loss. */
