@@ -56,14 +56,14 @@ made the operation fail as if by its own choice. Each gave a wrong value without
 | One more entry per member of the value and the argument, with its path and declared type | The type in the name's entry | A changed type would look like an added and a removed member, and old records would need a second format. Now they only lack entries. |
 | | One digest of all types | It cannot be computed once a member is removed. |
 | Any changed type blocks, before the operation runs | Only the members that it writes, or only other encodings | Its reads change too, and a widened integer overflows elsewhere. |
-| Records without type entries are repeated as before | A confirmation for each | Every repair of such a field would need it for one retention after the upgrade, with nothing to show the operator. |
+| Records without type entries need `allow_legacy_operations` | Repeating them as before, which was built first | That left a wrong value of which nobody was told. The confirmation names the fields, for one retention after the upgrade. |
 
 A record with n members grows by 8(n + 2) bytes, and by 8 for each member of its argument. The effect on throughput was not measured.
 
 ## What is left
 
 - Classes under one member name share their entries, so two that exchange the types of a member go unnoticed. So does a changed type in a subtype that is renamed with it.
-- The operations of `ea9fb750` have no type entries, and are checked by their names alone. An operation whose value and argument are both scalars has no schema.
+- An operation whose value and argument are both scalars has no schema.
 - The operations of a failed step have no schema, so repeating an earlier release's needs no confirmation.
 - A forged write of an equal value over an earlier release's bytes taints its readers.
 - A replay does not reproduce an earlier release's request whose passed value is now refused, or whose embedded output is now canonical.

@@ -206,7 +206,7 @@ class TracerTest {
         runUser(step -> step.apply("result", zero, (_, _) -> legacy)
                 .apply("result", zero, (_, _) -> legacy)
                 .apply("argument", legacy, (_, _) -> zero)
-                .apply("canonical", canonical, (_, _) -> canonical)
+                .apply("canonical", zero, (_, _) -> canonical)
                 .apply("untainted", zero, (_, _) -> legacy));
 
         TraceCounts counts = TestRun.traceAttacker(cluster).getOutput().counts();

@@ -13,6 +13,12 @@ public final class JsonMarker {
         return json.length > 0 && json[json.length - 1] == SUFFIX;
     }
 
+    /** Returns whether {@code value} may be an object or an array, in the JSON of any release. */
+    static boolean isContainer(Value value) {
+        return isUnmarkedContainer(value)
+                || (value instanceof Value.Bytes(byte[] json) && isMarked(json) && (json[0] == '{' || json[0] == '['));
+    }
+
     /** Returns whether {@code value} may be an object or an array in the JSON of an earlier release. */
     static boolean isUnmarkedContainer(Value value) {
         return value instanceof Value.Bytes(byte[] json)

@@ -66,6 +66,9 @@ public sealed interface Op {
         /** The schema of a type without members, and of a failed step's operation, whose result is only compared. */
         public static final List<Long> UNRECORDED_SCHEMA = List.of(-1L);
 
+        /** A schema with types has an entry whose high half is the hash of this path. */
+        public static final String VALUE_PATH = "value/";
+
         public Apply(
                 String field, Value before, String operation, Value argument, Value after, boolean usesStoredOrder) {
             this(field, before, operation, argument, after, usesStoredOrder, List.of());
@@ -79,15 +82,18 @@ public sealed interface Op {
         public static Apply createNew(
                 String field, Value before, String operation, Value argument, Value after, List<Long> schema) {
             var op = new Apply(field, before, operation, argument, after, true, schema);
-            return op.hasLegacyJson()
+            return schema.isEmpty() && op.hasLegacyJson()
                     ? new Apply(field, before, operation, argument, after, true, UNRECORDED_SCHEMA)
                     : op;
         }
 
-        /** Returns whether a release before canonical JSON has recorded it, with an object or an array. */
+        /** Returns whether an earlier release has recorded it with an object or an array, and without their types. */
         public boolean hasLegacyJson() {
-            return schema.isEmpty()
-                    && (JsonMarker.isUnmarkedContainer(after) || JsonMarker.isUnmarkedContainer(argument));
+            if (schema.isEmpty()) {
+                return JsonMarker.isUnmarkedContainer(after) || JsonMarker.isContainer(argument);
+            }
+            return !schema.equals(UNRECORDED_SCHEMA)
+                    && schema.stream().noneMatch(entry -> (int) (entry >> Integer.SIZE) == VALUE_PATH.hashCode());
         }
     }
 

@@ -18,7 +18,7 @@ public enum Confirmation {
     ALLOW_HISTORY_GAPS("%d shards may have lost records of the repair's requests in an accepted loss, so the repair"
             + " may miss tainted requests. Its list `orphans` has the child requests whose sender's step is lost"),
     ALLOW_LEGACY_OPERATIONS("%d fields would repeat operations on JSON that an earlier release has recorded. If their"
-            + " types have changed since, a set can get another order, and readers of equal values can be undone");
+            + " types have changed since, the result can differ, and readers of equal values can be undone");
 
     private static final int MAX_DESCRIBED_FIELDS = 10;
 

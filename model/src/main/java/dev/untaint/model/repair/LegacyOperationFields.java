@@ -6,8 +6,8 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * Counts the keys of each field on which a repair repeats a JSON operation of a release before canonical JSON. Such a
- * record does not say which members its version had, so the repetition can see and store a set in another order. Not
+ * Counts the keys of each field on which a repair repeats a JSON operation of an earlier release. Such a record
+ * does not say which members its version had, or their types, so the repetition can compute another value. Not
  * thread-safe.
  */
 public final class LegacyOperationFields {

@@ -3,6 +3,7 @@ package dev.untaint.runtime.handler;
 import dev.untaint.api.Operation;
 import dev.untaint.api.ValueType;
 import dev.untaint.json.StoredSchema;
+import dev.untaint.model.record.Op;
 import dev.untaint.model.step.LaterVersionException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,8 +37,8 @@ final class OperationSchema {
 
     /** Throws if a JSON type of {@code operation} cannot be stored. */
     OperationSchema(Operation<?, ?> operation) {
-        addTypes("value", operation.valueType());
-        addTypes("argument", operation.argumentType());
+        addTypes(Op.Apply.VALUE_PATH, operation.valueType());
+        addTypes("argument/", operation.argumentType());
         List<Long> all = new ArrayList<>(listNameEntries(operation.valueType()));
         if (!all.isEmpty() || !listNameEntries(operation.argumentType()).isEmpty()) {
             typesByPathHash.values().stream()
@@ -68,13 +69,13 @@ final class OperationSchema {
         return type.encoding() == ValueType.Encoding.JSON ? StoredSchema.listEntries(type.javaType()) : List.of();
     }
 
-    private void addTypes(String role, ValueType<?> type) {
+    private void addTypes(String rootPath, ValueType<?> type) {
         Map<String, ? extends Set<String>> typesByPath = type.encoding() == ValueType.Encoding.JSON
                 ? StoredSchema.getTypesByPath(type.javaType())
                 : Map.of("", Set.of(type.encoding().name()));
         typesByPath.forEach((path, types) -> {
             // The slashes keep its hash apart from that of a member's name.
-            var member = new MemberType(role + "/" + path, String.join("|", types));
+            var member = new MemberType(rootPath + path, String.join("|", types));
             typesByPathHash.merge(member.path.hashCode(), member, MemberType::merge);
         });
     }

@@ -10,6 +10,7 @@ import dev.untaint.api.Operation;
 import dev.untaint.api.Service;
 import dev.untaint.api.ValueType;
 import dev.untaint.json.StoredSchema;
+import dev.untaint.model.record.Op;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.step.LaterVersionException;
 import dev.untaint.transport.NodeEventLoop;
@@ -151,6 +152,28 @@ class ChangedMemberTypeTest {
 
     private static <T, A> Operation<T, A> createOperation(ValueType<T> valueType, ValueType<A> argumentType) {
         return new Operation<>("update", valueType, argumentType, (value, _) -> value);
+    }
+
+    @Test
+    void operationWithoutRecordedTypesNeedsAConfirmation() {
+        List<Long> typed = getSchema(createOperation(ValueType.json(Nested.class), ValueType.INT64));
+        Value number = new Value.Int(1);
+
+        assertThat(Op.Apply.createNew("f", EMPTY_OBJECT, "o", number, EMPTY_OBJECT, typed)
+                        .hasLegacyJson())
+                .isFalse();
+        assertThat(new Op.Apply(
+                                "f",
+                                EMPTY_OBJECT,
+                                "o",
+                                number,
+                                EMPTY_OBJECT,
+                                true,
+                                StoredSchema.listEntries(Nested.class))
+                        .hasLegacyJson())
+                .isTrue();
+        assertThat(new Op.Apply("f", number, "o", EMPTY_OBJECT, number, true, List.of()).hasLegacyJson())
+                .isTrue();
     }
 
     private static List<Long> getSchema(Operation<?, ?> operation) {
