@@ -14,5 +14,7 @@
   The first step stalled for 5.6 s in another such run, and for 4.8 s with a count of 4. That the JVM's additional threads make the difference is likely, but unproven.
 - **Failed attempt.** With a `MAX_STALL_MILLIS` of 20 s, the simulated owner keeps its shard. That only moves the threshold, and adds 10 s to the outage after a blocked loop, so it was not adopted.
 - **Second fix.** The process now [tells a starved loop from a blocked one](../process-faults.md#a-long-task).
+- **Third fix.** At a load average of 64, a large command took 13.5 s without a failover, and 3 of 220 small ones timed out waiting for the log. The stall of their own loop had counted
+  towards that timeout, which it no longer does. That run was not reproduced: at a load average of 30 the command took 9.5 s, and none failed.
 - **Cost.** One thread per service process, and a new frame type. A handler that blocks the loop for good causes a failover after 11.3 s instead of 1.3 s. A pause of the whole JVM still counts as a freeze.
 - **Tests.** `StalledOwnerTest`, `StallReporterTest`, `SlowCommitsTest`.

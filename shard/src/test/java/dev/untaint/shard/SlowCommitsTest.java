@@ -35,4 +35,15 @@ class SlowCommitsTest extends ShardFixture {
         reply(takeMessage(CallMessage.Invoke.class), Outcome.OK, 0, true);
         assertThat(getOutcome(response)).isEqualTo(Outcome.OK);
     }
+
+    @Test
+    void stallOfTheEventLoopDoesNotCountAsAWaitForTheLog() {
+        group.stalled = true;
+        PendingResponse response = submit("k", "increment");
+        process.skipMillis(9_000);
+        advance(3_000);
+        resumeLog();
+
+        assertThat(getOutcome(response)).isEqualTo(Outcome.OK);
+    }
 }

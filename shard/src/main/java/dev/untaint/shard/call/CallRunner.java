@@ -14,6 +14,7 @@ import dev.untaint.model.step.Limits;
 import dev.untaint.model.step.StepEnds;
 import dev.untaint.model.step.StepException;
 import dev.untaint.model.step.StepResult;
+import dev.untaint.protocol.environment.Leases;
 import dev.untaint.shard.stream.Counter;
 import dev.untaint.shard.stream.SessionScope;
 import dev.untaint.shard.stream.ShardContext;
@@ -43,6 +44,7 @@ public final class CallRunner {
     private final long timeoutMillis;
     private final boolean trackingEnabled;
     private final List<Call> calls = new ArrayList<>();
+    private long deadlineCheckMillis;
 
     CallRunner(CallComponents parts) {
         this.parts = parts;
@@ -51,6 +53,7 @@ public final class CallRunner {
         recorder = parts.recorder;
         timeoutMillis = context.options.timeoutMillis();
         trackingEnabled = context.options.trackingEnabled();
+        deadlineCheckMillis = context.getMonotonicMillis();
     }
 
     public int getCallCount() {
@@ -474,10 +477,17 @@ public final class CallRunner {
     /** Fails the calls whose deadlines have passed, and tells the callers of other long calls to keep waiting. */
     public void checkDeadlines(long nowMillis) {
         boolean fenced = parts.repair.isHoldingCommands();
+        long stallMillis =
+                nowMillis - deadlineCheckMillis > Leases.DURATION_MILLIS ? nowMillis - deadlineCheckMillis : 0;
+        deadlineCheckMillis = nowMillis;
         for (Call call : List.copyOf(calls)) {
             ActiveStep step = call.step;
             if (call.hasEnded()) {
                 continue;
+            }
+            if (call.getState() != Call.State.RUNNING && call.deadlineMillis != Call.NO_DEADLINE) {
+                // A stalled event loop sends no append and takes no acknowledgement, which is no delay of the log.
+                call.deadlineMillis = Math.min(call.deadlineMillis + stallMillis, nowMillis + timeoutMillis);
             }
             if ((nowMillis >= call.deadlineMillis && (call.getState() == Call.State.RUNNING || !call.mustFinish()))
                     || (step != null
