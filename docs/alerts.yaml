@@ -65,6 +65,16 @@ groups:
         for: 5m
         annotations:
           summary: 'A containment holds effects on {{ $labels.instance }}. Repair the attack, or lift the containment.'
+      - alert: UntaintBackupLagging
+        # For continuous backups. With periodic ones, use their period.
+        expr: untaint_backup_lag_seconds > 60
+        annotations:
+          summary: The newest backup is over a minute old. The output of `untaint backup run` says why.
+      - alert: UntaintRestoredEffectsHeld
+        expr: untaint_restored_effects_held == 1
+        for: 15m
+        annotations:
+          summary: A restored cluster runs no effect until `untaint backup release-effects`.
       - alert: UntaintCertificateExpiring
         expr: untaint_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         annotations:

@@ -102,6 +102,7 @@ One entry per design decision: the problem, each option that was tried with its 
 - [Returning leadership to the preferred replica](leadership-transfer.md)
 - [Detecting lost and diverged histories](lineage.md)
 - [Disks, copies and losses](disks-and-losses.md)
+- [Backups: one cut of all logs](backup.md)
 - [Rejoining after a lost disk](replica-rejoin.md)
 - [Replacing a log replica](replica-replacement.md)
 - [A blocked standard error, and DNS outages](blocked-output-and-dns.md)

@@ -181,3 +181,22 @@ tests:
           - exp_labels: {instance: a}
             exp_annotations:
               summary: 'A shard could not fail over at once. Its service may need another process.'
+  - interval: 1m
+    input_series:
+      - {series: 'untaint_backup_lag_seconds{instance="a"}', values: '3x4 63+60x5'}
+      - {series: 'untaint_restored_effects_held{instance="a"}', values: '1x20'}
+      - {series: 'untaint_restored_effects_held{instance="b"}', values: '1x10 0x9'}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: UntaintBackupLagging, exp_alerts: []}
+      - eval_time: 5m
+        alertname: UntaintBackupLagging
+        exp_alerts:
+          - exp_labels: {instance: a}
+            exp_annotations:
+              summary: 'The newest backup is over a minute old. The output of `untaint backup run` says why.'
+      - eval_time: 16m
+        alertname: UntaintRestoredEffectsHeld
+        exp_alerts:
+          - exp_labels: {instance: a}
+            exp_annotations:
+              summary: 'A restored cluster runs no effect until `untaint backup release-effects`.'

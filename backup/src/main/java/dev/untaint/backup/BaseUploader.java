@@ -41,7 +41,7 @@ final class BaseUploader {
     }
 
     /** Returns the stored {@link Base}, and ends {@code lease}. */
-    Blob uploadBase(ClusterExport.Lease lease) throws IOException, InterruptedException {
+    synchronized Blob uploadBase(ClusterExport.Lease lease) throws IOException, InterruptedException {
         List<Base.BaseFile> files = new ArrayList<>();
         try {
             for (ExportedFile file : lease.files()) {

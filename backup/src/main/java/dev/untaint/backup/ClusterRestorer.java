@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.file.PathUtils;
 
 /** Creates a new cluster from a backup. It starts no node, and never contacts the original cluster. */
@@ -82,7 +83,7 @@ public final class ClusterRestorer {
             ConfigJson.write(root.resolve(PLAN_FILE_NAME), plan);
             layout.writeFiles();
         } catch (IOException | InterruptedException | RuntimeException error) {
-            PathUtils.cleanDirectory(root);
+            FileUtils.cleanDirectory(root.toFile());
             throw error;
         }
     }

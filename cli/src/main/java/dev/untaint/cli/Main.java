@@ -1,5 +1,6 @@
 package dev.untaint.cli;
 
+import dev.untaint.cli.backup.BackupCommand;
 import dev.untaint.cli.cluster.ClusterCommand;
 import dev.untaint.cli.cluster.RunNodeCommand;
 import dev.untaint.cli.cluster.TlsCommand;
@@ -32,6 +33,7 @@ import picocli.CommandLine.ScopeType;
         scope = ScopeType.INHERIT,
         subcommands = {
             ClusterCommand.class,
+            BackupCommand.class,
             ContainCommand.class,
             FindCommand.class,
             RepairCommand.class,

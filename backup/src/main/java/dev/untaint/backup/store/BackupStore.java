@@ -12,12 +12,15 @@ import org.jspecify.annotations.Nullable;
  * exception's message names the file.
  */
 public interface BackupStore extends AutoCloseable {
-    /** Returns the store at {@code url}, a directory. It creates nothing. */
+    /** Returns the store at {@code url}, a directory or {@code s3://BUCKET/PREFIX}. It creates nothing. */
     static BackupStore open(String url) {
-        if (url.startsWith("file:")) {
+        if (url.startsWith(S3Store.SCHEME)) {
+            return S3Store.openFromEnvironment(url);
+        } else if (url.startsWith("file:")) {
             return new DirectoryStore(Path.of(URI.create(url)));
         } else if (url.isEmpty() || url.contains("://")) {
-            throw new IllegalArgumentException("a backup's URL must be a directory, but is '" + url + "'");
+            throw new IllegalArgumentException(
+                    "a backup's URL must be a directory or s3://BUCKET/PREFIX, but is '" + url + "'");
         }
         return new DirectoryStore(Path.of(url));
     }
@@ -36,6 +39,11 @@ public interface BackupStore extends AutoCloseable {
 
     /** Returns the last segments of the files and directories in {@code directory}, sorted. */
     List<String> listChildren(String directory) throws IOException;
+
+    /** Returns the exception for a failure to {@code verb} the file {@code name}. */
+    default IOException describeError(String verb, String name, Exception cause) {
+        return new IOException("cannot " + verb + " " + locateFile(name) + ": " + cause, cause);
+    }
 
     @Override
     default void close() {}

@@ -87,8 +87,4 @@ final class DirectoryStore implements BackupStore {
             throw describeError("list", directory, error);
         }
     }
-
-    private IOException describeError(String verb, String name, Exception cause) {
-        return new IOException("cannot " + verb + " " + locateFile(name) + ": " + cause, cause);
-    }
 }

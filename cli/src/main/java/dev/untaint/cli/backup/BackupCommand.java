@@ -4,6 +4,7 @@ import dev.untaint.backup.Backup;
 import dev.untaint.backup.BackupVerifier;
 import dev.untaint.backup.BackupWriter;
 import dev.untaint.backup.ClusterRestorer;
+import dev.untaint.backup.ContinuousBackup;
 import dev.untaint.backup.format.Repository;
 import dev.untaint.backup.store.BackupStore;
 import dev.untaint.cli.connection.AdminOptions;
@@ -17,6 +18,7 @@ import dev.untaint.launcher.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.List;
@@ -32,7 +34,7 @@ import picocli.CommandLine.Spec;
 /** {@code untaint backup}. */
 @Command(name = "backup", description = "Backs up a running cluster, and restores a backup as a new cluster.")
 public final class BackupCommand {
-    private static final String URL_HELP = "A directory.";
+    private static final String URL_HELP = "A directory, or s3://BUCKET/PREFIX.";
 
     @Spec
     CommandSpec command;
@@ -71,6 +73,25 @@ public final class BackupCommand {
         runAction(url, repository -> {
             try (BackupWriter writer = new BackupWriter(cluster, repository)) {
                 printLine("The backup of " + writer.createBackup() + " is complete.");
+            }
+        });
+    }
+
+    @Command(name = "run", description = "Takes backups continuously, until it is stopped.")
+    void runBackups(
+            @Mixin DirectoryOption directory,
+            @Option(names = "--to", required = true, paramLabel = "URL", description = URL_HELP) String url,
+            @Option(names = "--interval-seconds", paramLabel = "N", defaultValue = "5", description = "Default: 5.")
+                    int intervalSeconds)
+            throws InterruptedException {
+        if (intervalSeconds < 1) {
+            throw new IllegalArgumentException("--interval-seconds must be positive, but is " + intervalSeconds);
+        }
+        ClusterFile cluster = ClusterDirectory.open(directory.path).readClusterFile();
+        runAction(url, repository -> {
+            try (BackupWriter writer = new BackupWriter(cluster, repository)) {
+                ContinuousBackup.runBackups(
+                        writer, Duration.ofSeconds(intervalSeconds), text -> printLine(Instant.now() + " " + text));
             }
         });
     }

@@ -226,9 +226,15 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         }
     }
 
-    /** Returns whether an accepted loss may have included the attempt record of {@code emit}. */
+    /** Returns whether an accepted loss or a restore may have dropped the attempt record of {@code emit}. */
     public boolean mayHaveLostAttempt(Op.Emit emit) {
-        return emit.getDueMillis() <= context.lossMillis;
+        return emit.getDueMillis()
+                <= Math.max(context.lossMillis, host.getPolicy().restoreMillis());
+    }
+
+    /** Returns whether the cluster is restored, and no effect or compensator may run yet. */
+    public boolean isHeldAfterRestore() {
+        return host.getPolicy().holdsEffects();
     }
 
     /** Runs {@code action} when the state of {@code effectId} may no longer be {@link State#ATTEMPTING}. */
@@ -292,6 +298,7 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         if ((waiting.isEmpty() && unchecked.isEmpty() && deferred.isEmpty())
                 || !session.isDispatching(context.getMonotonicMillis())
                 || session.areEffectsPaused()
+                || isHeldAfterRestore()
                 || host.isHoldingCommands()) {
             return;
         }

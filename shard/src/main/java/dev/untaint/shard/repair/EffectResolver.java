@@ -170,7 +170,7 @@ final class EffectResolver {
         MemberEffect effect = resolution.effect;
         if (!running.containsKey(effect.effectId())) {
             return;
-        } else if (!session.stream.hasLease(context.getMonotonicMillis())) {
+        } else if (!session.stream.hasLease(context.getMonotonicMillis()) || repair.effects.isHeldAfterRestore()) {
             // After a pause, another owner may have resolved the effect, and a person may have reversed it.
             session.schedule(Leases.HEARTBEAT_MILLIS, () -> runCompensator(resolution));
             return;
