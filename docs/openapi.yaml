@@ -718,7 +718,7 @@ paths:
   /v1/repairs/{id}/worklist/releases:
     post:
       tags: [Worklist]
-      description: Releases the chosen held rows that are not signed off. 409 for an id that is not held.
+      description: Releases the chosen held rows that are not signed off. A `changed` row is chosen only by its id or by that `status`. 409 for an id that is not held.
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
       requestBody:
@@ -1287,6 +1287,14 @@ components:
         as_of: {type: string, format: date-time, description: When the report was computed.}
         default_max_tainted_requests: {type: integer}
 
+    Cause:
+      description: 'The effect that the request has named in `Untaint-Cause`, and its emitter. Only the first step of a consequence has it.'
+      type: object
+      required: [request_id, effect_id]
+      properties:
+        request_id: {type: string}
+        effect_id: {type: string}
+
     Request:
       description: 'A request, described by its root call. `service`, `key` and `handler` are null if that record is lost or has expired.'
       type: object
@@ -1294,6 +1302,7 @@ components:
       properties:
         request_id: {type: string}
         parent_request_id: {type: [string, 'null']}
+        cause: {$ref: '#/components/schemas/Cause'}
         principal: {type: [string, 'null']}
         trace_id: {type: [string, 'null']}
         time: {type: [string, 'null'], format: date-time, description: Null for a child request that only a replay has sent.}
@@ -1355,6 +1364,7 @@ components:
         type: {enum: [step]}
         request_id: {type: string}
         parent_request_id: {type: [string, 'null']}
+        cause: {$ref: '#/components/schemas/Cause'}
         call_path: {type: string, description: '`""` for the root call, and `"0.2"` for the third call made by the root''s first one. `"-2"` has released deferred emits, except in `GET /v1/history`, where they are in their handler''s step.'}
         trace_id: {type: [string, 'null']}
         principal: {type: [string, 'null']}
@@ -1830,7 +1840,7 @@ components:
       required: [request, reason, cause_request_id, via]
       properties:
         request: {$ref: '#/components/schemas/Request'}
-        reason: {type: string, description: 'Such as `marked`, `read` or `sent`.'}
+        reason: {type: string, description: 'Such as `marked`, `read`, `sent` or `caused`.'}
         cause_request_id: {type: [string, 'null']}
         via: {anyOf: [{$ref: '#/components/schemas/Observation'}, {type: 'null'}], description: "One that differs without the closure, or else the only one that can have. Null if two fields remain possible, as when the members' writes cancel out or each field has over 200,000 writes since the attack."}
         result: {enum: [removed, replayed, restored], description: With the replay engine.}

@@ -17,6 +17,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
@@ -85,6 +86,27 @@ class TopicTest {
                     .filteredOn(line -> line.has("cause"))
                     .map(line -> line.path("request_id").asString())
                     .containsExactly(creditId);
+
+            String releases = AdminClient.getRepairPath(replayId) + "/worklist/releases";
+            admin.getWorklistSummary(replayId);
+            assertThat(admin.post(releases, Map.of("note", "none is held", "all", true))
+                            .path("released")
+                            .asInt())
+                    .isZero();
+            for (int attempt = 0; attempt < 2; attempt++) {
+                assertThat(admin.post(releases, Map.of("note", "corrected", "status", "changed"))
+                                .path("released")
+                                .asInt())
+                        .isEqualTo(2);
+                assertThat(admin.getWorklistSummary(replayId).path("open").asInt())
+                        .isZero();
+            }
+            cluster.awaitQuiescence();
+            assertThat(topic).map(Message::amount).containsExactlyInAnyOrder(80L, 160L);
+            for (Message corrected : topic) {
+                assertThat(consume(cluster, corrected).statusCode()).isEqualTo(200);
+            }
+            assertThat(cluster.call("auditor", GET_BALANCE, "seller", null)).isEqualTo(240);
         }
     }
 

@@ -23,6 +23,7 @@ final class ReleaseCommand implements Callable<Integer> {
             @Nullable String service,
             @Nullable String type,
             @Nullable String handler,
+            @Nullable String status,
             boolean all) {}
 
     @Mixin
@@ -39,6 +40,9 @@ final class ReleaseCommand implements Callable<Integer> {
 
     @Option(names = "--type", paramLabel = "NAME", description = "The held effects of this type.")
     @Nullable String type;
+
+    @Option(names = "--changed", description = "In place of held effects, the corrected payloads of changed ones.")
+    boolean changed;
 
     @Option(names = "--handler", paramLabel = "NAME", description = "The held child requests of this handler.")
     @Nullable String handler;
@@ -64,7 +68,7 @@ final class ReleaseCommand implements Callable<Integer> {
             admin.getWorklistSummary(id);
             JsonNode response = admin.post(
                     AdminClient.getRepairPath(id) + "/worklist/releases",
-                    new Request(note, effectIds, service, type, handler, all));
+                    new Request(note, effectIds, service, type, handler, changed ? "changed" : null, all));
             if (options.json) {
                 options.printJson(response);
             } else {

@@ -149,6 +149,18 @@ public record EffectPairing(
         return new EffectPairing(key, source, kind, effect, emit, status, isListed || !other.error.isEmpty(), other);
     }
 
+    /** Returns this changed effect without its emit, which an operator releases as a new effect. */
+    public EffectPairing replaceByRelease(Source release) {
+        EffectStatus other =
+                Objects.requireNonNull(effect).isAbandoned ? EffectStatus.UNKNOWN : EffectStatus.IRREVERSIBLE;
+        return new EffectPairing(key, release, kind, effect, null, other, false, null);
+    }
+
+    /** Returns whether this is a result of {@link #replaceByRelease}. */
+    public boolean isReplacedByRelease() {
+        return source.isLate && effect != null && emit == null && !isListed;
+    }
+
     public EffectPairing withoutListing() {
         return new EffectPairing(key, source, kind, effect, emit, status, false, reconciliation);
     }

@@ -77,7 +77,12 @@ public sealed interface InspectionMessage extends ShardMessage {
     @Tag(153)
     record EffectsReleased(long inspectionId, long[] effectIds) implements Response {}
 
-    record HeldEffect(String key, long effectId) {}
+    /** {@code changedEpoch} is 0 for a held emit. Else it names the repair whose corrected payload is released. */
+    record HeldEffect(String key, long effectId, int changedEpoch) {
+        public HeldEffect(String key, long effectId) {
+            this(key, effectId, 0);
+        }
+    }
 
     /** Ends an interrupted command with an idempotency key, durably. */
     @Tag(173)

@@ -131,9 +131,22 @@ public final class PairingRecorder {
         }
     }
 
-    /** Turns the emit of {@code held} into a pending effect. */
-    void releaseEffect(EffectPairing held) {
-        releaseEffect(held, session.stream::append);
+    /** Turns the emit of a held or changed pairing into a pending effect, unless the shard has run out of ids. */
+    void releaseEffect(EffectPairing pairing) {
+        if (pairing.status() == EffectStatus.HELD) {
+            releaseEffect(pairing, session.stream::append);
+            return;
+        }
+        long id = context.ids.createId(context.getClusterMillis(), false);
+        if (id != Ids.NONE) {
+            var source = new EffectPairing.Source(repair.getEpoch(), context.getDueClockMillis(), true);
+            var record = new StreamRecord.EffectsPaired(source.epoch(), List.of(pairing.replaceByRelease(source)));
+            session.stream.append(record);
+            onAppended(record);
+            releaseEffect(
+                    pairing.withEmit(Objects.requireNonNull(pairing.emit()).withHeldId(id)),
+                    session.stream::appendAttached);
+        }
     }
 
     private void releaseEffect(EffectPairing held, ToLongFunction<StreamRecord> appender) {

@@ -132,6 +132,8 @@ public final class PairingRequests {
             ListedEmit listed = ListedEmit.read(context.store, effect.effectId());
             if (byteCount >= FULL_RELEASE_BYTES) {
                 return step;
+            } else if (effect.changedEpoch() != 0) {
+                byteCount += readChangedEffect(effect, step);
             } else if (listed != null && listed.emit() != null) {
                 step.listed.add(listed.emit());
                 byteCount += listed.emit().emits().getFirst().emit().payload().length;
@@ -155,6 +157,28 @@ public final class PairingRequests {
             }
         }
         return step;
+    }
+
+    /**
+     * A reconciler has booked the difference, and nothing would compensate the earlier payload after a release. An
+     * effect that is still attempted could overtake its correction. Returns the size of what it adds to {@code step}.
+     */
+    private long readChangedEffect(HeldEffect effect, ReleaseStep step) {
+        EffectPairing pairing = PairingLayout.readEffectPairing(context.store, effect.key(), effect.effectId());
+        if (pairing != null && pairing.isReplacedByRelease()) {
+            step.releasedIds.add(effect.effectId());
+        } else if (pairing != null
+                && pairing.status() == EffectStatus.CHANGED
+                && pairing.source().epoch() == effect.changedEpoch()
+                && !pairing.source().isLate()
+                && !context.code.hasCompensator(pairing.type())
+                && !context.code.hasReconciler(pairing.type())
+                && context.store.get(Table.ATTEMPT.createKey(effect.effectId())) == null
+                && context.store.get(Table.EFFECT.createKey(effect.effectId())) == null) {
+            step.held.add(pairing);
+            return pairing.estimateBytes();
+        }
+        return 0;
     }
 
     private void send(int nodeId, InspectionMessage message) {

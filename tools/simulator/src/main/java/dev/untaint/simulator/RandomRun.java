@@ -94,10 +94,9 @@ public final class RandomRun {
 
     /** Has consumers answer effects with commands that name their cause. It must precede {@link #run}. */
     public RandomRun addConsequences() {
-        simulation
-                .getSink()
-                .setCauseListener(
-                        new CauseWorkload(simulation.getCluster(), simulation.getClients(), hasReplays)::onAttempt);
+        var consumers = new CauseWorkload(simulation.getCluster(), simulation.getClients(), hasReplays);
+        simulation.getSink().setCauseListener(consumers::onAttempt);
+        simulation.getCluster().getDurableState().addListener(consumers::onDurable);
         return this;
     }
 

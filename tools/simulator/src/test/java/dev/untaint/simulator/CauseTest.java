@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.Outcome;
+import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.RepairKind;
 import dev.untaint.protocol.message.StreamMessage;
@@ -19,6 +20,7 @@ import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.EffectType;
 import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
+import dev.untaint.simulator.workload.Release;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -70,6 +72,27 @@ class CauseTest {
 
         assertThat(scenario.readField(B)).isEqualTo(CREDIT);
         assertThat(causes).map(this::consume).containsExactly(Outcome.REQUEST_UNDONE, Outcome.OK);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void revertExchangesTheConsequencesOfACorrectedPayloadAndOfTheOriginal() {
+        consume(publishRate(EffectType.PAYOUT));
+        long repairId = scenario.runRepair(RepairKind.REPLAY, FORGER);
+        Release release = Release.listCorrections(scenario.listDurableRecords(A, StreamRecord.EffectsPaired.class)
+                        .getLast())
+                .getFirst();
+        for (int attempt = 0; attempt < 2; attempt++) {
+            release.send(scenario.getCluster(), A.service());
+            scenario.runFor(EFFECT_MILLIS);
+        }
+        assertThat(scenario.listDeliveredPayloads()).containsExactly("99", "80");
+        assertThat(consume(causes.getLast())).isEqualTo(Outcome.OK);
+
+        scenario.runRepair(RepairKind.REVERT, repairId);
+
+        assertThat(scenario.readField(B)).isEqualTo(CREDIT);
+        assertThat(causes).map(this::consume).containsExactly(Outcome.OK, Outcome.REQUEST_UNDONE);
         scenario.assertPromisesHold();
     }
 

@@ -3,6 +3,7 @@ package dev.untaint.server.admin.report;
 import dev.untaint.analysis.report.worklist.RowEvent;
 import dev.untaint.analysis.report.worklist.Worklist;
 import dev.untaint.analysis.report.worklist.WorklistView;
+import dev.untaint.model.record.EffectStatus;
 import dev.untaint.model.record.WithheldKind;
 import dev.untaint.model.repair.SignOff;
 import dev.untaint.model.topology.ShardInfo;
@@ -31,9 +32,15 @@ import tools.jackson.databind.JsonNode;
 /**
  * Has the shards release held effects and children. A shard releases each once, so a call that fails can be repeated.
  */
-record HeldReleases(AdminServices services, WorklistSection section, WorklistView view) {
-    static final Set<String> STATUSES =
-            Set.of(Worklist.HELD_STATUS, Worklist.HELD_CHILD_STATUS, Json.formatConstant(WithheldKind.CHANGED_EFFECT));
+record HeldReleases(AdminServices services, WorklistSection section, WorklistView view, int repairEpoch) {
+    /** Such an effect was executed with another payload, so only its id or this status selects it. */
+    static final String CHANGED_STATUS = Json.formatConstant(EffectStatus.CHANGED);
+
+    static final Set<String> STATUSES = Set.of(
+            CHANGED_STATUS,
+            Worklist.HELD_STATUS,
+            Worklist.HELD_CHILD_STATUS,
+            Json.formatConstant(WithheldKind.CHANGED_EFFECT));
 
     private static final Duration SHARD_TIMEOUT = Duration.ofSeconds(5);
     private static final int PAGE_ROWS = 1_000;
@@ -79,7 +86,10 @@ record HeldReleases(AdminServices services, WorklistSection section, WorklistVie
     private int releaseEffects(ShardInfo shard, List<JsonNode> rows) {
         List<HeldEffect> effects = rows.stream()
                 .filter(row -> !row.has("sender"))
-                .map(row -> new HeldEffect(Json.getText(row, "key"), WorklistSection.getEffectId(row)))
+                .map(row -> new HeldEffect(
+                        Json.getText(row, "key"),
+                        WorklistSection.getEffectId(row),
+                        Json.getText(row, "status").equals(CHANGED_STATUS) ? repairEpoch : 0))
                 .toList();
         return effects.isEmpty()
                 ? 0

@@ -65,6 +65,10 @@ public final class WorklistEndpoints {
             @Nullable Long reviewedTotal,
             @Nullable Long reviewedOpen,
             @Nullable Long reviewedDigest) {
+        boolean releases(SignOff.Category category) {
+            return matches(category) && (status != null || !category.status().equals(HeldReleases.CHANGED_STATUS));
+        }
+
         boolean matches(SignOff.Category category) {
             boolean isChild = category.status().equals(Worklist.HELD_CHILD_STATUS);
             return (service == null || service.equals(category.service()))
@@ -208,7 +212,11 @@ public final class WorklistEndpoints {
         Set<Long> ids = request.effectIds == null
                 ? Set.of()
                 : parseEffectIds(request.effectIds, worklist).boxed().collect(Collectors.toSet());
-        var releases = new HeldReleases(services, section, view);
+        var releases = new HeldReleases(
+                services,
+                section,
+                view,
+                Objects.requireNonNull(WorklistBuilder.listDoneEpochs(local).get(Parameters.getRepairId(context))));
         for (long id : ids) {
             if (!releases.isReleasable(id, worklist.listCategories(id).getFirst())) {
                 throw ApiException.createConflict(
@@ -219,7 +227,7 @@ public final class WorklistEndpoints {
                 && !request.all
                 && view.createSummary().categories().stream()
                         .noneMatch(counts -> HeldReleases.STATUSES.contains(counts.status())
-                                && request.matches(counts.toCategory()))) {
+                                && request.releases(counts.toCategory()))) {
             throw ApiException.createInvalid("no held row of the worklist has that service, type and status");
         }
         String scope = Stream.of(request.effectIds, request.service, request.type, request.handler, request.status)
@@ -233,11 +241,12 @@ public final class WorklistEndpoints {
                 note + ": " + (scope.isEmpty() ? "all" : scope),
                 new MetadataCommand.Barrier());
         long releasedCount = releases.releaseRows(row -> ids.isEmpty()
-                ? request.matches(WorklistSection.getCategory(row))
+                ? request.releases(WorklistSection.getCategory(row))
                 : ids.contains(WorklistSection.getEffectId(row)));
         if (releasedCount < ids.size()) {
             throw ApiException.createConflict("only " + releasedCount + " of the " + ids.size() + " rows are released;"
-                    + " an earlier release has listed the others, which must be executed by hand");
+                    + " an earlier release has listed the others, which must be executed by hand, or they are"
+                    + " changed effects with a compensator, a reconciler or further attempts");
         }
         Json.respond(context, Map.of("released", releasedCount));
     }

@@ -185,8 +185,12 @@ final class WorklistParts {
                         .filter(pairing -> pairing.source().isLate()
                                 ? paired.epoch() >= epoch
                                 : paired.epoch() > epoch && pairing.isReported())
-                        .map(pairing -> convertEvent(
-                                pairing, getEventKind(pairing.status()), Json.formatConstant(pairing.status())));
+                        .map(pairing -> pairing.isReplacedByRelease()
+                                ? convertEvent(pairing, RowEvent.Kind.RESOLVED, WorklistBuilder.RELEASED_STATUS)
+                                : convertEvent(
+                                        pairing,
+                                        getEventKind(pairing.status()),
+                                        Json.formatConstant(pairing.status())));
             // The request of an expired_request_effect is undone after all.
             case StreamRecord.EffectResolved resolved
             when resolved.epoch() > epoch && resolved.status() == EffectStatus.UNKNOWN ->

@@ -49,11 +49,14 @@ final class Causes {
 
         /** Returns whether the request stops before its first step. */
         boolean stopsRequest(long requestId, RepairClaim claim) {
+            boolean isReplay = claim.kind() != RepairClaim.Kind.REMOVE;
             EffectName name = causesByRequest.get(requestId);
 
             return name != null
                     && (lacksEmit(name)
-                            || (claim.stops().containsKey(requestId) && mayRevoke(name, claim.application())));
+                            || (isReplay
+                                    && claim.stops().containsKey(requestId)
+                                    && mayRevoke(name, claim.application())));
         }
 
         private boolean lacksEmit(EffectName name) {

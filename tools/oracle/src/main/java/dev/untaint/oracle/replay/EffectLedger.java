@@ -78,6 +78,19 @@ final class EffectLedger {
         return heldByGroup.getOrDefault(new Group(emit), List.of()).contains(emit);
     }
 
+    /**
+     * Takes {@code emit} from the changed effect {@code effectId}, and holds it. Returns false if it has no such emit.
+     */
+    boolean holdChangedEmit(long effectId, RepairResult.Emit emit) {
+        Effect effect = effectsById.get(effectId);
+        if (effect == null || !emit.equals(effect.pairedEmit) || effect.payload.equals(emit.payload())) {
+            return false;
+        }
+        effect.pairedEmit = null;
+        heldByGroup.computeIfAbsent(new Group(emit), _ -> new ArrayList<>()).add(emit);
+        return true;
+    }
+
     EffectPairing pairEffects(List<RepairResult.Emit> emits, EffectFacts facts, Application application) {
         Map<Group, List<RepairResult.Emit>> emitsByGroup = new HashMap<>();
         for (RepairResult.Emit emit : emits) {

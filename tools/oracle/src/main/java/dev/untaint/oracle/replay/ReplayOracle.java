@@ -107,6 +107,15 @@ public final class ReplayOracle {
         });
     }
 
+    /** Precedes the {@link #releaseEffect} of the corrected payload of {@code changedId}. */
+    public synchronized void replaceChangedEffect(int releaseEpoch, long changedId, RepairResult.Emit emit) {
+        addOutput(releaseEpoch, () -> {
+            if (!effects.holdChangedEmit(changedId, emit)) {
+                violations.add(Check.EFFECTS, emit + " is released, but is no correction of effect " + changedId);
+            }
+        });
+    }
+
     /** Declares that an operator released the held child {@code heldId}, as the request {@code requestId}. */
     public synchronized void releaseChild(int releaseEpoch, long heldId, long requestId) {
         addOutput(releaseEpoch, () -> {

@@ -89,8 +89,19 @@ public final class CorrectedHistories {
 
         addCauses(requests);
         records.listSteps().forEach(oracle::addStep);
+        Map<ShardInfo, Long> replacedIds = new HashMap<>();
         for (DurableRecord durable : state.getRecords()) {
-            if (durable.record() instanceof StreamRecord.EffectReleased(int _, EffectPairing released)) {
+            if (durable.record() instanceof StreamRecord.EffectsPaired paired
+                    && paired.pairings().stream().anyMatch(EffectPairing::isReplacedByRelease)) {
+                replacedIds.put(durable.shard(), paired.pairings().getFirst().getEffectId());
+            } else if (durable.record() instanceof StreamRecord.EffectReleased(int _, EffectPairing released)) {
+                Long changedId = replacedIds.remove(durable.shard());
+                if (changedId != null) {
+                    oracle.replaceChangedEffect(
+                            released.source().epoch(),
+                            changedId,
+                            RecordConverter.convertEmit(durable.shard().service(), released));
+                }
                 oracle.releaseEffect(
                         released.source().epoch(),
                         released.getEffectId(),

@@ -2,6 +2,7 @@ package dev.untaint.simulator.workload;
 
 import dev.untaint.model.record.Cause;
 import dev.untaint.simulator.cluster.Cluster;
+import dev.untaint.simulator.cluster.DurableRecord;
 import dev.untaint.simulator.cluster.ShardNode;
 import dev.untaint.simulator.environment.EventQueue;
 import java.util.List;
@@ -27,6 +28,17 @@ public final class CauseWorkload {
         this.clients = clients;
         this.hasReplays = hasReplays;
         events = cluster.getEvents();
+    }
+
+    /** An operator releases the corrected payloads of some changed effects. */
+    public void onDurable(DurableRecord durable) {
+        for (Release release : Release.listCorrections(durable.record())) {
+            if (events.drawBoolean(0.7)) {
+                clients.scheduleRepetition(
+                        events.drawMicros(20, 1_500),
+                        () -> release.send(cluster, durable.shard().service()));
+            }
+        }
     }
 
     public void onAttempt(Cause cause) {

@@ -1,6 +1,7 @@
 package dev.untaint.simulator.workload;
 
 import dev.untaint.model.id.NodeIds;
+import dev.untaint.model.record.EffectPairing;
 import dev.untaint.model.record.EffectStatus;
 import dev.untaint.model.record.HeldChild;
 import dev.untaint.model.record.StreamRecord;
@@ -40,6 +41,24 @@ public record Release(String key, IntFunction<InspectionMessage> createRequest) 
                                 List.of(new InspectionMessage.HeldChildId(child.key(), child.getId())))));
             default -> List.of();
         };
+    }
+
+    /** Returns one for the corrected payload of each effect that {@code record} lists as changed. */
+    public static List<Release> listCorrections(StreamRecord record) {
+        List<EffectPairing> pairings =
+                record instanceof StreamRecord.EffectsPaired paired ? paired.pairings() : List.of();
+        return pairings.stream()
+                .filter(pairing -> pairing.status() == EffectStatus.CHANGED)
+                .map(pairing -> new Release(
+                        pairing.key(),
+                        epoch -> new InspectionMessage.ReleaseEffects(
+                                pairing.getEffectId(),
+                                epoch,
+                                List.of(new InspectionMessage.HeldEffect(
+                                        pairing.key(),
+                                        pairing.getEffectId(),
+                                        pairing.source().epoch())))))
+                .toList();
     }
 
     /** Sends the request once, to the key's home machine, so it may have no effect. */
