@@ -1,6 +1,6 @@
 # A callee's outage fills the thread pool of an embedding server
 
-Found by a model-written test, on real processes. It is a regression of [the longer wait for an outage](callee-outage-ends-http-call.md), and is open.
+Found by a model-written test, on real processes. It is a regression of [the longer wait for an outage](callee-outage-ends-http-call.md).
 
 **Symptom.** In the Spring example, the log group of `sellers` had no majority. At 10 sales per second with idempotency keys, `orders` answered no request from 21 s on, until the outage ended.
 
@@ -15,6 +15,11 @@ Found by a model-written test, on real processes. It is a regression of [the lon
 | virtual | 3 GiB | 200 | 55 s | 45 s | Serves |
 | 200 platform | 384 MiB | 100 | 45 s | 5 s | Serves |
 
-A server that stays down is worse than one that recovers, so the setting was reverted. Virtual threads with a bound on the waiting requests, such as a semaphore around `shard.call`, are not tested.
+A server that stays down is worse than one that recovers, so the setting was reverted.
 
-**Test.** `SpringServicesTest.respondsWhileSalesWaitForAnOutageOfSellers` is expected to fail. Its servers have 4 threads, and a servlet filter blocks the callee.
+**Fix.** A thread that has waited 1 s for a command with an idempotency key needs a permit, of which the example has half as many as threads. Without one, its client gets 500, which it repeats anyway.
+The command goes on without a thread. The other 100 threads should then suffice for 100 such commands per second, which was not measured.
+
+**Left.** A callee's server still holds a thread for each call that waits for a third service, because a refusal would interrupt the request.
+
+**Test.** `SpringServicesTest.respondsWhileSalesWaitForAnOutageOfSellers`. Its servers have 4 threads, and a servlet filter blocks the callee.

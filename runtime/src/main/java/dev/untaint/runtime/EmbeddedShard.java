@@ -1,6 +1,8 @@
 package dev.untaint.runtime;
 
 import dev.untaint.api.Application;
+import dev.untaint.api.CommandRef;
+import dev.untaint.api.ErrorCode;
 import dev.untaint.api.HandlerRef;
 import dev.untaint.api.InvalidRequestException;
 import dev.untaint.api.UntaintException;
@@ -16,7 +18,10 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,15 +42,35 @@ public final class EmbeddedShard implements AutoCloseable {
      */
     public record Result<O>(@Nullable O output, Map<String, String> headers) {}
 
-    private final ShardServer server;
+    /** Half of the threads that Tomcat and Jetty have by default. */
+    private static final int DEFAULT_MAX_WAITING_THREADS = 100;
 
-    private EmbeddedShard(ShardServer server) {
+    /** A thread needs a permit to wait longer for a command with an idempotency key. */
+    private static final long SHORT_WAIT_MILLIS = 1_000;
+
+    private final ShardServer server;
+    private final Semaphore waitPermits;
+
+    private EmbeddedShard(ShardServer server, int maxWaitingThreads) {
         this.server = server;
+        waitPermits = new Semaphore(maxWaitingThreads);
     }
 
     /** See {@link ShardServer#start}. */
     public static EmbeddedShard start(Path clusterFile, String nodeName, Application application) {
-        return new EmbeddedShard(ShardServer.start(clusterFile, nodeName, application, false));
+        return start(clusterFile, nodeName, application, DEFAULT_MAX_WAITING_THREADS);
+    }
+
+    /**
+     * Starts a shard on which at most {@code maxWaitingThreads} wait longer than 1 s for commands with an idempotency
+     * key. Further ones get {@code OUTCOME_UNKNOWN}. Their commands go on, and a repetition gets the response.
+     */
+    public static EmbeddedShard start(
+            Path clusterFile, String nodeName, Application application, int maxWaitingThreads) {
+        if (maxWaitingThreads < 0) {
+            throw new IllegalArgumentException("maxWaitingThreads must not be negative: " + maxWaitingThreads);
+        }
+        return new EmbeddedShard(ShardServer.start(clusterFile, nodeName, application, false), maxWaitingThreads);
     }
 
     /**
@@ -74,7 +99,10 @@ public final class EmbeddedShard implements AutoCloseable {
                 caller.cause());
         CallResponse response;
         try {
-            response = server.submit(request, caller.context(), handler).join();
+            CompletableFuture<CallResponse> pending = server.submit(request, caller.context(), handler);
+            boolean isRepeatable =
+                    caller.idempotencyKey() != null && caller.context() == null && handler instanceof CommandRef;
+            response = isRepeatable ? awaitKeyedCommand(pending) : pending.join();
         } catch (CompletionException e) {
             throw e.getCause() instanceof UntaintException refusal ? refusal : e;
         }
@@ -84,6 +112,27 @@ public final class EmbeddedShard implements AutoCloseable {
         Map<String, String> headers = new TreeMap<>();
         response.forEachHeader((name, value) -> headers.put(name.toString(), value));
         return new Result<>(EmbeddedOutput.decode(response.payload(), handler.outputType()), headers);
+    }
+
+    /** Such a command can wait minutes for an outage, which must not take all threads of the application's server. */
+    private CallResponse awaitKeyedCommand(CompletableFuture<CallResponse> pending) {
+        boolean isComplete = pending.thenApply(_ -> true)
+                .completeOnTimeout(false, SHORT_WAIT_MILLIS, TimeUnit.MILLISECONDS)
+                .join();
+        if (isComplete) {
+            return pending.join();
+        }
+        if (!waitPermits.tryAcquire()) {
+            throw new UntaintException(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "the command is still running, and maxWaitingThreads others are waiting;"
+                            + " repeat it with its Idempotency-Key");
+        }
+        try {
+            return pending.join();
+        } finally {
+            waitPermits.release();
+        }
     }
 
     /** See {@link ShardServer#isReady}. */

@@ -34,8 +34,10 @@ class UntaintBridge implements AutoCloseable {
     UntaintBridge(
             @Value("${untaint.cluster-file}") String clusterFile,
             @Value("${untaint.node}") String nodeName,
+            @Value("${server.tomcat.threads.max:200}") int serverThreadCount,
             Service service) {
-        shard = EmbeddedShard.start(Path.of(clusterFile), nodeName, new SingleService("shop", service));
+        shard = EmbeddedShard.start(
+                Path.of(clusterFile), nodeName, new SingleService("shop", service), serverThreadCount / 2);
     }
 
     /**

@@ -8,7 +8,6 @@ import dev.untaint.client.AdminClient;
 import dev.untaint.client.RepairStatus;
 import dev.untaint.client.Selector;
 import dev.untaint.config.ClusterFile;
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.launcher.ClusterDirectory;
 import dev.untaint.launcher.ClusterSpec;
 import dev.untaint.launcher.Ports;
@@ -104,7 +103,6 @@ class SpringServicesTest {
     }
 
     @Test
-    @ExpectedFailure(message = "response from orders during the outage.*TimeoutException")
     void respondsWhileSalesWaitForAnOutageOfSellers() {
         List<CompletableFuture<Integer>> responses = new ArrayList<>();
         try {
@@ -123,6 +121,10 @@ class SpringServicesTest {
             assertThat(responses.getLast())
                     .as("response from orders during the outage")
                     .succeedsWithin(Duration.ofSeconds(2));
+            await().until(() -> responses.stream()
+                            .filter(response -> response.getNow(0) == 500)
+                            .count()
+                    >= SERVER_THREAD_COUNT / 2);
         } finally {
             OUTAGE_END.complete(true);
             responses.forEach(CompletableFuture::join);
