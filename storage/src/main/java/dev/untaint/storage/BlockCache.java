@@ -19,6 +19,9 @@ final class BlockCache {
 
     final byte[] bytes = new byte[CAPACITY_BYTES];
 
+    /** The result of this thread's last direct read. */
+    RangeCache.Range window = RangeCache.Range.EMPTY;
+
     int accessCount;
 
     private BlockCache(BlockLayout layout) {

@@ -2,9 +2,12 @@ package dev.untaint.storage;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import java.io.IOException;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentLinkedDeque;
 
 /**
  * The body of a data file of version 2. The frames are cut into <b>pages</b> at each offset that is a multiple of the
@@ -16,19 +19,13 @@ import java.util.Objects;
  */
 final class CompressedFrames {
     private static final int PAGE_SHIFT = 14;
-    private static final int PAGE_BYTES = 1 << PAGE_SHIFT;
+    static final int PAGE_BYTES = 1 << PAGE_SHIFT;
     private static final int COMPRESSION_LEVEL = 1;
 
-    /** A thread's last pages, direct-mapped. */
-    private static final class PageCache {
-        static final int SLOT_COUNT = 16;
+    private static final ThreadLocal<ReadBuffer> COMPRESSED = ThreadLocal.withInitial(ReadBuffer::new);
 
-        final long[] pageIds = new long[SLOT_COUNT];
-        final byte[][] pages = new byte[SLOT_COUNT][0];
-        final ReadBuffer compressed = new ReadBuffer();
-    }
-
-    private static final ThreadLocal<PageCache> CACHES = ThreadLocal.withInitial(PageCache::new);
+    /** Creating one costs more than decompressing a page. There are as many as threads have needed at once. */
+    private static final Deque<ZstdDecompressCtx> IDLE_CONTEXTS = new ConcurrentLinkedDeque<>();
 
     private final MappedFile file;
     private final long startOffset;
@@ -96,27 +93,32 @@ final class CompressedFrames {
         for (int copied = 0; copied < length; ) {
             int index = (int) (offset + copied) & (PAGE_BYTES - 1);
             int count = Math.min(length - copied, PAGE_BYTES - index);
-            System.arraycopy(loadPage(offset + copied), index, target, targetOffset + copied, count);
+            long pageId = firstPageId + getEntryPosition(offset + copied) / Long.BYTES;
+            DecompressedPage page = DecompressedPage.selectBuffer(pageId);
+            synchronized (page) {
+                if (page.pageId != pageId) {
+                    decompressPage(offset + copied, pageId, page);
+                }
+                System.arraycopy(page.getBytes(), index, target, targetOffset + copied, count);
+            }
             copied += count;
         }
     }
 
-    /** Returns the page with {@code offset}. The low bits of an offset are its index, also in a partial page. */
-    private byte[] loadPage(long offset) {
-        PageCache cache = CACHES.get();
-        long pageId = firstPageId + getEntryPosition(offset) / Long.BYTES;
-        int slot = (int) pageId & (PageCache.SLOT_COUNT - 1);
-        if (cache.pageIds[slot] != pageId) {
-            cache.pageIds[slot] = 0;
-            cache.pages[slot] = cache.pages[slot].length == 0 ? new byte[PAGE_BYTES] : cache.pages[slot];
-            long position = getPagePosition(offset);
-            int length = (int) (getPagePosition(offset + PAGE_BYTES) - position);
-            byte[] compressed = cache.compressed.load(file, position, length).getArray();
-            int start = (int) Math.max(0, startOffset - getPageStart(offset));
-            Zstd.decompressByteArray(cache.pages[slot], start, PAGE_BYTES - start, compressed, 0, length);
-            cache.pageIds[slot] = pageId;
+    /** Requires the monitor of {@code page}. The low bits of an offset are its index, also in a partial page. */
+    private void decompressPage(long offset, long pageId, DecompressedPage page) {
+        page.pageId = 0;
+        long position = getPagePosition(offset);
+        int length = (int) (getPagePosition(offset + PAGE_BYTES) - position);
+        byte[] compressed = COMPRESSED.get().load(file, position, length).getArray();
+        int start = (int) Math.max(0, startOffset - getPageStart(offset));
+        ZstdDecompressCtx context = Objects.requireNonNullElseGet(IDLE_CONTEXTS.poll(), ZstdDecompressCtx::new);
+        try {
+            context.decompressByteArray(page.getBytes(), start, PAGE_BYTES - start, compressed, 0, length);
+        } finally {
+            IDLE_CONTEXTS.push(context);
         }
-        return cache.pages[slot];
+        page.pageId = pageId;
     }
 
     /** Returns the page's length. */

@@ -24,6 +24,9 @@ final class Lookup {
     /** Where the first result may start, if it is a summary. */
     long minSummaryOffset;
 
+    /** Timelines omit the events that do not write the field. */
+    boolean skipsFieldReads;
+
     private @Nullable TimelineReader timelineReader;
     private LongArrayList offsets = postingBuffer;
     private @Nullable SummaryConsumer consumer;
@@ -43,6 +46,7 @@ final class Lookup {
         consumer = summaryConsumer;
         maxSize = (long) result.size() + maxCount;
         writesOnly = skipsReads;
+        skipsFieldReads = false;
         hasResult = false;
         largeEventOffsets.clear();
     }
@@ -70,6 +74,9 @@ final class Lookup {
 
     /** Like {@link #addPosting}. */
     boolean addEvent(FieldEvent event) {
+        if (skipsFieldReads && !event.writesField) {
+            return event.offset < toOffset;
+        }
         if (event.opCount == 0) {
             largeEventOffsets.add(event.offset);
         }

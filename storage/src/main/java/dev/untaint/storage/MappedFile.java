@@ -40,6 +40,7 @@ final class MappedFile implements AutoCloseable {
     private final Arena arena;
     private final MemorySegment mapping;
     private final Readahead readahead;
+    private final DirectReads directReads;
     private final FileRepairer repairer;
     private final Consumer<Throwable> failureListener;
 
@@ -70,6 +71,7 @@ final class MappedFile implements AutoCloseable {
         arena = Arena.ofShared();
         mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, footerPosition + BlockLayout.FOOTER_BYTES, arena);
         readahead = new Readahead(mapping);
+        directReads = new DirectReads(path, mapping, firstBlockId);
     }
 
     /** Verifies the footer only, and throws {@link CorruptHistoryException} if it is invalid. */
@@ -115,10 +117,18 @@ final class MappedFile implements AutoCloseable {
     void prefetch(long position, long limit) {
         if (position < limit) {
             countAccess(caches.get());
-            readahead.requestRange(
-                    layout.getBlockPosition(position >>> layout.blockShift()),
-                    layout.getBlockPosition(layout.countBlocks(limit)));
+            readahead.requestRange(getFilePosition(position), getFileLimit(limit));
         }
+    }
+
+    /** See {@link DirectReads#selectMode}. The range is one of the body. */
+    DirectReads.Mode selectReadMode(long position, long limit, int lookupCount) {
+        return directReads.selectMode(getFilePosition(position), getFileLimit(limit), lookupCount);
+    }
+
+    /** Reads a range of the body past the page cache. This thread's reads use it until its next call on any file. */
+    void readDirect(long position, long limit) {
+        caches.get().window = directReads.readRange(getFilePosition(position), getFileLimit(limit));
     }
 
     void copyTo(long position, byte[] target, int targetOffset, int length) {
@@ -151,6 +161,7 @@ final class MappedFile implements AutoCloseable {
     @Override
     public void close() {
         arena.close();
+        directReads.releaseRanges();
     }
 
     /**
@@ -161,11 +172,20 @@ final class MappedFile implements AutoCloseable {
         var _ = Thread.interrupted();
     }
 
+    private long getFilePosition(long bodyPosition) {
+        return layout.getBlockPosition(bodyPosition >>> layout.blockShift());
+    }
+
+    private long getFileLimit(long bodyLimit) {
+        return Math.min(layout.getBlockPosition(layout.countBlocks(bodyLimit)), mapping.byteSize());
+    }
+
     /** Returns the index in {@code cache.bytes} of the body's byte at {@code position}. */
     private int findCachedByte(BlockCache cache, long position) {
         long block = position >>> layout.blockShift();
         int slot = cache.getSlot(firstBlockId + block);
-        if (cache.blockIds[slot] != firstBlockId + block) {
+        if (cache.blockIds[slot] != firstBlockId + block
+                && !(cache.window.fileId() == firstBlockId && loadFromWindow(cache, slot, block))) {
             loadBlock(cache, slot, block);
         }
         return (slot << layout.blockShift()) + layout.getBlockOffset(position);
@@ -176,6 +196,27 @@ final class MappedFile implements AutoCloseable {
         if (cache.accessCount++ % ACCESSES_PER_CLOCK_READ == 0) {
             Readahead.updatePeriod();
         }
+    }
+
+    /** Returns false unless the window has the block intact. The mapping's block is then repaired if necessary. */
+    private boolean loadFromWindow(BlockCache cache, int slot, long block) {
+        RangeCache.Range window = cache.window;
+        int length = CURRENT.getBlockBytes();
+        long position = CURRENT.getBlockPosition(block);
+        if (layout.version() != CURRENT.version()
+                || position < window.position()
+                || position + length + Integer.BYTES > window.limit()
+                || block >= bodyBytes >>> CURRENT.blockShift()) {
+            return false;
+        }
+        int offset = slot << CURRENT.blockShift();
+        int index = window.index() + (int) (position - window.position());
+        cache.blockIds[slot] = 0;
+        System.arraycopy(window.bytes(), index, cache.bytes, offset, length);
+        boolean isIntact = CURRENT.computeBlockChecksum(salt, block, cache.bytes, offset, length)
+                == (int) INT.get(window.bytes(), index + length);
+        cache.blockIds[slot] = isIntact ? firstBlockId + block : 0;
+        return isIntact;
     }
 
     private void loadBlock(BlockCache cache, int slot, long block) {

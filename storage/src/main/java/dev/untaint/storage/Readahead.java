@@ -41,7 +41,7 @@ final class Readahead {
     private static final int PAGE_SHIFT = 12;
     private static final int REGION_SHIFT = 17;
     /** A read costs as much time as several further pages. A fault also makes its thread wait, so fewer suffice. */
-    private static final int DENSE_REQUEST_COUNT = 12;
+    private static final int DENSE_REQUEST_COUNT = 14;
 
     private static final int DENSE_FAULT_COUNT = 5;
     private static final int MAX_WINDOW_REGIONS = 30;

@@ -18,6 +18,9 @@ final class RowCursor {
     private @Nullable Template[] templates = new Template[0];
     private int templateIndex;
 
+    /** How far the result of the last search was from its estimate. */
+    private int estimateError;
+
     RowCursor(MappedFile file, WritePartition partition) {
         this.file = file;
         this.partition = partition;
@@ -40,10 +43,12 @@ final class RowCursor {
     }
 
     /**
-     * Returns the first block that ends with {@code requestId} or a later id, which must exist. The search starts at
-     * {@code estimate}, with steps that double.
+     * Returns the first block that ends with {@code requestId} or a later id, which must exist. The search starts at an
+     * estimate, which is best after a search for a close id, and takes steps that double.
      */
-    int findBlock(long requestId, int estimate) {
+    int findBlock(long requestId) {
+        int evenEstimate = partition.estimateBlock(requestId);
+        int estimate = Math.clamp((long) evenEstimate + estimateError, 0, partition.blockCount() - 1);
         int low = 0;
         int high = partition.blockCount() - 1;
         for (int probe = estimate, step = 1; low < high; step *= 2) {
@@ -56,6 +61,7 @@ final class RowCursor {
                 probe -= step;
             }
         }
+        estimateError = low - evenEstimate;
         return low;
     }
 

@@ -3,6 +3,7 @@ package dev.untaint.storage;
 import dev.untaint.analysis.history.HistoryReader;
 import dev.untaint.analysis.history.Index;
 import dev.untaint.analysis.history.SummaryConsumer;
+import dev.untaint.analysis.history.TimelineCache;
 import dev.untaint.analysis.history.WriteCursor;
 import dev.untaint.model.codec.ByteReader;
 import dev.untaint.model.codec.ByteWriter;
@@ -12,7 +13,6 @@ import dev.untaint.model.record.StepColumn;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +22,6 @@ final class SegmentReader implements HistoryReader {
     /** A fold reads a record once for each of its fields, so frames above this size are cached. */
     private static final int MAX_UNCACHED_FRAME_BYTES = 64 << 10;
 
-    private static final int MAX_PREFETCHED_PROBES = 4_096;
     private static final int MAX_CACHED_FRAME_COUNT = 8;
     private static final long MAX_CACHED_BYTES = 32 << 20;
 
@@ -129,25 +128,26 @@ final class SegmentReader implements HistoryReader {
 
     @Override
     public void prefetchTimelines(LongArrayList terms, LongArrayList fromOffsets, boolean summarizes) {
-        Version version = catalog.getVersion();
-        List<IndexRun> runs = version.getIndexRuns();
-        TimelinePrefetcher prefetcher = new TimelinePrefetcher(summarizes);
-        try {
-            for (int index = 0; index < terms.size(); index++) {
-                long fromOffset = fromOffsets.getLong(index);
-                for (int run = runs.size() - 1; run >= 0 && runs.get(run).getEndOffset() > fromOffset; run--) {
-                    Columns columns = runs.get(run).getColumns();
-                    if (columns != null) {
-                        prefetcher.addLookup(columns, terms.getLong(index), fromOffset);
-                    }
-                }
-                if (prefetcher.getProbeCount() >= MAX_PREFETCHED_PROBES || index == terms.size() - 1) {
-                    prefetcher.runStages();
-                }
-            }
-        } catch (IllegalStateException error) {
-            catalog.requireNewVersion(version, error);
-        }
+        new SegmentTimelineCache(catalog, 0).loadTimelines(terms, fromOffsets, summarizes);
+    }
+
+    @Override
+    public TimelineCache createTimelineCache(long capacityBytes) {
+        return new SegmentTimelineCache(catalog, capacityBytes);
+    }
+
+    @Override
+    public void useTimelineCache(TimelineCache cache) {
+        lookup.getTimelineReader().cache = (SegmentTimelineCache) cache;
+    }
+
+    @Override
+    public long findNextWrite(long term, long fromOffset, long toOffset) {
+        LongArrayList offsets = new LongArrayList(1);
+        lookup.setResult(offsets, 1, true, null);
+        lookup.skipsFieldReads = true;
+        runLookup(IndexType.FIELD, term, Math.max(fromOffset, catalog.getStartOffset()), toOffset);
+        return offsets.isEmpty() ? toOffset : offsets.getLong(0);
     }
 
     @Override

@@ -19,6 +19,9 @@ final class TimelineCursor {
 
     final ByteSlice field = new ByteSlice();
 
+    /** The entry without its header, which starts its array. */
+    final ByteSlice entryBody = new ByteSlice();
+
     /** Its buffer holds the entry. */
     private final NodeCursor root = new NodeCursor();
     /** The nodes from the root down. Those after {@link #depth} are unused. */
@@ -28,6 +31,7 @@ final class TimelineCursor {
 
     private @Nullable MappedFile file;
     private long term;
+    private long entryPosition;
     private long entryEndPosition;
     private boolean isTree;
     private int rootPosition;
@@ -40,13 +44,17 @@ final class TimelineCursor {
             return true;
         }
         TimelinePartition partition = columns.findTimelinePartition(expectedTerm);
+        return partition != null
+                && partition.mayContain(columns.file, TimelinePartition.computeHash(expectedTerm))
+                && search(columns.file, partition, expectedTerm);
+    }
+
+    /** Like {@link #open}, without the filter. */
+    boolean search(MappedFile source, TimelinePartition partition, long expectedTerm) {
         long hash = TimelinePartition.computeHash(expectedTerm);
-        if (partition == null || !partition.mayContain(columns.file, hash)) {
-            return false;
-        }
-        int slot = partition.findSlot(columns.file, hash, partition.getFirstSlot(hash));
-        for (; slot >= 0; slot = partition.findSlot(columns.file, hash, partition.getNextSlot(slot))) {
-            openEntry(columns.file, partition.getEntryPosition(columns.file, slot));
+        int slot = partition.findSlot(source, hash, partition.getFirstSlot(hash));
+        for (; slot >= 0; slot = partition.findSlot(source, hash, partition.getNextSlot(slot))) {
+            openEntry(source, partition.getEntryPosition(source, slot));
             if (term == expectedTerm) {
                 return true;
             }
@@ -64,7 +72,23 @@ final class TimelineCursor {
         int length = (int) (code >>> 1);
         isTree = (code & 1) != 0;
         entryEndPosition = position + header.getPosition() + length;
-        ByteReader body = root.buffer.load(source, entryEndPosition - length, length);
+        entryPosition = position;
+        root.buffer.load(source, entryEndPosition - length, length);
+        openBody(source, length);
+    }
+
+    /** Like {@link #openEntry}, with a copy of an {@link #entryBody}. The entry's positions are then unknown. */
+    void openCopy(MappedFile source, long entryTerm, byte[] body, boolean isTreeEntry) {
+        file = null;
+        term = entryTerm;
+        isTree = isTreeEntry;
+        root.buffer.reader.reset(body, 0, body.length);
+        openBody(source, body.length);
+    }
+
+    private void openBody(MappedFile source, int length) {
+        ByteReader body = root.buffer.reader;
+        entryBody.wrap(body.getArray(), 0, length);
         if (isTree) {
             key.read(body);
             field.read(body);
@@ -82,6 +106,10 @@ final class TimelineCursor {
 
     long getTerm() {
         return term;
+    }
+
+    long getEntryPosition() {
+        return entryPosition;
     }
 
     long getEntryEndPosition() {

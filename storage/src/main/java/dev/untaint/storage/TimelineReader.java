@@ -10,17 +10,19 @@ final class TimelineReader {
     /** A lookup that needs the events of a node requests the node's descendants at once, up to this size. */
     private static final int MAX_PREFETCHED_BYTES = 512 << 10;
 
+    @Nullable SegmentTimelineCache cache;
+
     private final TimelineCursor cursor = new TimelineCursor();
     private final ChunkCursor chunk = cursor.chunk;
 
     /** Passes the events of {@code term} to {@code lookup}, as summaries wherever it accepts them. */
     void findPostings(Columns columns, long term, Lookup lookup) {
-        if (!cursor.open(columns, term)) {
+        if (!openTimeline(columns, term)) {
             return;
         }
         boolean more = cursor.isTree() || addChunk(lookup, true);
         for (NodeCursor child; more && (child = cursor.nextChild()) != null && child.firstOffset < lookup.toOffset; ) {
-            if (child.lastOffset < lookup.fromOffset) {
+            if ((lookup.skipsFieldReads ? child.lastWriteOffset : child.lastOffset) < lookup.fromOffset) {
                 continue;
             }
             boolean isWhole = child.firstOffset >= lookup.fromOffset && child.lastOffset < lookup.toOffset;
@@ -31,7 +33,8 @@ final class TimelineReader {
                     && lookup.addSummary(cursor.key, cursor.field, child.readSummary())) {
                 continue;
             }
-            if (!summarizes && isWhole && child.height > 0 && child.descendantBytes <= MAX_PREFETCHED_BYTES) {
+            boolean readsAll = isWhole && !summarizes && !lookup.skipsFieldReads;
+            if (readsAll && child.height > 0 && child.descendantBytes <= MAX_PREFETCHED_BYTES) {
                 columns.file.prefetch(child.position - child.descendantBytes, child.position + child.length);
             }
             more = !cursor.enterChild() || addChunk(lookup, !isWhole);
@@ -46,14 +49,14 @@ final class TimelineReader {
                 return chunk.event;
             }
         }
-        boolean found = cursor.open(columns, term) && (!cursor.isTree() || cursor.nextChunk(offset));
+        boolean found = openTimeline(columns, term) && (!cursor.isTree() || cursor.nextChunk(offset));
         return found && chunk.seek(offset) && chunk.event.offset == offset ? chunk.event : null;
     }
 
     /** Returns the offset of the last event before {@code toOffset} that writes, or {@link HistoryReader#NONE}. */
     long findLastWrite(Columns columns, long term, long toOffset) {
         long lastOffset = HistoryReader.NONE;
-        if (!cursor.open(columns, term)) {
+        if (!openTimeline(columns, term)) {
             return lastOffset;
         }
         boolean hasChunk = !cursor.isTree();
@@ -68,6 +71,11 @@ final class TimelineReader {
             lastOffset = chunk.event.writesField ? chunk.event.offset : lastOffset;
         }
         return lastOffset;
+    }
+
+    private boolean openTimeline(Columns columns, long term) {
+        boolean mayExist = columns.timelines.length > 0 && term >= columns.timelines[0].firstTerm();
+        return mayExist && (cache == null ? cursor.open(columns, term) : cache.openTimeline(cursor, columns, term));
     }
 
     /** Returns whether the lookup needs later events. */

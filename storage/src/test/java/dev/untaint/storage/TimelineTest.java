@@ -8,10 +8,12 @@ import dev.untaint.analysis.history.History;
 import dev.untaint.analysis.history.HistoryReader;
 import dev.untaint.analysis.history.Index;
 import dev.untaint.analysis.history.OwnedHistory;
+import dev.untaint.analysis.history.SummaryConsumer;
 import dev.untaint.analysis.history.WriteCursor;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.NodeIds;
 import dev.untaint.model.id.Timestamps;
+import dev.untaint.model.record.ByteSlice;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.RecordView;
 import dev.untaint.model.record.RequestInfo;
@@ -125,6 +127,43 @@ class TimelineTest {
         assertVisibleStepCount(owned, 1_500);
         history.expire(expiredOffset);
         assertVisibleStepCount(owned, 1_000);
+    }
+
+    @Test
+    void anOwnedHistoryWidensTheFirstSummaryWithVisibleEventsOnly() throws Exception {
+        history.registerStream(COPY_ID, "ledger");
+        appendCounterSteps(COPY_ID, 1_500);
+        long firstVisibleOffset = history.getEndOffset();
+        appendCounterSteps(COPY_ID, 1_000);
+        long laterOffset = history.getEndOffset();
+        appendCounterSteps(COPY_ID, 500);
+        sealAll();
+        var copy = new StoredStream(0, COPY_ID, 1, 0, 1_501, 0);
+        History owned = new OwnedHistory(history, RandomRecords.TOPOLOGY, List.of(copy), _ -> true);
+
+        assertThat(findWidenedStartOffset(owned, laterOffset))
+                .isEqualTo(findWidenedStartOffset(history, laterOffset))
+                .isBetween(firstVisibleOffset, laterOffset - 1);
+        assertThat(findWidenedStartOffset(history, firstVisibleOffset)).isLessThan(firstVisibleOffset);
+        assertThat(findWidenedStartOffset(owned, firstVisibleOffset)).isEqualTo(firstVisibleOffset);
+    }
+
+    private static long findWidenedStartOffset(History source, long fromOffset) {
+        CounterSummary total = new CounterSummary();
+        var consumer = new SummaryConsumer() {
+            @Override
+            public boolean acceptSummary(ByteSlice key, ByteSlice field, CounterSummary summary) {
+                total.addAll(summary);
+                return true;
+            }
+
+            @Override
+            public boolean acceptsEarlierEvents() {
+                return true;
+            }
+        };
+        source.createReader().summarizeField(TERM, fromOffset, Long.MAX_VALUE, 1_000, new LongArrayList(), consumer);
+        return total.getFirstOffset();
     }
 
     @Test

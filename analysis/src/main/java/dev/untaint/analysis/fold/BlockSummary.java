@@ -35,6 +35,7 @@ public final class BlockSummary {
     private int skippedEpoch;
 
     BlockSummary(EventBlock block) {
+        requiresFold = block.isEvicted();
         for (int index = 0; index < block.size() && !requiresFold; index++) {
             if (block.getRemovalEpoch(index) == FoldState.SURVIVES) {
                 addSurvivingEvent(block.getKind(index), block.getOperand(index));

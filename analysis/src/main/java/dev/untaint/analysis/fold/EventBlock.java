@@ -91,6 +91,16 @@ public final class EventBlock {
         this.events = new long[capacity * STRIDE];
     }
 
+    /** Returns an evicted block for a range without writes, in which the field has the untainted {@code state}. */
+    public static EventBlock createSkipped(long fromOffset, long toOffset, FoldState state) {
+        EventBlock block = new EventBlock(fromOffset, 0);
+        block.toOffset = toOffset;
+        block.entry = state;
+        block.exit = state;
+        block.evicted = true;
+        return block;
+    }
+
     public int size() {
         return size;
     }

@@ -41,6 +41,21 @@ public abstract class ForwardingReader implements HistoryReader {
     }
 
     @Override
+    public TimelineCache createTimelineCache(long capacityBytes) {
+        return delegate.createTimelineCache(capacityBytes);
+    }
+
+    @Override
+    public void useTimelineCache(TimelineCache cache) {
+        delegate.useTimelineCache(cache);
+    }
+
+    @Override
+    public long findNextWrite(long term, long fromOffset, long toOffset) {
+        return delegate.findNextWrite(term, fromOffset, toOffset);
+    }
+
+    @Override
     public WriteCursor findSteps(StepColumn column, long[] requestIds, long fromOffset, long toOffset) {
         return delegate.findSteps(column, requestIds, fromOffset, toOffset);
     }

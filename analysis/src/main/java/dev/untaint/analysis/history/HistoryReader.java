@@ -47,6 +47,21 @@ public interface HistoryReader {
      */
     default void prefetchTimelines(LongArrayList terms, LongArrayList fromOffsets, boolean summarizes) {}
 
+    /** Returns a cache of about {@code capacityBytes} at most, for all readers of this history. */
+    default TimelineCache createTimelineCache(long capacityBytes) {
+        return TimelineCache.NONE;
+    }
+
+    /** Makes this reader find timelines in {@code cache}, which a reader of the same history has created. */
+    default void useTimelineCache(TimelineCache cache) {}
+
+    /** Returns an offset up to {@code toOffset}, before which the range has no write of the field {@code term}. */
+    default long findNextWrite(long term, long fromOffset, long toOffset) {
+        LongArrayList offsets = new LongArrayList(1);
+        findOffsets(Index.FIELD, term, true, fromOffset, toOffset, 1, offsets);
+        return offsets.isEmpty() ? toOffset : offsets.getLong(0);
+    }
+
     /**
      * Returns the steps of some requests that belong to {@code column}. A reader has one cursor at a time.
      *

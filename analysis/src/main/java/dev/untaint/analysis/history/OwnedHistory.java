@@ -152,13 +152,17 @@ public final class OwnedHistory extends ForwardingHistory {
                 int maxCount,
                 LongArrayList offsets,
                 SummaryConsumer consumer) {
-            super.summarizeField(
-                    term,
-                    fromOffset,
-                    toOffset,
-                    maxCount,
-                    offsets,
-                    (key, field, summary) -> filterSummary(key, field, summary, consumer));
+            super.summarizeField(term, fromOffset, toOffset, maxCount, offsets, new SummaryConsumer() {
+                @Override
+                public boolean acceptSummary(ByteSlice key, ByteSlice field, CounterSummary summary) {
+                    return filterSummary(key, field, summary, consumer);
+                }
+
+                @Override
+                public boolean acceptsEarlierEvents() {
+                    return consumer.acceptsEarlierEvents();
+                }
+            });
         }
 
         /** Accepts the summary of a hidden stream without passing it on, and refuses one that is partly hidden. */

@@ -2,6 +2,7 @@ package dev.untaint.analysis.trace;
 
 import dev.untaint.analysis.history.History;
 import dev.untaint.analysis.trace.closure.Members;
+import dev.untaint.analysis.trace.closure.PhaseLimits;
 import dev.untaint.analysis.trace.closure.PhaseTimes;
 import dev.untaint.analysis.trace.closure.Refusals;
 import dev.untaint.analysis.trace.closure.RetentionCheck;
@@ -46,14 +47,12 @@ import java.util.function.LongSupplier;
  * </ol>
  *
  * <p>So a request joins only after all known members' writes are left out, and only if it does not match the selector.
+ * A {@linkplain PhaseLimits bulk} trace instead alternates between loading all pending members and folding all queued
+ * fields, so it reads the history a few times, and members from other groups cannot starve its folds.
  * Results depend on the input and the parallelism, never on the scheduling of threads.
  */
 public final class Tracer {
     private static final int WORK_PER_THREAD = 8_192;
-    private static final int MEMBERS_PER_THREAD = 4_096;
-    private static final int LOAD_WORK_PER_THREAD = 32_768;
-    private static final int MAX_BATCH_SIZE = 262_144;
-    private static final int BUDGET_BYTES_PER_BATCH_MEMBER = 8_192;
 
     /** A group that finds most members also loads them all, so it must find many between two rounds of loading. */
     private static final int ACCEPTED_PER_THREAD = 16_384;
@@ -71,9 +70,11 @@ public final class Tracer {
     /** Batches that wait for a phase. The caller keeps them anyway, so they need no bound of their own. */
     private final ArrayDeque<MemberBatch> receivedBatches = new ArrayDeque<>();
 
-    private final int minBatchSize;
-    private final int maxBatchSize;
-    private int batchSize;
+    private final PhaseLimits limits;
+
+    /** A bulk trace has ended a pass, and folds all queued fields before it starts the next. */
+    private boolean isSweeping;
+
     private String refusal;
     private boolean closed;
 
@@ -83,22 +84,32 @@ public final class Tracer {
      */
     public Tracer(
             TraceJob job, History history, Topology topology, Background background, MemoryBudget.Reservation memory) {
-        this(job, history, topology, new Workers(background), memory);
+        this(
+                job,
+                history,
+                topology,
+                new Workers(background),
+                memory,
+                new PhaseLimits(memory.getMaxBytes(), background.getParallelism()));
     }
 
-    Tracer(TraceJob job, History history, Topology topology, Workers workers, MemoryBudget.Reservation memory) {
+    Tracer(
+            TraceJob job,
+            History history,
+            Topology topology,
+            Workers workers,
+            MemoryBudget.Reservation memory,
+            PhaseLimits limits) {
+        this.limits = limits;
         this.workers = workers;
         context = new TraceContext(job, history, topology, memory.getBudget());
-        partitions = new Partitions(context, workers, memory.getMaxBytes());
+        partitions = new Partitions(context, workers, limits);
         feeds = new Feeds(context, workers, partitions);
         retention = new RetentionCheck(job);
-        memberLoader = new MemberLoader(context, workers, partitions, feeds, retention);
+        memberLoader = new MemberLoader(context, workers, partitions, feeds, retention, limits);
         markedSearch = new MarkedSearch(context, retention);
         tailScan = new TailScan(context, partitions, memberLoader, markedSearch);
         this.memory = new TracerMemory(memory, context, partitions, this::getAllocatedBytes);
-        minBatchSize = Math.min(MEMBERS_PER_THREAD * workers.getParallelism(), MemberBatch.MAX_SIZE);
-        maxBatchSize = Math.clamp(memory.getMaxBytes() / BUDGET_BYTES_PER_BATCH_MEMBER, minBatchSize, MAX_BATCH_SIZE);
-        batchSize = minBatchSize;
         refusal = job.frozen() ? "" : Refusals.checkSelector(job);
     }
 
@@ -118,14 +129,6 @@ public final class Tracer {
         }
     }
 
-    private String findRefusal(String shortage) {
-        String handover = Refusals.checkEngineRepairs(context.job, retention, memberLoader.getFirstWriteOffset());
-        if (!handover.isEmpty()) {
-            return handover;
-        }
-        return shortage.isEmpty() ? Refusals.checkClosure(context.job, context.members) : shortage;
-    }
-
     private TraceOutput runCall(TraceInput input) {
         workers.enterPhase(TracePhase.MANAGE_MEMORY);
         for (MemberBatch batch : input.members()) {
@@ -139,7 +142,7 @@ public final class Tracer {
         long work = 0;
         while (work < (long) WORK_PER_THREAD * workers.getParallelism()
                 && refusal.isEmpty()
-                && !isIdle(input)
+                && !isIdle(input.endOffset())
                 && listEvaluations().isEmpty()) {
             long phaseWork = runPhase(input.endOffset());
             work += phaseWork;
@@ -149,7 +152,7 @@ public final class Tracer {
                 refusal = findRefusal(shortage);
             }
         }
-        boolean idle = refusal.isEmpty() && isIdle(input);
+        boolean idle = refusal.isEmpty() && isIdle(input.endOffset());
         if (idle && work > 0) {
             partitions.getAll().forEach(partition -> partition.fold.loader.clearLargeRecords());
         }
@@ -200,12 +203,21 @@ public final class Tracer {
         context.allocator.deleteSpillFile();
     }
 
-    private boolean isIdle(TraceInput input) {
+    private String findRefusal(String shortage) {
+        String handover = Refusals.checkEngineRepairs(context.job, retention, memberLoader.getFirstWriteOffset());
+        if (!handover.isEmpty()) {
+            return handover;
+        }
+        return shortage.isEmpty() ? Refusals.checkClosure(context.job, context.members) : shortage;
+    }
+
+    private boolean isIdle(long endOffset) {
         return receivedBatches.isEmpty()
                 && getLoadableCount() == 0
+                && !memberLoader.isInPass()
                 && !memberLoader.hasDeferredEffects()
                 && !needsMarkedSearch()
-                && context.endOffset >= input.endOffset()
+                && context.endOffset >= endOffset
                 && partitions.getFirstOffset() == FieldQueue.EMPTY
                 && !partitions.hasOutdatedBases();
     }
@@ -222,21 +234,24 @@ public final class Tracer {
     private long runPhase(long endOffset) {
         if (needsMarkedSearch()) {
             workers.enterPhase(TracePhase.SEARCH_MARKED);
-            return markedSearch.searchPage();
+            return markedSearch.searchPage(workers);
         }
         if (memberLoader.hasDeferredEffects()) {
             workers.enterPhase(TracePhase.LOAD_MEMBERS);
             return memberLoader.loadDeferredEffects();
         }
-        if (!receivedBatches.isEmpty() && getLoadableCount() < batchSize) {
+        boolean isPassFull = getLoadableCount() >= limits.getMaxPassMembers();
+        isSweeping = isSweeping && !isPassFull && partitions.getFirstOffset() != FieldQueue.EMPTY;
+        if (!isSweeping && !memberLoader.isInPass() && !receivedBatches.isEmpty() && !isPassFull) {
             workers.enterPhase(TracePhase.ADD_MEMBERS);
             return addReceivedBatches();
         }
-        if (getLoadableCount() > 0) {
-            workers.enterPhase(TracePhase.LOAD_MEMBERS);
-            return loadMembers();
+        if (!isSweeping && (memberLoader.isInPass() || getLoadableCount() > 0)) {
+            long work = memberLoader.loadMembers();
+            isSweeping = !memberLoader.isInPass() && partitions.isBulk() && !context.job.frozen();
+            return work;
         }
-        if (context.endOffset < endOffset) {
+        if (context.endOffset < endOffset && getLoadableCount() == 0) {
             workers.enterPhase(TracePhase.SCAN_TAIL);
             return tailScan.scanPage(endOffset);
         }
@@ -250,7 +265,7 @@ public final class Tracer {
     private long addReceivedBatches() {
         List<MemberBatch> batches = new ArrayList<>();
         long idCount = 0;
-        while (!receivedBatches.isEmpty() && getLoadableCount() + idCount < batchSize) {
+        while (!receivedBatches.isEmpty() && getLoadableCount() + idCount < limits.getMaxPassMembers()) {
             MemberBatch batch = receivedBatches.removeFirst();
             idCount += batch.size();
             if (batch.hasStartTimes()) {
@@ -261,17 +276,6 @@ public final class Tracer {
         }
         context.members.addReceived(batches, workers);
         return idCount / 16 + 1;
-    }
-
-    /** Among many groups, few members have a step in this one. Larger batches then share its blocks and barriers. */
-    private long loadMembers() {
-        long[] requestIds = context.members.takePending(batchSize);
-        long work = memberLoader.loadMembers(requestIds);
-        if (requestIds.length >= minBatchSize) {
-            long targetSize = (long) requestIds.length * LOAD_WORK_PER_THREAD * workers.getParallelism() / work;
-            batchSize = Math.clamp(Math.min(targetSize, 2L * batchSize), minBatchSize, maxBatchSize);
-        }
-        return work;
     }
 
     private List<TraceOutput.Chunk> createChunks(TraceInput input, boolean idle) {

@@ -1,6 +1,7 @@
 package dev.untaint.analysis.trace;
 
 import dev.untaint.analysis.history.History;
+import dev.untaint.analysis.trace.closure.PhaseLimits;
 import dev.untaint.analysis.trace.closure.TraceJob;
 import dev.untaint.analysis.trace.closure.TraceOutput;
 import dev.untaint.analysis.trace.closure.Workers;
@@ -86,7 +87,13 @@ public final class WarmUpTrace {
                 0,
                 4L * MEMBERS_PER_ROUND,
                 false);
-        return new Tracer(job, history, topology, new Workers(null), new MemoryBudget(maxBytes).createReservation());
+        return new Tracer(
+                job,
+                history,
+                topology,
+                new Workers(null),
+                new MemoryBudget(maxBytes).createReservation(),
+                new PhaseLimits(maxBytes, 1));
     }
 
     /** Returns every second request, sorted, so that folds see both members and survivors. */

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes steps and compensations as shards do, and appends their records. By default, each service has one shard. */
 final class TestCluster {
+    /** Tracers treat closures of any size as large. */
+    boolean tracesInBulk;
+
     static final String ATTACKER = "attacker";
     static final String USER = "user";
 

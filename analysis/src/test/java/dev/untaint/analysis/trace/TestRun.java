@@ -7,8 +7,10 @@ import dev.untaint.analysis.report.change.ClosurePreview;
 import dev.untaint.analysis.report.scan.ClosureScan;
 import dev.untaint.analysis.report.scan.ReportMemory;
 import dev.untaint.analysis.report.scan.ScanTasks;
+import dev.untaint.analysis.trace.closure.PhaseLimits;
 import dev.untaint.analysis.trace.closure.TraceJob;
 import dev.untaint.analysis.trace.closure.TraceOutput;
+import dev.untaint.analysis.trace.closure.Workers;
 import dev.untaint.analysis.trace.field.PendingEvaluation;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.Closure;
@@ -61,7 +63,11 @@ final class TestRun {
 
         Group(int group, TraceJob job, Background background, MemoryBudget budget) {
             history = new CountingHistory(cluster.histories.get(group), accessCount);
-            tracer = new Tracer(job, history, cluster.topology, background, budget.createReservation());
+            var limits = cluster.tracesInBulk
+                    ? new PhaseLimits(budget.getMaxBytes(), background.getParallelism(), 0)
+                    : new PhaseLimits(budget.getMaxBytes(), background.getParallelism());
+            tracer = new Tracer(
+                    job, history, cluster.topology, new Workers(background), budget.createReservation(), limits);
             shardIds = cluster.topology.getShards().stream()
                     .filter(shard -> shard.group() == group)
                     .map(ShardInfo::id)

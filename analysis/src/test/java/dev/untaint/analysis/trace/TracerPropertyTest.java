@@ -85,6 +85,7 @@ class TracerPropertyTest {
         Random random = new Random(new Random(seed).nextLong() + stepCount);
         int groupCount = 1 + random.nextInt(3);
         TestCluster cluster = new TestCluster(groupCount, groupCount + random.nextInt(2));
+        cluster.tracesInBulk = seed % 7 < 3;
         Background background = new TestBackground(1 + random.nextInt(4), usesThreads);
         RandomWorkload workload = new RandomWorkload(cluster, random, stepCount);
         if (usesCounters) {

@@ -43,6 +43,20 @@ class TracerScalingTest {
         assertThat(TestRun.traceAttacker(cluster).accessCount).hasValueLessThan(50);
     }
 
+    @Test
+    void readsBetweenUnchangedWritesAreFoldedOnlyOnceTheyAreTainted() {
+        RequestInfo slow = cluster.runRequest(USER, 0, "configuration", step -> step.set("hot", 1));
+        repeat(3, _ -> {
+            cluster.runRequest(
+                    ATTACKER, 0, "configuration", step -> step.set("hot", 1).set("rare", 2));
+            repeat(2_000, _ -> cluster.runRequest(USER, 0, "configuration", step -> step.get("hot")));
+        });
+        TestRun run = assertClosure(3, 1_000);
+
+        cluster.runStep(slow, 0, "configuration", step -> step.get("rare"));
+        assertThat(run.runRound().getMemberIds()).hasSize(6_004);
+    }
+
     /** The steps exceed the cache. With "add" the fields are counters, and with "set" folded. */
     @ParameterizedTest
     @ValueSource(strings = {"add", "set"})

@@ -2,6 +2,7 @@ package dev.untaint.analysis.trace.closure;
 
 import dev.untaint.analysis.trace.collection.PageAllocator;
 import dev.untaint.analysis.trace.collection.PagedLongs;
+import dev.untaint.analysis.trace.collection.Quantiles;
 import dev.untaint.analysis.trace.collection.RequestSet;
 import dev.untaint.model.repair.BatchSpiller;
 import dev.untaint.model.repair.MemberBatch;
@@ -135,6 +136,10 @@ public final class Members {
 
     /** Removes up to {@code maxCount} pending members, and returns their ids in increasing order. */
     public long[] takePending(int maxCount) {
+        return takePending(maxCount, new Workers(null));
+    }
+
+    public long[] takePending(int maxCount, Workers workers) {
         long[] ids = new long[Math.min(maxCount, getPendingCount())];
         for (int index = 0; index < ids.length; index++) {
             ids[index] = pendingIds.get(pendingStart++);
@@ -143,8 +148,37 @@ public final class Members {
             pendingStart = 0;
             pendingEnd = 0;
         }
-        Arrays.sort(ids);
-        return ids;
+        return sortIds(ids, workers);
+    }
+
+    /** Each task selects the ids between two quantiles of a sample, and sorts those. */
+    private static long[] sortIds(long[] ids, Workers workers) {
+        int taskCount = Math.clamp(ids.length / MemberBatch.MAX_SIZE, 1, workers.getParallelism());
+        if (taskCount == 1) {
+            Arrays.sort(ids);
+            return ids;
+        }
+        var ranges = new Quantiles(ids, ids.length, taskCount);
+        long[] sorted = new long[ids.length];
+        workers.runTasks(
+                taskCount,
+                ids.length,
+                task -> sortRange(ids, ranges.getMinValue(task), ranges.getMaxValue(task), sorted));
+        return sorted;
+    }
+
+    private static void sortRange(long[] ids, long minId, long maxId, long[] sorted) {
+        int fromIndex = 0;
+        for (long id : ids) {
+            fromIndex += id < minId ? 1 : 0;
+        }
+        int toIndex = fromIndex;
+        for (long id : ids) {
+            if (id >= minId && id <= maxId) {
+                sorted[toIndex++] = id;
+            }
+        }
+        Arrays.sort(sorted, fromIndex, toIndex);
     }
 
     /** Returns the members that this tracer has found since the last call. */

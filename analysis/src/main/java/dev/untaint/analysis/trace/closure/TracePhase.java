@@ -6,6 +6,8 @@ public enum TracePhase {
     ADD_MEMBERS,
     LOAD_MEMBERS,
     REGISTER_WRITES,
+    FIND_TIMELINES,
+    FOLD_NEW_FIELDS,
     SCAN_TAIL,
     FOLD,
     LOAD_HOT_FIELDS,

@@ -36,6 +36,11 @@ public final class FieldQueue {
         setEntry(index, offset, row);
     }
 
+    /** Includes obsolete entries. */
+    public int getEntryCount() {
+        return size;
+    }
+
     public long getFirstOffset() {
         return size == 0 ? EMPTY : getOffset(0);
     }

@@ -7,12 +7,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A set of request ids, split by their upper halves, each of which is 512 ms of creation time. A bucket then holds only
- * the lower halves, work in time order stays within the processor's cache, and no resize is large. Several threads may
+ * A set of request ids, in buckets of 16 s of creation time. A bucket holds 32 bits of each id: its key also has the
+ * upper bits of the sequence number, which are mostly 0. So hours of ids need few buckets, whose headers stay in the
+ * processor's cache, as does a whole bucket for work in time order. Several threads may
  * read while none writes, or add ids of distinct stripes.
  *
  * <pre>
- * bucket, in ints: | count of used slots | 1 if it has the lower half 0 | slot ... |
+ * bucket, in ints: | count of used slots | 1 if it has the value 0 | slot ... |
  * </pre>
  */
 public final class RequestSet {
@@ -20,6 +21,9 @@ public final class RequestSet {
     public static final int BYTES_PER_ID = 11;
 
     private static final int STRIPE_COUNT = 64;
+    private static final int BUCKET_TIME_SHIFT = 37;
+    private static final int UPPER_SEQUENCE_SHIFT = 5;
+    private static final int UPPER_SEQUENCE_MASK = 31 << UPPER_SEQUENCE_SHIFT;
     private static final int COUNT = 0;
     private static final int ZERO_SLOT = 1;
     private static final int FIRST_SLOT = 2;
@@ -57,11 +61,11 @@ public final class RequestSet {
         if (bucket == null) {
             bucket = addBucket(requestId, MIN_SLOT_COUNT);
         }
-        int slot = findSlot(bucket, (int) requestId);
+        int slot = findSlot(bucket, getSlotValue(requestId));
         if (bucket.getInt(slot) != 0) {
             return false;
         }
-        bucket.setInt(slot, slot == ZERO_SLOT ? 1 : (int) requestId);
+        bucket.setInt(slot, slot == ZERO_SLOT ? 1 : getSlotValue(requestId));
         int count = bucket.getInt(COUNT) + 1;
         bucket.setInt(COUNT, count);
         if (count > getSlotCount(bucket) / 4 * 3) {
@@ -73,7 +77,7 @@ public final class RequestSet {
 
     public boolean contains(long requestId) {
         Page bucket = findBucket(requestId);
-        return bucket != null && bucket.getInt(findSlot(bucket, (int) requestId)) != 0;
+        return bucket != null && bucket.getInt(findSlot(bucket, getSlotValue(requestId))) != 0;
     }
 
     /** Returns the slot at which a lookup of {@code requestId} starts. Its only use is to load a cache line. */
@@ -81,7 +85,7 @@ public final class RequestSet {
         Page bucket = findBucket(requestId);
         return bucket == null
                 ? 0
-                : bucket.getInt(FIRST_SLOT + (HashCommon.mix((int) requestId) & (getSlotCount(bucket) - 1)));
+                : bucket.getInt(FIRST_SLOT + (HashCommon.mix(getSlotValue(requestId)) & (getSlotCount(bucket) - 1)));
     }
 
     public long getHeapBytes() {
@@ -111,7 +115,13 @@ public final class RequestSet {
     }
 
     private static long getBucketKey(long requestId) {
-        return requestId >>> Integer.SIZE;
+        return requestId >>> BUCKET_TIME_SHIFT | (requestId & UPPER_SEQUENCE_MASK) << Integer.SIZE;
+    }
+
+    /** Returns the bits that the bucket's key lacks. */
+    private static int getSlotValue(long requestId) {
+        int timeBits = (int) (requestId >>> Integer.SIZE) << UPPER_SEQUENCE_SHIFT;
+        return ((int) requestId & ~UPPER_SEQUENCE_MASK) | (timeBits & UPPER_SEQUENCE_MASK);
     }
 
     private Page addBucket(long requestId, int slotCount) {

@@ -26,6 +26,10 @@ public final class EffectBuffer {
     private final ByteWriter writer = new ByteWriter();
     private long byteCount;
 
+    public long getByteCount() {
+        return byteCount;
+    }
+
     public boolean isFull() {
         return byteCount >= FULL_BYTES;
     }

@@ -30,6 +30,9 @@ public final class Fold {
 
     private static final int MIN_PAGE_RECORDS = 8;
     private static final int MAX_PAGE_RECORDS = 1024;
+
+    /** The page after skipped reads, which shows whether further reads follow its write. */
+    private static final int PAGE_RECORDS_AFTER_SKIP = 64;
     /** A timeline with this many records is loaded by all threads. */
     private static final int PARALLEL_LOAD_RECORDS = 8 * MAX_PAGE_RECORDS;
     /** One unit of work is a lookup or a record read, or this many events or blocks in memory. */
@@ -122,6 +125,7 @@ public final class Fold {
         derivedReadIndex = NO_INDEX;
         unevaluated = null;
         int pageCount = 0;
+        int maxPageRecords = MAX_PAGE_RECORDS;
         addWork(1);
         while (true) {
             long offset = timeline.getResumeOffset();
@@ -134,6 +138,14 @@ public final class Fold {
                 return offset;
             }
             long gapEndOffset = timeline.getGapEndOffset(context.endOffset);
+            if (offset < gapEndOffset && !state.isTainted() && skipReads(timeline, gapEndOffset)) {
+                if (!hasBudget() && timeline.getResumeOffset() < context.endOffset) {
+                    return timeline.getResumeOffset();
+                }
+                pageCount = 0;
+                maxPageRecords = PAGE_RECORDS_AFTER_SKIP;
+                continue;
+            }
             if (offset < gapEndOffset) {
                 needsParallelLoad = pageCount > 0
                         && loader.largeRecords.isWindowEmpty()
@@ -142,7 +154,8 @@ public final class Fold {
                 if (needsParallelLoad || (pageCount > 0 && (!hasBudget() || loader.largeRecords.isWindowFull()))) {
                     return offset;
                 }
-                int pageRecords = Math.clamp(timeline.getRecordCount() * 3, MIN_PAGE_RECORDS, MAX_PAGE_RECORDS);
+                int pageRecords = Math.clamp(timeline.getRecordCount() * 3, MIN_PAGE_RECORDS, maxPageRecords);
+                maxPageRecords = MAX_PAGE_RECORDS;
                 long previousBytes = timeline.getAllocatedBytes();
                 timeline.load(
                         loader, offsets, loader.findOffsets(timeline.name, offset, gapEndOffset, pageRecords, offsets));
@@ -201,6 +214,21 @@ public final class Fold {
         if (context.job.evaluatesOperations() && (evaluatedValues == null || !evaluatedValues.tryEvaluate(state))) {
             unevaluated = state.copy();
         }
+    }
+
+    /** No read of an untainted field observes a difference. Returns whether the timeline has advanced. */
+    private boolean skipReads(Timeline timeline, long gapEndOffset) {
+        if (!timeline.endsWithReads()) {
+            return false;
+        }
+        addWork(1);
+        long writeOffset =
+                loader.reader.findNextWrite(timeline.name.fieldTerm, timeline.getResumeOffset(), gapEndOffset);
+        boolean moves = writeOffset > timeline.getResumeOffset();
+        if (moves) {
+            timeline.skipReads(writeOffset);
+        }
+        return moves;
     }
 
     /** Updates the exit of an unchanged block in constant time, if that is possible. */

@@ -1,6 +1,7 @@
 package dev.untaint.analysis.trace.field;
 
 import dev.untaint.analysis.fold.EventBlock;
+import dev.untaint.analysis.history.TimelineCache;
 import dev.untaint.analysis.trace.closure.TraceContext;
 import dev.untaint.analysis.trace.collection.FieldQueue;
 import dev.untaint.analysis.trace.collection.NameTable;
@@ -42,6 +43,9 @@ public final class Partition implements MemberWrites.Visitor {
     public final LegacyOperationFields legacyOperationFields = new LegacyOperationFields();
     final Counters counters;
     final FieldBases bases;
+
+    /** The fields whose timelines {@link Partitions} looks up after {@link #addWrites}. */
+    final TimelinePrefetch prefetch = new TimelinePrefetch();
     /** Retained timelines that the last phase suspended before a large gap. */
     final List<Timeline> unloadedTimelines = new ArrayList<>();
 
@@ -64,16 +68,16 @@ public final class Partition implements MemberWrites.Visitor {
     /** The rows that {@link #legacyOperationFields} has counted. */
     private final BitSet legacyRows = new BitSet(0);
 
-    private final TimelinePrefetch prefetch = new TimelinePrefetch();
     private long timelineBytes;
-    /** The first row that the current call of {@link #addWrites} has added. */
+    /** The first row that the last call of {@link #addWrites} has added. */
     private int firstNewRow;
 
-    Partition(TraceContext context) {
+    Partition(TraceContext context, TimelineCache cache) {
         this.context = context;
         table = new FieldTable(context.allocator);
         queue = new FieldQueue(context.allocator);
         fold = new Fold(context);
+        fold.loader.reader.useTimelineCache(cache);
         compensations = new Compensations(table, queue, timelines, context.allocator);
         bases = new FieldBases(context, table, fold.loader);
         foldStarts = new FoldStarts(context.earlierClosures, fold.loader);
@@ -87,20 +91,27 @@ public final class Partition implements MemberWrites.Visitor {
                 : Math.min(queue.getFirstOffset(), uncheckedScans.get(uncheckedScans.firstIntKey()));
     }
 
+    int getQueuedCount() {
+        return queue.getEntryCount();
+    }
+
     /**
-     * Registers the writes of members' steps. New fields are folded at once, while their records are in the processor's
-     * cache. Other fields are queued, so that several writes cause one fold.
+     * Registers the writes of members' steps. Known fields are queued, so that several writes cause one fold. {@link
+     * #foldNewFields} must follow.
      */
-    public void addWrites(List<MemberWrites> buffers, long maxWork) {
-        fold.startPhase(Fold.NO_HORIZON, Integer.MAX_VALUE, maxWork);
+    void addWrites(List<MemberWrites> buffers) {
         firstNewRow = table.getFieldCount();
-        long stepCount = 0;
         for (MemberWrites writes : buffers) {
-            stepCount += writes.getStepCount();
             writes.prefetchRows(table);
             writes.drain(this);
         }
-        prefetchTimelines();
+        collectExtendedFields();
+        fold.loader.reader.clearCache();
+    }
+
+    /** Folds the new fields without accepting a member. Most are never observed, and so never enter the queue. */
+    void foldNewFields(long maxWork) {
+        fold.startPhase(Fold.NO_HORIZON, Integer.MAX_VALUE, maxWork);
         for (int row = firstNewRow; row < table.getFieldCount(); row++) {
             if (fold.hasBudget()) {
                 foldField(row);
@@ -109,7 +120,6 @@ public final class Partition implements MemberWrites.Visitor {
             }
         }
         finishPhase();
-        fold.addWork(stepCount);
     }
 
     @Override
@@ -239,8 +249,7 @@ public final class Partition implements MemberWrites.Visitor {
                 + timelineBytes;
     }
 
-    /** Reads at once what the folds of the {@link #extendedRows} will read first. */
-    private void prefetchTimelines() {
+    private void collectExtendedFields() {
         for (int index = 0; index < extendedRows.size(); index++) {
             int row = extendedRows.getInt(index);
             prefetch.addField(
@@ -250,7 +259,6 @@ public final class Partition implements MemberWrites.Visitor {
                     counters.contains(row));
         }
         extendedRows.clear();
-        prefetch.flush(fold.loader.reader);
     }
 
     private static List<PendingEvaluation> extendPrefix(Timeline timeline) {

@@ -3,12 +3,14 @@ package dev.untaint.analysis.trace.field;
 import dev.untaint.analysis.fold.Counter;
 import dev.untaint.analysis.fold.EventBlock;
 import dev.untaint.analysis.history.CounterSummary;
+import dev.untaint.analysis.trace.closure.PhaseLimits;
 import dev.untaint.analysis.trace.closure.TraceContext;
 import dev.untaint.analysis.trace.closure.TracePhase;
 import dev.untaint.analysis.trace.closure.Workers;
 import dev.untaint.analysis.trace.collection.FieldQueue;
 import dev.untaint.analysis.trace.read.EventLoader;
 import dev.untaint.analysis.trace.read.FieldName;
+import dev.untaint.analysis.trace.read.TimelineLookups;
 import dev.untaint.model.repair.FieldBase;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -21,13 +23,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * All tainted fields of a tracer, and the phases that fold them. A sweep moves a window through the offsets, and adapts
  * its width so that each phase accepts a small fraction of the closure. That approximates time order, under which
- * tainted writes cancel out most often, and still gives all threads work. Only the tracer's thread calls it.
+ * tainted writes cancel out most often, and still gives all threads work. A {@linkplain PhaseLimits bulk} trace has no
+ * window. Only the tracer's thread calls it.
  */
 public final class Partitions {
     private static final int COUNT_BITS = 5;
     public static final int COUNT = 1 << COUNT_BITS;
 
     private static final int MAX_TASK_WORK = 16_384;
+    private static final int WORK_PER_QUEUED_FIELD = 8;
     /** A phase accepts about this fraction of the members so far. */
     private static final int GROWTH_DIVISOR = 8;
 
@@ -44,12 +48,14 @@ public final class Partitions {
     private final List<Partition> partitions = new ArrayList<>();
     private final List<EventLoader> loaders = new ArrayList<>();
     private final List<PendingEvaluation> evaluations = new ArrayList<>();
-    private final long budgetBytes;
+    private final PhaseLimits limits;
+    private final TimelineLookups lookups;
     private long window;
     private long lastSweepWork;
 
-    public Partitions(TraceContext context, Workers workers, long budgetBytes) {
-        this.budgetBytes = budgetBytes;
+    public Partitions(TraceContext context, Workers workers, PhaseLimits limits) {
+        this.limits = limits;
+        lookups = new TimelineLookups(context.history, workers, limits.getTimelineCacheBytes());
         this.context = context;
         this.workers = workers;
     }
@@ -98,8 +104,15 @@ public final class Partitions {
             int index = indexes.getInt(task);
             List<MemberWrites> buffers =
                     buffersByTask.stream().map(all -> all[index]).toList();
-            active.get(task).addWrites(buffers, getTaskWork(active.size()));
+            active.get(task).addWrites(buffers);
         });
+        workers.enterPhase(TracePhase.FIND_TIMELINES);
+        lookups.loadFields(active.stream().map(partition -> partition.prefetch).toList());
+        workers.enterPhase(TracePhase.FOLD_NEW_FIELDS);
+        workers.runTasks(
+                active.size(),
+                4 * stepCount,
+                task -> active.get(task).foldNewFields(limits.getTaskFoldWork(active.size())));
         return stepCount + finishPhase(active);
     }
 
@@ -115,20 +128,24 @@ public final class Partitions {
 
     /** Runs one phase of the sweep, and adds the members that it finds. Returns the work done. */
     public long sweep(int maxAcceptedCount) {
-        long horizonOffset = context.job.frozen() ? context.endOffset : getFirstOffset() + window;
+        long horizonOffset = context.job.frozen() || isBulk() ? context.endOffset : getFirstOffset() + window;
         List<Partition> active = new ArrayList<>();
+        long estimatedWork = lastSweepWork;
         for (Partition partition : partitions) {
             if (partition.getFirstOffset() <= horizonOffset) {
                 active.add(partition);
+                estimatedWork += (long) WORK_PER_QUEUED_FIELD * partition.getQueuedCount();
             }
         }
         active.sort(Comparator.comparingLong((Partition partition) -> partition.fold.getWork())
                 .reversed());
-        int targetCount = Math.clamp(context.members.getCount() / GROWTH_DIVISOR, 1, maxAcceptedCount);
+        int targetCount = isBulk()
+                ? maxAcceptedCount
+                : Math.clamp(context.members.getCount() / GROWTH_DIVISOR, 1, maxAcceptedCount);
         workers.runTasks(
                 active.size(),
-                lastSweepWork,
-                task -> active.get(task).sweep(horizonOffset, targetCount, getTaskWork(active.size())));
+                isBulk() ? estimatedWork : lastSweepWork,
+                task -> active.get(task).sweep(horizonOffset, targetCount, limits.getTaskFoldWork(active.size())));
         long previousCount = context.members.getCount();
         lastSweepWork = finishPhase(active);
         long acceptedCount = context.members.getCount() - previousCount;
@@ -146,6 +163,10 @@ public final class Partitions {
         return List.copyOf(evaluations);
     }
 
+    public boolean isBulk() {
+        return context.members.getCount() >= limits.minBulkMembers();
+    }
+
     public boolean hasOutdatedBases() {
         return !context.job.earlierClosures().isEmpty()
                 && partitions.stream().anyMatch(partition -> partition.bases.hasWork());
@@ -156,7 +177,7 @@ public final class Partitions {
         workers.runTasks(
                 partitions.size(),
                 Long.MAX_VALUE,
-                index -> partitions.get(index).bases.advance(getTaskWork(partitions.size())));
+                index -> partitions.get(index).bases.advance(limits.getTaskFoldWork(partitions.size())));
         return MAX_TASK_WORK;
     }
 
@@ -177,6 +198,7 @@ public final class Partitions {
 
     /** Frees most events of the retained timelines. A block that changes later is read from the history again. */
     public void evictEvents() {
+        lookups.cache.clear();
         workers.runTasks(
                 partitions.size(),
                 Long.MAX_VALUE,
@@ -192,7 +214,7 @@ public final class Partitions {
     }
 
     public long getAllocatedBytes() {
-        long byteCount = 0;
+        long byteCount = lookups.cache.getAllocatedBytes();
         for (Partition partition : partitions) {
             byteCount += partition.getAllocatedBytes();
         }
@@ -202,17 +224,14 @@ public final class Partitions {
     private Partition getOrCreate(int index) {
         Partition partition = partitionsByIndex[index];
         if (partition == null) {
-            partition = new Partition(context);
+            partition = new Partition(context, lookups.cache);
             partitionsByIndex[index] = partition;
             partitions.add(partition);
-            long cacheBytes = Math.clamp(budgetBytes / CACHE_BUDGET_DIVISOR / partitions.size(), 1, MAX_CACHE_BYTES);
+            long cacheBytes =
+                    Math.clamp(limits.budgetBytes() / CACHE_BUDGET_DIVISOR / partitions.size(), 1, MAX_CACHE_BYTES);
             partitions.forEach(sharer -> sharer.fold.loader.largeRecords.setCapacityBytes(cacheBytes));
         }
         return partition;
-    }
-
-    private long getTaskWork(int taskCount) {
-        return Math.min(MAX_TASK_WORK, 2L * MAX_TASK_WORK * workers.getParallelism() / taskCount);
     }
 
     private long finishPhase(List<Partition> active) {

@@ -223,6 +223,19 @@ final class Timeline {
         recordCount += offsets.size();
     }
 
+    /** Returns whether the last folded block has reads and no write, so that many more reads may follow. */
+    boolean endsWithReads() {
+        return resumeIndex > 0
+                && blocks.get(resumeIndex - 1).lastWritePosition == 0
+                && blocks.get(resumeIndex - 1).lastShardId != EventBlock.NO_SHARD;
+    }
+
+    /** Moves the resume offset to {@code toOffset}. The field must be untainted, and have no write in between. */
+    void skipReads(long toOffset) {
+        insertBlocks(List.of(EventBlock.createSkipped(getResumeOffset(), toOffset, getResumeState())), 0);
+        resumeIndex++;
+    }
+
     /** Inserts consecutive blocks that start at the resume offset. */
     void insertBlocks(List<EventBlock> loadedBlocks, int loadedRecordCount) {
         blocks.addAll(resumeIndex, loadedBlocks);

@@ -6,6 +6,7 @@ import dev.untaint.analysis.history.Index;
 import dev.untaint.analysis.trace.closure.Candidates;
 import dev.untaint.analysis.trace.closure.RetentionCheck;
 import dev.untaint.analysis.trace.closure.TraceContext;
+import dev.untaint.analysis.trace.closure.Workers;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.OpCursor;
 import dev.untaint.model.record.RecordView;
@@ -107,6 +108,11 @@ public final class MarkedSearch {
 
     /** Searches the next page of the history before the end offset. Returns the work done. */
     public long searchPage() {
+        return searchPage(new Workers(null));
+    }
+
+    public long searchPage(Workers workers) {
+        var steps = new StepReader(context.history, reader);
         long firstMillis = Long.MIN_VALUE;
         long firstOffset = 0;
         long work = 0;
@@ -126,13 +132,7 @@ public final class MarkedSearch {
                     context.endOffset,
                     MAX_PAGE_RECORDS,
                     offsets);
-            for (int element = 0; element < offsets.size(); element++) {
-                reader.prefetchFrom(offsets, element);
-                RecordView record = reader.read(offsets.getLong(element));
-                if (record != null && record.isStep()) {
-                    checkStepAndPins(record, offsets.getLong(element), reader.getShardId());
-                }
-            }
+            steps.visitSteps(offsets, workers, this::checkStepAndPins);
             boolean hasMore = offsets.size() == MAX_PAGE_RECORDS;
             nextOffset = hasMore ? offsets.getLong(MAX_PAGE_RECORDS - 1) + 1 : 0;
             termIndex += hasMore ? 0 : 1;

@@ -5,8 +5,10 @@ import dev.untaint.analysis.history.Consequences;
 import dev.untaint.analysis.history.HistoryReader;
 import dev.untaint.analysis.history.WriteCursor;
 import dev.untaint.analysis.trace.closure.Candidates;
+import dev.untaint.analysis.trace.closure.PhaseLimits;
 import dev.untaint.analysis.trace.closure.RetentionCheck;
 import dev.untaint.analysis.trace.closure.TraceContext;
+import dev.untaint.analysis.trace.closure.TracePhase;
 import dev.untaint.analysis.trace.closure.Workers;
 import dev.untaint.analysis.trace.feed.EffectBuffer;
 import dev.untaint.analysis.trace.feed.Feeds;
@@ -27,11 +29,18 @@ import java.util.List;
  * Reads the steps in which members write, send or emit. Children and consequences become members, effects go to the
  * feeds, and writes go to their partitions. Each step of a member is loaded once. Only the tracer's thread calls it.
  *
+ * <p>A <b>pass</b> sorts the pending members by id, and loads them in consecutive batches, so it reads each part of the
+ * write column at most once. The writes of small batches are registered together, which saves passes over the
+ * timelines.
+ *
  * <p>A task whose {@link EffectBuffer} is full defers the effects of its further steps to later phases, so large
  * payloads cannot exceed the memory budget by much between two checks.
  */
 public final class MemberLoader {
     private static final int MIN_TASK_MEMBERS = 64;
+    private static final int TASKS_PER_THREAD = 4;
+    private static final int MAX_BATCH_GROWTH = 16;
+    private static final long[] NO_IDS = new long[0];
     /** Copying a full buffer costs about as much as loading this many records. */
     private static final int EFFECT_BUFFER_WORK = 4_096;
 
@@ -40,12 +49,28 @@ public final class MemberLoader {
     private final Partitions partitions;
     private final Feeds feeds;
     private final RetentionCheck retention;
+    private final PhaseLimits limits;
     private final List<Task> tasks = new ArrayList<>();
     private final LongArrayFIFOQueue deferredEffectOffsets = new LongArrayFIFOQueue();
     private long firstWriteOffset = Long.MAX_VALUE;
+    private long[] passIds = NO_IDS;
+    private int passIndex;
+    private int batchSize;
+
+    /** The first tasks have results of this pass that are not merged yet. */
+    private int unmergedTaskCount;
+
+    private long unmergedOpCount;
 
     public MemberLoader(
-            TraceContext context, Workers workers, Partitions partitions, Feeds feeds, RetentionCheck retention) {
+            TraceContext context,
+            Workers workers,
+            Partitions partitions,
+            Feeds feeds,
+            RetentionCheck retention,
+            PhaseLimits limits) {
+        this.limits = limits;
+        batchSize = limits.getMinBatchMembers();
         this.retention = retention;
         this.context = context;
         this.workers = workers;
@@ -57,22 +82,61 @@ public final class MemberLoader {
         return firstWriteOffset;
     }
 
-    /** Loads the members with the sorted {@code requestIds}. Returns the work done. */
-    public long loadMembers(long[] requestIds) {
-        retention.addRequests(requestIds);
-        int taskCount = Math.clamp(requestIds.length / MIN_TASK_MEMBERS, 1, 2 * workers.getParallelism());
-        createTasks(taskCount);
-        workers.runTasks(taskCount, 4L * requestIds.length, index -> {
-            int from = requestIds.length * index / taskCount;
-            int to = requestIds.length * (index + 1) / taskCount;
-            tasks.get(index).loadMembers(requestIds, from, to);
-        });
-        return requestIds.length + mergeResults(taskCount);
+    /** Returns whether a pass has members left. */
+    public boolean isInPass() {
+        return passIds.length > 0;
+    }
+
+    /** Loads the next batch of the pass, or else starts one. Returns the work done. */
+    public long loadMembers() {
+        if (!isInPass()) {
+            workers.enterPhase(TracePhase.ADD_MEMBERS);
+            passIds = context.members.takePending(limits.getMaxPassMembers(), workers);
+            retention.addRequests(passIds);
+        }
+        workers.enterPhase(TracePhase.LOAD_MEMBERS);
+        int remainingCount = passIds.length - passIndex;
+        int count = Math.ceilDiv(remainingCount, Math.ceilDiv(remainingCount, batchSize));
+        int taskCount = Math.clamp(count / MIN_TASK_MEMBERS, 1, TASKS_PER_THREAD * workers.getParallelism());
+        prepareTasks(taskCount);
+        workers.runTasks(
+                taskCount,
+                4L * count,
+                index -> tasks.get(index)
+                        .loadMembers(
+                                passIds,
+                                passIndex + (int) ((long) count * index / taskCount),
+                                passIndex + (int) (count * (index + 1L) / taskCount)));
+        passIndex += count;
+        if (passIndex == passIds.length) {
+            passIds = NO_IDS;
+            passIndex = 0;
+        }
+        long opCount = 0;
+        for (int index = 0; index < taskCount; index++) {
+            opCount += tasks.get(index).opCount;
+        }
+        if (2 * count > limits.getMinBatchMembers()) {
+            adaptBatchSize(count, opCount);
+        }
+        unmergedOpCount += opCount;
+        unmergedTaskCount = Math.max(unmergedTaskCount, taskCount);
+        return count
+                + (isInPass() && 2 * unmergedOpCount < limits.getBatchWrites() ? 0 : mergeResults(unmergedTaskCount));
+    }
+
+    /** Among many groups, few members have a step in this one, so a batch can have many more. */
+    private void adaptBatchSize(long memberCount, long opCount) {
+        long maxSize = Math.max(batchSize, MAX_BATCH_GROWTH * memberCount);
+        batchSize = Math.clamp(
+                Math.min(memberCount * limits.getBatchWrites() / (opCount + 1), maxSize),
+                limits.getMinBatchMembers(),
+                limits.getMaxPassMembers());
     }
 
     /** Loads steps in the tail, whose requests were loaded before. Returns the work done. */
     long loadSteps(LongArrayList offsets) {
-        createTasks(1);
+        prepareTasks(1);
         Task task = tasks.getFirst();
         for (int index = 0; index < offsets.size(); index++) {
             RecordView step = task.reader.read(offsets.getLong(index));
@@ -103,13 +167,19 @@ public final class MemberLoader {
         return EFFECT_BUFFER_WORK;
     }
 
-    private void createTasks(int taskCount) {
+    private void prepareTasks(int taskCount) {
         while (tasks.size() < taskCount) {
             tasks.add(new Task(context, retention));
+        }
+        for (int index = 0; index < taskCount; index++) {
+            tasks.get(index).maxEffectBytes = limits.getTaskEffectBytes(taskCount);
+            tasks.get(index).opCount = 0;
         }
     }
 
     private long mergeResults(int taskCount) {
+        unmergedTaskCount = 0;
+        unmergedOpCount = 0;
         List<MemberWrites[]> writes = new ArrayList<>();
         for (Task task : tasks.subList(0, taskCount)) {
             firstWriteOffset = Math.min(firstWriteOffset, task.firstWriteOffset);
@@ -133,6 +203,8 @@ public final class MemberLoader {
         final HistoryReader reader;
 
         long firstWriteOffset = Long.MAX_VALUE;
+        long maxEffectBytes;
+        long opCount;
 
         private final TraceContext context;
 
@@ -170,6 +242,7 @@ public final class MemberLoader {
         }
 
         void loadStep(long offset, int shardId, RecordView step) {
+            opCount += step.getOpCount();
             boolean writes = false;
             boolean emits = false;
             for (OpCursor op = step.rewindOps(); op.next(); ) {
@@ -181,15 +254,16 @@ public final class MemberLoader {
                     case GET, GET_ALL, AT_LEAST -> {}
                 }
             }
-            if (emits && effects.isFull()) {
+            if (emits && effects.getByteCount() >= maxEffectBytes) {
                 deferredOffsets.add(offset);
             } else if (emits) {
                 effects.addStep(shardId, step);
             }
             if (writes) {
-                // An unknown shard fails here, with its id in the message.
-                long serviceHash = context.getServiceHash(
-                        context.topology.getShard(shardId).id());
+                long serviceHash = context.getServiceHash(shardId);
+                if (serviceHash == 0) {
+                    throw new IllegalArgumentException("unknown shardId " + shardId);
+                }
                 firstWriteOffset = Math.min(firstWriteOffset, offset);
                 long keyTerm = Terms.ofKey(serviceHash, step.getKey());
                 writesByPartition[Partitions.getIndex(keyTerm)].addStep(

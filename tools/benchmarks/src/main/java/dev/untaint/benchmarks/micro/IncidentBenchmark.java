@@ -1,6 +1,7 @@
 package dev.untaint.benchmarks.micro;
 
 import dev.untaint.analysis.report.scan.GroupClosure;
+import dev.untaint.analysis.trace.WarmUpTrace;
 import dev.untaint.analysis.trace.closure.TraceJob;
 import dev.untaint.benchmarks.ManagedCluster;
 import dev.untaint.benchmarks.generation.GeneratedStream;
@@ -39,16 +40,20 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * <pre>
  * IncidentBenchmark generate DIRECTORY SCALE [PARAMETER=VALUE...]
- * IncidentBenchmark trace DIRECTORY THREADS_PER_GROUP cold|warm...
+ * IncidentBenchmark trace DIRECTORY THREADS_PER_GROUP warm-up|cold|warm...
  * IncidentBenchmark summarize DIRECTORY THREADS_PER_GROUP cold|warm...
  * </pre>
  *
  * <p>SCALE multiplies the history, the population and the attack. The parameters override the scaled profile's. Each
- * {@code cold} or {@code warm} is one trace, which includes encoding the feeds. The first also includes compilation.
+ * {@code cold} or {@code warm} is one trace, which includes encoding the feeds. The first also includes compilation,
+ * unless {@code warm-up} precedes it, which runs a {@link WarmUpTrace} as a log node does.
  */
 public final class IncidentBenchmark {
     private static final String PARAMETERS_FILE = "parameters.txt";
     private static final int FIXED_ARGUMENT_COUNT = 3;
+
+    /** A virtual machine may return free memory to its host within seconds, after which a page costs much more. */
+    private static final Duration EVICTION_DELAY = Duration.ofSeconds(Long.getLong("evictionDelaySeconds", 0));
 
     private final Path directory;
     private final Profile profile;
@@ -139,10 +144,17 @@ public final class IncidentBenchmark {
     /** The histories are opened for each trace, because pages that are mapped cannot be evicted. */
     private void measureTrace(int threadCount, String cacheState, boolean summarizes) throws Exception {
         try (var saved = new SavedHistories(directory, topology)) {
+            if (cacheState.equals("warm-up")) {
+                TracerBenchmark.measureWarmUp(saved.histories.getFirst(), topology);
+                return;
+            }
             switch (cacheState) {
-                case "cold" -> PageCache.evictDirectory(directory);
+                case "cold" -> {
+                    PageCache.evictDirectory(directory);
+                    Thread.sleep(EVICTION_DELAY);
+                }
                 case "warm" -> {}
-                default -> throw new IllegalArgumentException("expected cold or warm, but got " + cacheState);
+                default -> throw new IllegalArgumentException("expected warm-up, cold or warm, but got " + cacheState);
             }
             var selector = new Selector(Workload.ATTACKER, 0, Long.MAX_VALUE, null, null);
             var job = new TraceJob(selector, 1, List.of(), 0, Long.MAX_VALUE, false);
@@ -173,6 +185,7 @@ public final class IncidentBenchmark {
                     readBytes / 1_000_000,
                     readBytes / counts.taintedRequests(),
                     cpuSeconds * 1e6 / counts.taintedRequests());
+            TracerGroup.printPhaseTimes(groups);
             groups.forEach(TracerGroup::close);
             if (summarizes) {
                 List<GroupClosure> closures = new ArrayList<>();

@@ -93,7 +93,7 @@ public final class TracerBenchmark {
         List<SegmentHistory> histories = benchmark.openHistories(directory);
         try {
             if (Boolean.getBoolean("warmUp")) {
-                benchmark.measureWarmUp(histories.getFirst());
+                measureWarmUp(histories.getFirst(), benchmark.topology);
             }
             for (int index = FIRST_THREAD_ARGUMENT; index < arguments.length; index++) {
                 benchmark.measureRun(histories, Integer.parseInt(arguments[index]));
@@ -158,7 +158,7 @@ public final class TracerBenchmark {
         } while (ProcessTimes.getCpuTime().minus(before).compareTo(IDLE_CHECK_INTERVAL.dividedBy(10)) > 0);
     }
 
-    private void measureWarmUp(History history) {
+    static void measureWarmUp(History history, Topology topology) {
         Duration startCpu = ProcessTimes.getCpuTime();
         WarmUpTrace trace = new WarmUpTrace(history, topology, List.of(), Long.MAX_VALUE);
         int callCount = 1;
@@ -194,6 +194,7 @@ public final class TracerBenchmark {
         double cpuSeconds = ProcessTimes.getCpuTime().minus(startCpu).toMillis() / 1e3;
         long gcMillis = ProcessTimes.getGcMillis() - startGcMillis;
         long jitMillis = ManagementFactory.getCompilationMXBean().getTotalCompilationTime() - startJitMillis;
+        TracerGroup.printPhaseTimes(groups);
         Histogram callMicros = new Histogram(2);
         groups.forEach(group -> callMicros.add(group.callMicros));
         setEndOffsets.accept(0);

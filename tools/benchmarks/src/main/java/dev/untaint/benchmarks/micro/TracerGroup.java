@@ -1,8 +1,10 @@
 package dev.untaint.benchmarks.micro;
 
 import dev.untaint.analysis.history.History;
+import dev.untaint.analysis.history.OwnedHistory;
 import dev.untaint.analysis.trace.TraceInput;
 import dev.untaint.analysis.trace.Tracer;
+import dev.untaint.analysis.trace.closure.PhaseTimes;
 import dev.untaint.analysis.trace.closure.TraceJob;
 import dev.untaint.analysis.trace.closure.TraceOutput;
 import dev.untaint.model.repair.MemberBatch;
@@ -12,12 +14,15 @@ import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.model.topology.Topology;
 import dev.untaint.transport.BackgroundPool;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +52,18 @@ final class TracerGroup implements AutoCloseable {
 
     private static final long BUDGET_MIB = Long.getLong("budgetMib", Integer.MAX_VALUE);
 
+    /**
+     * One group then stands for one of many: with each member that it finds, it receives this many members without any
+     * step. See journal/bulk-reads.md.
+     */
+    private static final int FOREIGN_MEMBER_FACTOR = Integer.getInteger("foreignMemberFactor", 0);
+
+    /** Adding this to an id adds 211 ms to its time. */
+    private static final long FOREIGN_ID_INTERVAL = 211L << 23;
+
+    /** An id with this bit has a shard that no benchmark uses. */
+    private static final long FOREIGN_SHARD_BIT = 1L << 22;
+
     final Tracer tracer;
     final Histogram callMicros = new Histogram(2);
     volatile long endOffset;
@@ -65,15 +82,28 @@ final class TracerGroup implements AutoCloseable {
 
     TracerGroup(
             TraceJob job, History history, Topology topology, int threadCount, List<TracerGroup> groups, Round round) {
-        int group = groups.size();
+
         this.groups = groups;
         this.round = round;
         pool = new BackgroundPool(Runnable::run, threadCount);
-        tracer = new Tracer(job, history, topology, pool, new MemoryBudget(BUDGET_MIB << 20).createReservation());
-        shardIds = topology.getShards().stream()
-                .filter(shard -> shard.group() == group)
-                .map(ShardInfo::id)
+        History owned = new OwnedHistory(history, topology, List.of(), _ -> true);
+        tracer = new Tracer(job, owned, topology, pool, new MemoryBudget(BUDGET_MIB << 20).createReservation());
+        tracer.setClock(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+        shardIds = topology.getShards().stream().map(ShardInfo::id).toList();
+    }
+
+    /** Prints the times of the phases since the last call: those of the busiest group, and their sums. */
+    static void printPhaseTimes(List<TracerGroup> groups) {
+        List<PhaseTimes> times = groups.stream()
+                .map(group -> group.tracer.drainPhaseTimes())
+                .sorted(Comparator.comparingLong(PhaseTimes::getElapsedMillis))
                 .toList();
+        System.out.println("  busiest group, in ms: " + times.getLast());
+        PhaseTimes sum = new PhaseTimes();
+        times.forEach(sum::addAll);
+        if (groups.size() > 1) {
+            System.out.println("  all groups, in ms: " + sum);
+        }
     }
 
     @Override
@@ -124,7 +154,20 @@ final class TracerGroup implements AutoCloseable {
         return tracedCount;
     }
 
+    private static MemberBatch createForeignBatch(MemberBatch batch, long copy) {
+        long[] ids = new long[batch.size()];
+        Arrays.setAll(ids, index -> (batch.getId(index) | FOREIGN_SHARD_BIT) + copy * FOREIGN_ID_INTERVAL);
+        return new MemberBatch(ids, batch.causes().clone());
+    }
+
     private void broadcast(List<MemberBatch> found) {
+        if (FOREIGN_MEMBER_FACTOR > 0 && !found.isEmpty()) {
+            round.pendingCount.incrementAndGet();
+            deliver(LongStream.rangeClosed(1, FOREIGN_MEMBER_FACTOR)
+                    .boxed()
+                    .flatMap(copy -> found.stream().map(batch -> createForeignBatch(batch, copy)))
+                    .toList());
+        }
         for (TracerGroup group : groups) {
             if (!found.isEmpty() && !group.equals(this)) {
                 round.pendingCount.incrementAndGet();
