@@ -143,6 +143,7 @@ final class FollowerAppender extends LogAppenderBase {
                 continue;
             }
             long logEndIndex = getRaftLog().getNextIndex();
+            driver.getProgress().setLastIndex(logEndIndex - 1);
             // Without a previous entry, Ratis would let a heartbeat commit the follower's entry 0 unchecked.
             List<LogEntryProto> entries =
                     isPositionConfirmed || previous == null ? readEntries(nextIndex, logEndIndex) : List.of();
@@ -214,6 +215,7 @@ final class FollowerAppender extends LogAppenderBase {
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
             deliverCommittedEntries(entries);
             follower.updateNextIndex(endIndex);
+            driver.getProgress().setMatchIndex(RatisTransport.toReplica(getFollowerId()), endIndex - 1);
             if (follower.updateMatchIndex(endIndex - 1)) {
                 getLeaderState().onFollowerSuccessAppendEntries(follower);
             }

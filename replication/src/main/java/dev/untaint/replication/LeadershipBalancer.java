@@ -1,5 +1,7 @@
 package dev.untaint.replication;
 
+import java.util.Set;
+import java.util.List;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -8,12 +10,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Returns leadership to the group's preferred replica, so that leaders stay spread over the log machines. It runs on a
- * thread of its own in each of the other two replicas, and stores nothing.
+ * Transfers leadership: to a successor that a {@link Verdict} names, or else to the group's preferred replica, so that
+ * leaders stay spread over the log machines. It runs on a thread of its own in each replica, and stores nothing.
  *
- * <p>A transfer needs an idle state machine here, and a preferred replica that is at its vote floor, is ready to lead
- * and applies each entry within one check interval, all for the period that {@link TransferSchedule} sets. The transfer
- * itself is an ordinary election, so safety depends on none of these conditions.
+ * <p>A return to the preferred replica needs an idle state machine here, and a preferred replica that is fit, is at its
+ * vote floor, is ready to lead and applies each entry within one check interval, all for the period that {@link
+ * TransferSchedule} sets. A transfer is an ordinary election, so safety depends on none of these conditions.
  */
 final class LeadershipBalancer {
     private static final Logger LOG = LoggerFactory.getLogger(LeadershipBalancer.class);
@@ -25,6 +27,9 @@ final class LeadershipBalancer {
     /** How far the successor of a stopping leader may lag at first. Then it may lag by a check interval. */
     private static final long MAX_STOP_LAG_MILLIS = 60;
 
+    /** See {@link RaftReplica#setVerdict}. */
+    record Verdict(List<Integer> successors, Set<Integer> unfitReplicas) {}
+
     private final ReplicaOptions options;
     private final PeerNetwork network;
     private final TransferSchedule schedule = new TransferSchedule();
@@ -35,12 +40,12 @@ final class LeadershipBalancer {
         this.network = network;
     }
 
-    /** Answers a leader's check in the preferred replica. A replica that is not ready refuses the request. */
-    static void handleReadinessCheck(RatisSession session, PeerConnection connection) throws IOException {
+    /** Answers a leader's check. A replica that is not ready refuses the request. */
+    static void handleReadinessCheck(RatisSession session, PeerConnection connection, boolean isUnfit) throws IOException {
         long requiredIndex = connection.getInput().readLong();
         session.checkHealth();
         StateMachineDriver driver = session.getDriver();
-        if (!session.isCaughtUp()
+        if (isUnfit || !session.isCaughtUp()
                 || driver.getAppliedIndex() < requiredIndex
                 || !driver.testMachine(CheckpointedStateMachine::isReadyToLead)) {
             throw new IOException("this replica is not ready to lead from index " + requiredIndex);
@@ -49,7 +54,7 @@ final class LeadershipBalancer {
     }
 
     /** Checks the conditions, and transfers leadership if that is due. Blocks for at most a few seconds. */
-    void runCheck(@Nullable RatisSession session) {
+    void runCheck(@Nullable RatisSession session, Verdict verdict) {
         Proposer proposer = session == null ? null : session.getDriver().getProposer();
         long nowMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
         if (session == null || proposer == null) {
@@ -59,23 +64,32 @@ final class LeadershipBalancer {
         StateMachineDriver driver = session.getDriver();
         long requiredIndex = previousAppliedIndex;
         previousAppliedIndex = driver.getAppliedIndex();
-        boolean conditionsHold = isReplicaReady(options.preferredLeader(), requiredIndex)
+        for (int successor : verdict.successors) {
+            // A slow disk would never let the entries in flight commit in time. The successor commits them.
+            if (isReplicaReady(successor, requiredIndex) && transferLeadership(session, proposer, successor, false)) {
+                return;
+            }
+        }
+        boolean conditionsHold = options.replica() != options.preferredLeader()
+                && !verdict.unfitReplicas.contains(options.preferredLeader())
+                && isReplicaReady(options.preferredLeader(), requiredIndex)
                 && driver.testMachine(CheckpointedStateMachine::isLeaderIdle);
         if (schedule.recordCheck(conditionsHold, nowMillis)) {
-            var _ = transferLeadership(session, proposer, options.preferredLeader());
+            var _ = transferLeadership(session, proposer, options.preferredLeader(), true);
         }
     }
 
-    /** Passes leadership to any replica that is ready, so that a stop causes no election timeout. Blocks. */
-    void transferBeforeStop(RatisSession session) {
+    /** Passes leadership to a replica that is ready, so that a stop causes no election timeout. Blocks. */
+    void transferBeforeStop(RatisSession session, Verdict verdict) {
         for (int attempt = 0; attempt < MAX_STOP_ATTEMPTS; attempt++) {
             Proposer proposer = session.getDriver().getProposer();
             int replica = (options.preferredLeader() + attempt) % ReplicaOptions.REPLICA_COUNT;
-            if (proposer != null && replica != options.replica()) {
+            boolean isSkipped = attempt < ReplicaOptions.REPLICA_COUNT && verdict.unfitReplicas.contains(replica);
+            if (proposer != null && replica != options.replica() && !isSkipped) {
                 long requiredIndex = session.getDriver().getAppliedIndex();
                 LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(
                         attempt < ReplicaOptions.REPLICA_COUNT ? MAX_STOP_LAG_MILLIS : CHECK_INTERVAL_MILLIS));
-                if (isReplicaReady(replica, requiredIndex) && transferLeadership(session, proposer, replica)) {
+                if (isReplicaReady(replica, requiredIndex) && transferLeadership(session, proposer, replica, true)) {
                     return;
                 }
             }
@@ -95,10 +109,10 @@ final class LeadershipBalancer {
     }
 
     /** Commands that are proposed meanwhile are lost with the term, or are committed if the transfer fails. */
-    private boolean transferLeadership(RatisSession session, Proposer proposer, int replica) {
+    private boolean transferLeadership(RatisSession session, Proposer proposer, int replica, boolean awaitsCommits) {
         long startNanos = System.nanoTime();
         try {
-            if (!proposer.pause(DRAIN_TIMEOUT_MILLIS)) {
+            if (!proposer.pause(DRAIN_TIMEOUT_MILLIS, awaitsCommits)) {
                 throw new IOException("entries were still in flight after " + DRAIN_TIMEOUT_MILLIS + " ms");
             }
             session.transferLeadership(replica, ELECTION_TIMEOUT_MILLIS);

@@ -147,19 +147,26 @@ final class Proposer {
         updateState(() -> isStopped = true);
     }
 
-    /** Submits no entry until {@link #resume}. Returns whether those in flight committed within the timeout. */
-    boolean pause(long timeoutMillis) throws InterruptedException {
+    /**
+     * Submits no entry until {@link #resume}. Returns whether, within the timeout, all submissions have ended and, with
+     * {@code awaitsCommits}, the entries in flight have committed.
+     */
+    boolean pause(long timeoutMillis, boolean awaitsCommits) throws InterruptedException {
         lock.lock();
         try {
             isPaused = true;
             long remainingNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
-            while (inFlightCount > 0 && remainingNanos > 0) {
+            while (!isDrained(awaitsCommits) && remainingNanos > 0) {
                 remainingNanos = entriesDrained.awaitNanos(remainingNanos);
             }
-            return inFlightCount == 0;
+            return isDrained(awaitsCommits);
         } finally {
             lock.unlock();
         }
+    }
+
+    private boolean isDrained(boolean awaitsCommits) {
+        return awaitsCommits ? inFlightCount == 0 : !isSubmitting;
     }
 
     void resume() {
@@ -243,8 +250,8 @@ final class Proposer {
         lock.lock();
         try {
             update.run();
-            if (isPaused && inFlightCount == 0) {
-                entriesDrained.signal();
+            if (isPaused) {
+                entriesDrained.signalAll();
             }
             wakeNextSender();
         } finally {

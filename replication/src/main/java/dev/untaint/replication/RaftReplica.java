@@ -1,5 +1,6 @@
 package dev.untaint.replication;
 
+import dev.untaint.protocol.environment.ReplicaControl;
 import dev.untaint.model.lineage.LossAcceptance;
 import dev.untaint.protocol.environment.ReplicatedLog;
 import java.io.IOException;
@@ -11,9 +12,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** One of the three replicas of a log. Any thread may call any method. */
-public interface RaftReplica extends ReplicatedLog, AutoCloseable {
+public interface RaftReplica extends ReplicatedLog, ReplicaControl, AutoCloseable {
     /** The largest command that {@link #propose} accepts. */
     int MAX_COMMAND_BYTES = 40 << 20;
+
+    @Override
+    int getLeaderReplica();
 
     /** Returns the saved {@link CheckpointedStateMachine#getLastUseMillis} of a replica's directory, or 0. */
     static long readLastUseMillis(Path directory) throws IOException {

@@ -114,6 +114,13 @@ final class RatisSession implements Closeable {
         }
     }
 
+    /** See {@link RaftReplica#getDurableIndex}. */
+    long getDurableIndex(int replica) {
+        return replica == context.options().replica()
+                ? division.getRaftLog().getFlushIndex()
+                : driver.getProgress().getMatchIndex(replica);
+    }
+
     boolean isCaughtUp() {
         TermIndex lastEntry = findLastEntry();
         return lastEntry != null && context.guard().isAtVoteFloor(lastEntry);
@@ -295,6 +302,9 @@ final class RatisSession implements Closeable {
         AppendEntriesRequestProto request = connection.readMessage(AppendEntriesRequestProto.parser());
         electionDelay.recordLeaderRequest();
         preVoteDelay.recordLeaderRequest();
+        if (request.getEntriesCount() > 0) {
+            driver.getProgress().setLastIndex(request.getEntriesList().getLast().getIndex());
+        }
         AppendEntriesReplyProto reply;
         try {
             while (!appendPermit.tryAcquire(PROGRESS_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {

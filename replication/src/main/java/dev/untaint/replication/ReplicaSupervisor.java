@@ -1,5 +1,6 @@
 package dev.untaint.replication;
 
+import java.util.Set;
 import dev.untaint.model.lineage.LossAcceptance;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -62,6 +63,7 @@ final class ReplicaSupervisor implements RaftReplica {
     private volatile @Nullable PeerStatus storedStatus;
 
     private volatile String stopReason = "starting";
+    private volatile LeadershipBalancer.Verdict verdict = new LeadershipBalancer.Verdict(List.of(), Set.of());
 
     private ReplicaSupervisor(
             ReplicaContext context, StateMachineFactory factory, LongSupplier freeBytes, FileChannel directoryLock) {
@@ -106,9 +108,7 @@ final class ReplicaSupervisor implements RaftReplica {
         ReplicaSupervisor supervisor = new ReplicaSupervisor(context, factory, freeBytes, lock);
         network.startAccepting(supervisor::handleRequest);
         supervisor.thread.start();
-        if (options.replica() != options.preferredLeader()) {
-            options.newThreadBuilder("balancer").start(supervisor::balanceLeadership);
-        }
+        options.newThreadBuilder("balancer").start(supervisor::balanceLeadership);
         return supervisor;
     }
 
@@ -145,6 +145,23 @@ final class ReplicaSupervisor implements RaftReplica {
     public int getLeaderReplica() {
         RatisSession current = session;
         return current == null ? -1 : current.getLeaderReplica();
+    }
+
+    @Override
+    public long getLastIndex() {
+        RatisSession current = session;
+        return current == null ? -1 : current.getDriver().getProgress().getLastIndex();
+    }
+
+    @Override
+    public long getDurableIndex(int replica) {
+        RatisSession current = session;
+        return current == null ? -1 : current.getDurableIndex(replica);
+    }
+
+    @Override
+    public void setVerdict(List<Integer> successors, Set<Integer> unfitReplicas) {
+        verdict = new LeadershipBalancer.Verdict(successors, unfitReplicas);
     }
 
     @Override
@@ -240,7 +257,7 @@ final class ReplicaSupervisor implements RaftReplica {
     public void giveUpLeadership() {
         RatisSession current = session;
         if (current != null) {
-            new LeadershipBalancer(options, context.network()).transferBeforeStop(current);
+            new LeadershipBalancer(options, context.network()).transferBeforeStop(current, verdict);
         }
     }
 
@@ -285,7 +302,7 @@ final class ReplicaSupervisor implements RaftReplica {
     private void balanceLeadership() {
         LeadershipBalancer balancer = new LeadershipBalancer(options, context.network());
         while (sleepUnlessClosed(LeadershipBalancer.CHECK_INTERVAL_MILLIS)) {
-            balancer.runCheck(session);
+            balancer.runCheck(session, verdict);
         }
     }
 
@@ -490,7 +507,7 @@ final class ReplicaSupervisor implements RaftReplica {
                 CheckpointSource.serveCheckpoint(connection, context.checkpoints(), this::reportCorruption);
             case FETCH_ENTRIES -> segmentRepairer.handleFetch(connection, session == null && storedStatus == null);
             case CREATE_CHECKPOINT -> requireSession().handleCreateCheckpoint(connection);
-            case CHECK_READINESS -> LeadershipBalancer.handleReadinessCheck(requireSession(), connection);
+            case CHECK_READINESS -> LeadershipBalancer.handleReadinessCheck(requireSession(), connection, verdict.unfitReplicas().contains(options.replica()));
             case START_ELECTION -> requireSession().handleStartElection(connection);
         }
     }

@@ -48,6 +48,7 @@ final class StateMachineDriver extends BaseStateMachine {
     private final Checkpointer checkpointer;
     private final SegmentNameSync segmentNameSync;
     private final EntryDecoder decoder = new EntryDecoder();
+    private final LogProgress progress = new LogProgress();
     private final Semaphore backlogPermits = new Semaphore(MAX_BACKLOG_BYTES);
     private final CompletableFuture<RaftServer.Division> division = new CompletableFuture<>();
     private final ReentrantLock deliveryLock = new ReentrantLock();
@@ -98,6 +99,10 @@ final class StateMachineDriver extends BaseStateMachine {
                 deliveryLock.unlock();
             }
         }
+    }
+
+    LogProgress getProgress() {
+        return progress;
     }
 
     TermIndex getAppliedEntry() {

@@ -1,10 +1,14 @@
 package dev.untaint.transport;
 
+import java.lang.management.ManagementFactory;
+import com.sun.management.OperatingSystemMXBean;
 import dev.untaint.protocol.environment.Clock;
 
 /** The operating system's clocks, with timers on a node's event loop. Thread-safe. */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class SystemClock implements Clock {
+    private static final OperatingSystemMXBean SYSTEM = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+
     /** Only tests set it, to open stored data at the time at which it was written. */
     @SuppressWarnings("NonFinalStaticField")
     static volatile long wallOffsetMillis;
@@ -24,6 +28,12 @@ public final class SystemClock implements Clock {
     @Override
     public long getWallMillis() {
         return System.currentTimeMillis() + wallOffsetMillis;
+    }
+
+    @Override
+    public long getCpuMillis() {
+        long cpuNanos = SYSTEM.getProcessCpuTime();
+        return cpuNanos < 0 ? getMonotonicMillis() : cpuNanos / 1_000_000;
     }
 
     @Override

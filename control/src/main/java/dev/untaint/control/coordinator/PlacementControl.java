@@ -277,7 +277,7 @@ final class PlacementControl {
 
     private boolean isStable(int nodeId) {
         MemberReport report = monitor.findReport(nodeId);
-        if (report != null && report.shards().stream().anyMatch(ShardReport::cutOff)) {
+        if (report != null && (report.degraded() || report.shards().stream().anyMatch(ShardReport::cutOff))) {
             return false;
         }
         long sinceMillis = term.getClusterMillis() - RECENT_FAILOVER_MILLIS;

@@ -84,7 +84,7 @@ class PlacementPlannerTest {
             shards.add(new ShardReport(assignments.size(), ShardReport.Role.SERVING, 1, false, rate, false, false));
             assignments.add(Assignment.createInitial(assignments.size()).withOwner(nodeId, 1));
         }
-        monitor.addReport(new MemberReport(members.getLast(), 1, false, shards));
+        monitor.addReport(new MemberReport(members.getLast(), 1, false, 0, false, shards));
     }
 
     private PlacementPlanner createPlanner() {

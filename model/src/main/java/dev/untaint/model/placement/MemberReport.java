@@ -3,8 +3,14 @@ package dev.untaint.model.placement;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What a process tells the coordinator. {@code processId} is random, and changes with each start. */
-public record MemberReport(Member member, long processId, boolean stopping, List<ShardReport> shards) {
+/**
+ * What a process tells the coordinator.
+ *
+ * @param processId random, and changes with each start
+ * @param cpuDelayMillis what the process's lack of CPU time adds to a request
+ * @param degraded it has given up a shard for that, and is still slow
+ */
+public record MemberReport(Member member, long processId, boolean stopping, long cpuDelayMillis, boolean degraded, List<ShardReport> shards) {
     public @Nullable ShardReport findShard(int shardId) {
         return shards.stream()
                 .filter(shard -> shard.shardId() == shardId)

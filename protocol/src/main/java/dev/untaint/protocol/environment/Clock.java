@@ -8,6 +8,11 @@ public interface Clock {
     /** Milliseconds since 1970. It may be wrong by any amount, and may jump. */
     long getWallMillis();
 
+    /** Returns the CPU time of all threads of the process. Without a measurement, one core counts as always busy. */
+    default long getCpuMillis() {
+        return getMonotonicMillis();
+    }
+
     /** Runs {@code task} on the owner thread. With a delay of 0, it runs after the events that are already queued. */
     void schedule(long delayMillis, Runnable task);
 }

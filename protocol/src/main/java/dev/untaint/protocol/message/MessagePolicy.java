@@ -54,6 +54,9 @@ public final class MessagePolicy {
             case PlacementMessage.Update _ -> NodeIds.isLogNode(senderNodeId);
             case PlacementMessage.OwnerUnreachable _ -> !NodeIds.isLogNode(nodeId) && !NodeIds.isLogNode(senderNodeId);
             case PlacementMessage _ -> isSameService(senderNodeId, nodeId);
+            case HealthMessage.RelayedProbe _ -> NodeIds.isLogNode(senderNodeId);
+            case HealthMessage _ ->
+                NodeIds.isLogNode(nodeId) || NodeIds.isLogNode(senderNodeId) || isSameService(senderNodeId, nodeId);
             default -> isBodyPermitted(senderNodeId, nodeId, message);
         };
     }

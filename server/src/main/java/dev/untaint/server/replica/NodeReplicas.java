@@ -1,5 +1,6 @@
 package dev.untaint.server.replica;
 
+import dev.untaint.control.health.LogNodeHealth;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.tls.Authority;
@@ -72,6 +73,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
     private final PlacementFollower placement;
     private final ShardAddresses.Receiver dispatcher = this::dispatchMessage;
     private final ShardInspections inspections;
+    private final LogNodeHealth health;
     private final LossMonitor losses = new LossMonitor(this::hasRecentAppend, this::isGroupRunning);
     private final boolean trackingEnabled;
     private final List<Replica> replicas = new CopyOnWriteArrayList<>();
@@ -103,6 +105,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
                 clusterFile.settings().maxClosureRequests(),
                 createTracerBudget(config.dataDirectory()));
         inspections = new ShardInspections(context, host.getLoop());
+        health = host.getLoop().call(() -> new LogNodeHealth(context));
     }
 
     /** Returns the layout that this node's log group has applied. Any thread may call. */
@@ -150,7 +153,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
                     losses.setLineage(machine.machine.getLineage());
                     return machine;
                 });
-        losses.addLog(config.group(), replicas.getLast().log);
+        monitorLog(config.group(), replicas.getLast().log);
         if (config.runsMetadataGroup()) {
             // Not the preferred leader of log group 0, so that one crash does not take both.
             startReplica(
@@ -165,7 +168,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
                         losses.setLineage(machine.machine.getLineage());
                         return machine;
                     });
-            losses.addLog(LogIds.METADATA, replicas.getLast().log);
+            monitorLog(LogIds.METADATA, replicas.getLast().log);
         }
         periodicCheck = host.getLoop().scheduleRepeatedly(CHECK_INTERVAL_MILLIS, () -> {
             followClusterFile();
@@ -173,6 +176,11 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
             losses.updateShardCheck();
             placement.sendHeartbeat(Integer.MAX_VALUE, null);
         });
+    }
+
+    private void monitorLog(int logId, RaftReplica log) {
+        losses.addLog(logId, log);
+        host.getLoop().execute(() -> health.addReplica(logId, log));
     }
 
     private boolean hasRecentAppend() {
@@ -290,6 +298,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
         if (message instanceof ControlMessage && !NodeIds.isLogNode(senderNodeId)) {
             return; // A shard has no say in repairs.
         }
+        health.onMessage(senderNodeId, message);
         if (message instanceof ControlMessage.TimeSample sample) {
             context.clusterClock().onSample(senderNodeId, sample);
         } else if (Coordinator.isReceiver(message)) {
@@ -370,6 +379,10 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
         return losses;
     }
 
+    public LogNodeHealth getHealth() {
+        return health;
+    }
+
     public ShardInspections getInspections() {
         return inspections;
     }
@@ -434,6 +447,9 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
             if (!error.isEmpty() || replica.log.getLeaderReplica() < 0) {
                 return error.isEmpty() ? "no leader is known" : error;
             }
+        }
+        if (health.isDegraded()) {
+            return "it has given up a leadership, and its disk or CPU is still slow";
         }
         GroupMachine machine = group;
         return machine == null

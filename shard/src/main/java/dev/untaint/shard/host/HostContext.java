@@ -1,5 +1,7 @@
 package dev.untaint.shard.host;
 
+import dev.untaint.protocol.health.Degradation;
+import dev.untaint.protocol.health.LoopMonitor;
 import dev.untaint.model.placement.Member;
 import dev.untaint.model.placement.PlacementTable;
 import dev.untaint.model.step.ServiceCode;
@@ -15,6 +17,8 @@ final class HostContext {
     final ServiceCode code;
     final PlacementTable table;
     final ShardRouter router;
+    final LoopMonitor loop;
+    final Degradation degradation = new Degradation();
     /** The newest layout that the metadata group or a hosted shard has. */
     Topology topology;
     /** When this process last released a stream to a successor. */
@@ -36,6 +40,7 @@ final class HostContext {
         this.environment = environment;
         this.code = code;
         this.table = table;
+        loop = new LoopMonitor(environment.clock());
         router = new ShardRouter(self.nodeId(), environment.network(), table, () -> this.topology, routeListener);
     }
 

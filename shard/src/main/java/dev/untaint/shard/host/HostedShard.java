@@ -1,5 +1,6 @@
 package dev.untaint.shard.host;
 
+import dev.untaint.protocol.message.HealthMessage;
 import dev.untaint.model.id.NodeIds;
 import dev.untaint.model.placement.Assignment;
 import dev.untaint.model.placement.Member;
@@ -32,11 +33,12 @@ final class HostedShard {
     private static final double RATE_SMOOTHING = 0.3;
 
     final Shard shard;
-    final ReachabilityMonitor reachability;
+    final OwnerHealth health;
 
     private final HostContext host;
     private final ShardInfo info;
     private final StalledCalls stalledCalls;
+    private final LeaderObserver leaderObserver;
     /** Those whose probes were refused. They get an answer as soon as the shard serves. */
     private final Set<Integer> proberIds = new TreeSet<>();
 
@@ -63,7 +65,8 @@ final class HostedShard {
                 stores.state(),
                 stores.feeds(),
                 host.code);
-        reachability = new ReachabilityMonitor(host, info, shard);
+        health = new OwnerHealth(host, info, shard);
+        leaderObserver = new LeaderObserver(shared.network(), info.id(), shard);
         neededMillis = host.getMonotonicMillis();
         rateMillis = neededMillis;
         stalledCalls = new StalledCalls(neededMillis);
@@ -82,12 +85,20 @@ final class HostedShard {
     }
 
     void onMessage(int senderId, ShardMessage message) {
+        if (message instanceof StreamMessage.AppendAck) {
+            leaderObserver.onAck();
+        }
         if (message instanceof StreamMessage.CallersCutOff report) {
-            reachability.onCallersCutOff(report);
+            health.onCallersCutOff(report);
         } else if (!(message instanceof CallMessage call && awaitsLease() && stalledCalls.tryAdd(senderId, call))) {
             deliverMessage(senderId, message);
             releaseStalledCalls();
         }
+    }
+
+    void onProbeReply(int senderNodeId, HealthMessage.ProbeReply reply) {
+        leaderObserver.onProbeReply(senderNodeId, reply);
+        health.onProbeReply(senderNodeId, reply);
     }
 
     private boolean awaitsLease() {
@@ -136,12 +147,13 @@ final class HostedShard {
     PlacementMessage.Readiness prepareTakeover() {
         takeoverRequestMillis = host.getMonotonicMillis();
         neededMillis = takeoverRequestMillis;
-        return shard.prepareTakeover(reachability.getCutOffCallerCount())
+        return shard.prepareTakeover(health.getCutOffCallerCount())
                 ? PlacementMessage.Readiness.READY
                 : PlacementMessage.Readiness.CATCHING_UP;
     }
 
     void onTakeoverStatus(int senderNodeId, PlacementMessage.Readiness readiness) {
+        health.onTakeoverStatus(readiness);
         if (handover != null) {
             handover.onStatus(senderNodeId, readiness);
         }
@@ -158,7 +170,8 @@ final class HostedShard {
         Assignment assignment = host.table.getAssignment(info.id());
         long writerEpoch = shard.getWriterEpoch();
         wasReady |= isReady();
-        reachability.onTick(nowMillis);
+        health.onTick(nowMillis);
+        leaderObserver.onTick(nowMillis);
         if (isOwnerUnknown()) {
             host.router.send(NodeIds.ofForwarder(nodeId), 0, info.id(), new CallMessage.Probe());
         }
@@ -264,7 +277,7 @@ final class HostedShard {
                 writerEpoch == handedOverEpoch,
                 Math.round(callsPerSecond),
                 shard.isStoreFailing(),
-                reachability.isCutOff());
+                health.isCutOff());
     }
 
     private void send(int receiverId, Message message) {

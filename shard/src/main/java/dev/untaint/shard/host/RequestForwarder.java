@@ -61,7 +61,7 @@ final class RequestForwarder {
         }
         HostedShard local = findHostedShard.apply(owner.id());
         if (local != null && local.shard.isServing()) {
-            local.reachability.onCall(host.self.nodeId());
+            local.health.onCall(host.self.nodeId());
             local.shard.submit(request, response -> {
                 if (mayRepeat(request, response) && !local.shard.isServing() && !local.isStopping()) {
                     // Its shard may have moved.

@@ -1,5 +1,7 @@
 package dev.untaint.shard.host;
 
+import dev.untaint.protocol.health.LoopMonitor;
+import dev.untaint.protocol.message.HealthMessage;
 import dev.untaint.model.codec.Codecs;
 import dev.untaint.model.id.NodeIds;
 import dev.untaint.model.placement.Assignment;
@@ -52,7 +54,7 @@ public final class ShardHost {
     public static final long MAX_HANDOVER_MILLIS = 45_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(ShardHost.class);
-    private static final long TICK_MILLIS = 50;
+    private static final long TICK_MILLIS = LoopMonitor.TICK_MILLIS;
 
     /** Longer than a change of the coordinator, which responds to each heartbeat. */
     private static final long COORDINATOR_TIMEOUT_MILLIS = 8_000;
@@ -180,11 +182,11 @@ public final class ShardHost {
                     host.router.onMessage(senderNodeId, routed);
                 }
                 if (routed.body() instanceof CallMessage.ProbeReply) {
-                    shards.values().forEach(hosted -> hosted.reachability.onProbeReply(routed.senderId()));
-                } else if (ReachabilityMonitor.isCall(routed.body())
+                    shards.values().forEach(hosted -> hosted.health.onOwnerReached(routed.senderId()));
+                } else if (OwnerHealth.isCall(routed.body())
                         && senderNodeId != host.self.nodeId()
                         && shards.containsKey(routed.receiverId())) {
-                    shards.get(routed.receiverId()).reachability.onCall(senderNodeId);
+                    shards.get(routed.receiverId()).health.onCall(senderNodeId);
                 }
                 deliverMessage(routed);
             }
@@ -195,9 +197,12 @@ public final class ShardHost {
                         .network()
                         .send(senderNodeId, new PlacementMessage.TakeoverStatus(shardId, prepareTakeover(shardId)));
             case PlacementMessage.OwnerUnreachable(int shardId)
-            when shards.containsKey(shardId) -> shards.get(shardId).reachability.onOwnerUnreachable(senderNodeId);
+            when shards.containsKey(shardId) -> shards.get(shardId).health.onOwnerUnreachable(senderNodeId);
             case PlacementMessage.TakeoverStatus(int shardId, var readiness)
             when shards.containsKey(shardId) -> shards.get(shardId).onTakeoverStatus(senderNodeId, readiness);
+            case HealthMessage.Probe probe -> host.environment.network().send(senderNodeId, host.loop.createReply(probe));
+            case HealthMessage.ProbeReply reply
+            when shards.containsKey(reply.observerId()) -> shards.get(reply.observerId()).onProbeReply(senderNodeId, reply);
             default -> {
                 // It is for a log node, or for a shard that this process has given up.
             }
@@ -250,6 +255,9 @@ public final class ShardHost {
         if (shards.values().stream().anyMatch(hosted -> hosted.shard.isStoreFailing())
                 || reportUnopenedShards().findAny().isPresent()) {
             return Optional.of("a store keeps failing, so the disk may be full or broken");
+        }
+        if (host.degradation.isDegraded()) {
+            return Optional.of("the process has given up a shard for lack of CPU time, and is still slow");
         }
         if (countShards(ShardReport.Role.SERVING) == 0
                 && shards.keySet().intStream().anyMatch(host.router::isUnreachable)) {
@@ -359,6 +367,8 @@ public final class ShardHost {
         host.environment.clock().schedule(TICK_MILLIS, this::onTick);
         long now = host.getMonotonicMillis();
         busyTicksByShard.replaceAll((_, tickCount) -> tickCount + 1);
+        host.loop.onTick(now);
+        host.degradation.onTick(now, host.loop.getDelayMillis());
         host.router.onTick();
         // A process that is not ready gets no requests, which would show that an owner is reachable again.
         shards.keySet().intStream().filter(host.router::isUnreachable).forEach(host.router::probeOwner);
@@ -402,6 +412,8 @@ public final class ShardHost {
                             host.self,
                             processId,
                             host.stopping,
+                            host.loop.getDelayMillis(),
+                            host.degradation.isDegraded(),
                             Stream.concat(
                                             shards.values().stream().map(hosted -> hosted.createReport(nowMillis)),
                                             reportUnopenedShards())

@@ -1,5 +1,7 @@
 package dev.untaint.simulator.cluster;
 
+import dev.untaint.control.lineage.LogIds;
+import dev.untaint.control.health.LogNodeHealth;
 import dev.untaint.control.coordinator.Coordinator;
 import dev.untaint.control.group.LogGroup;
 import dev.untaint.model.id.NodeIds;
@@ -38,6 +40,7 @@ public final class LogNode implements Node {
     private record Instance(
             SimulatedProcess process,
             LogNodeContext context,
+            LogNodeHealth health,
             Replica<LogGroup> group,
             @Nullable Replica<Coordinator> metadata) {
 
@@ -46,6 +49,7 @@ public final class LogNode implements Node {
         }
 
         private void dispatchMessage(int senderId, Message message) {
+            health.onMessage(senderId, message);
             if (message instanceof ControlMessage.TimeSample sample) {
                 context.clusterClock().onSample(senderId, sample);
             } else if (Coordinator.isReceiver(message)) {
@@ -72,12 +76,21 @@ public final class LogNode implements Node {
         Instance started = new Instance(
                 process,
                 context,
+                new LogNodeHealth(context),
                 cluster.getGroupLog(group).startReplica(context, process, isWiped),
                 group == NodeIds.METADATA_GROUP
                         ? cluster.getMetadataLog().startReplica(context, process, isWiped)
                         : null);
+        started.health.addReplica(group, started.group);
+        if (started.metadata != null) {
+            started.health.addReplica(LogIds.METADATA, started.metadata);
+        }
         cluster.getNetwork().attach(nodeId, new SimulatedNetwork.Endpoint(process, started::onMessage, _ -> {}));
         return started;
+    }
+
+    public LogNodeHealth getHealth() {
+        return instance.health();
     }
 
     /** The node must belong to the metadata group. */

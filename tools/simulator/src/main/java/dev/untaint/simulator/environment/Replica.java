@@ -1,5 +1,8 @@
 package dev.untaint.simulator.environment;
 
+import dev.untaint.protocol.environment.ReplicaControl;
+import java.util.Set;
+import java.util.List;
 import dev.untaint.model.id.NodeIds;
 import dev.untaint.model.lineage.LossAcceptance;
 import dev.untaint.protocol.environment.LogNodeContext;
@@ -7,13 +10,15 @@ import dev.untaint.protocol.environment.ReplicatedLog;
 import dev.untaint.protocol.environment.ReplicatedStateMachine;
 
 /** One process's replica of a {@link ReplicaSet}, with its state machine. A crash discards both. */
-public final class Replica<M extends ReplicatedStateMachine> implements ReplicatedLog {
+public final class Replica<M extends ReplicatedStateMachine> implements ReplicatedLog, ReplicaControl {
     private static final long NOT_LEADING = 0;
 
     private final ReplicaSet<M> replicaSet;
     private final LogNodeContext node;
     private final SimulatedProcess process;
     private M stateMachine;
+    private List<Integer> successors = List.of();
+    private Set<Integer> unfitReplicas = Set.of();
     private int appliedCount;
     private boolean hasBeenCurrent;
     private long leaderTerm = NOT_LEADING;
@@ -123,6 +128,30 @@ public final class Replica<M extends ReplicatedStateMachine> implements Replicat
     @Override
     public int getLeaderReplica() {
         return leaderReplica;
+    }
+
+    @Override
+    public long getLastIndex() {
+        return replicaSet.getLastIndex();
+    }
+
+    @Override
+    public long getDurableIndex(int replica) {
+        return replicaSet.getDurableIndex(replica);
+    }
+
+    @Override
+    public void setVerdict(List<Integer> successors, Set<Integer> unfitReplicas) {
+        this.successors = successors;
+        this.unfitReplicas = unfitReplicas;
+    }
+
+    List<Integer> getSuccessors() {
+        return successors;
+    }
+
+    public boolean isUnfit(int replica) {
+        return unfitReplicas.contains(replica);
     }
 
     @Override

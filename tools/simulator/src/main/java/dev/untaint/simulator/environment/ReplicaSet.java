@@ -39,6 +39,10 @@ public final class ReplicaSet<M extends ReplicatedStateMachine> {
     private final List<byte[]> proposals = new ArrayList<>();
     private @Nullable Replica<M> leader;
     private LossAcceptance lossAcceptance = LossAcceptance.NONE;
+    private final long[] fsyncDelaysMicros = new long[NodeIds.REPLICA_COUNT];
+    private final long[] durableIndexes = new long[NodeIds.REPLICA_COUNT];
+    private long proposalCount;
+    private int transferCount;
     private long term;
     private long electionMicros;
     private boolean isCommitScheduled;
@@ -87,10 +91,68 @@ public final class ReplicaSet<M extends ReplicatedStateMachine> {
     /** Starts a new term if any replica reaches a majority. */
     public void electLeader() {
         List<Replica<M>> candidates = replicas.stream().filter(this::hasQuorum).toList();
-        if (candidates.isEmpty()) {
-            return;
+        if (!candidates.isEmpty()) {
+            startTerm(events.drawElement(candidates));
         }
-        Replica<M> elected = events.drawElement(candidates);
+    }
+
+    /** Delays each fsync of {@code replica}. As in Ratis, a commit needs the leader's fsync and one follower's. */
+    public void setFsyncDelay(int replica, long delayMicros) {
+        fsyncDelaysMicros[replica] = delayMicros;
+    }
+
+    /** Returns how often a leader has passed on its leadership for a verdict. */
+    public int getTransferCount() {
+        return transferCount;
+    }
+
+    /** Indexes count proposals, whether or not they commit. */
+    long getLastIndex() {
+        return proposalCount;
+    }
+
+    long getDurableIndex(int replica) {
+        return durableIndexes[replica];
+    }
+
+    /** A replica that the leader reaches has fsynced a proposal after its delay. */
+    private void scheduleFsyncs(Replica<M> current) {
+        long index = proposalCount;
+        for (Replica<M> replica : replicas) {
+            int replicaIndex = replica.getIndex();
+            if (!isStalled && durableIndexes[replicaIndex] < index && isConnected(current, replica)) {
+                events.schedule(
+                        fsyncDelaysMicros[replicaIndex],
+                        () -> durableIndexes[replicaIndex] = Math.max(durableIndexes[replicaIndex], index));
+            }
+        }
+    }
+
+    private long getCommitDelayMicros() {
+        Replica<M> current = leader;
+        if (current == null) {
+            return 0;
+        }
+        int index = current.getIndex();
+        return Math.max(
+                fsyncDelaysMicros[index],
+                Math.min(
+                        fsyncDelaysMicros[(index + 1) % NodeIds.REPLICA_COUNT],
+                        fsyncDelaysMicros[(index + 2) % NodeIds.REPLICA_COUNT]));
+    }
+
+    private void followVerdict(Replica<M> current) {
+        current.getSuccessors().stream()
+                .flatMap(successor -> replicas.stream().filter(replica -> replica.getIndex() == successor))
+                .filter(replica -> isConnected(current, replica) && !replica.isUnfit(replica.getIndex()))
+                .findFirst()
+                .ifPresent(successor -> {
+                    transferCount++;
+                    startTerm(successor);
+                });
+    }
+
+    private void startTerm(Replica<M> elected) {
         long electedTerm = ++term;
         events.log(() -> name + " elects " + elected.getNodeId() + " for term " + electedTerm);
         commitProposals(events.getRandom().nextInt(proposals.size() + 1));
@@ -151,6 +213,7 @@ public final class ReplicaSet<M extends ReplicatedStateMachine> {
     void propose(long proposalTerm, byte[] command) {
         if (proposalTerm == term) {
             proposals.add(command);
+            proposalCount++;
             scheduleCommit();
         }
     }
@@ -164,7 +227,7 @@ public final class ReplicaSet<M extends ReplicatedStateMachine> {
     private void scheduleCommit() {
         if (!isCommitScheduled && !proposals.isEmpty()) {
             isCommitScheduled = true;
-            events.schedule(events.getRandom().nextLong(300, 3_000), this::commitBatch);
+            events.schedule(getCommitDelayMicros() + events.getRandom().nextLong(300, 3_000), this::commitBatch);
         }
     }
 
@@ -200,6 +263,8 @@ public final class ReplicaSet<M extends ReplicatedStateMachine> {
                     replicate(current, replica);
                 }
             }
+            scheduleFsyncs(current);
+            followVerdict(current);
         } else if (events.getMicros() >= electionMicros) {
             electLeader();
         }

@@ -38,6 +38,7 @@ public final class SimulatedProcess implements Clock, Background {
     private State state = State.RUNNING;
 
     private boolean isOutdated;
+    private long deniedMillis;
 
     public SimulatedProcess(EventQueue events, MachineClock clock) {
         this.events = events;
@@ -97,6 +98,16 @@ public final class SimulatedProcess implements Clock, Background {
     @Override
     public long getMonotonicMillis() {
         return clock.getMonotonicMillis();
+    }
+
+    /** Records that the process got no CPU for {@code durationMillis}. Any other pause counts as one long task. */
+    public void addDeniedTime(long durationMillis) {
+        deniedMillis += durationMillis;
+    }
+
+    @Override
+    public long getCpuMillis() {
+        return getMonotonicMillis() - deniedMillis;
     }
 
     @Override

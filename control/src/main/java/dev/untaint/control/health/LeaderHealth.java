@@ -1,0 +1,226 @@
+package dev.untaint.control.health;
+
+import dev.untaint.protocol.health.HealthJudge.Observation;
+import dev.untaint.model.placement.Member;
+import dev.untaint.model.topology.ShardInfo;
+import dev.untaint.control.lineage.LogIds;
+import dev.untaint.protocol.message.ControlMessage;
+import dev.untaint.protocol.message.HealthMessage;
+import dev.untaint.protocol.health.CandidateProber;
+import dev.untaint.protocol.health.Degradation;
+import dev.untaint.protocol.health.HealthJudge;
+import dev.untaint.protocol.health.LoopMonitor;
+import dev.untaint.protocol.environment.LogNodeContext;
+import dev.untaint.protocol.environment.ReplicaControl;
+import dev.untaint.model.id.NodeIds;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.List;
+
+/**
+ * One replica's part in the health of its log's leader. The leader judges itself, and observes the logs that it depends
+ * on. A follower relays the observations that do not reach the leader. It runs on the owner thread.
+ */
+final class LeaderHealth {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderHealth.class);
+    private static final int DISK_OBSERVER_ID = -1;
+
+    /** The coordinator and each group's leader send each other several lineage checks in this time. */
+    private static final long WITNESS_TIMEOUT_MILLIS = 600;
+
+    /** Groups that exchange messages for longer than this probe each other, since a silence alone shows nothing. */
+    private static final long EXCHANGE_MILLIS = 1_000;
+
+    /** Another log, or the own one, as this leader observes it. */
+    private static final class ObservedLog {
+        final CandidateProber prober;
+        long heardMillis;
+
+        ObservedLog(CandidateProber prober, long heardMillis) {
+            this.prober = prober;
+            this.heardMillis = heardMillis;
+        }
+    }
+
+    private final LogNodeContext node;
+    private final int logId;
+    private final int replica;
+    private final ReplicaControl log;
+    private final LoopMonitor loop;
+    private final HealthJudge judge;
+    private final DiskMonitor disks;
+    private final Degradation degradation = new Degradation();
+    private final Map<Integer, ObservedLog> observedLogs = new TreeMap<>();
+    private long exchangeStartMillis = Long.MAX_VALUE;
+    private boolean isYielding;
+
+    LeaderHealth(LogNodeContext node, int logId, ReplicaControl log, LoopMonitor loop) {
+        this.node = node;
+        this.logId = logId;
+        this.log = log;
+        this.loop = loop;
+        replica = NodeIds.getReplica(node.nodeId());
+        HealthJudge.Role role = logId == LogIds.METADATA ? HealthJudge.Role.COORDINATOR : HealthJudge.Role.LOG_LEADER;
+        judge = new HealthJudge(role, NodeIds.REPLICA_COUNT, replica, loop);
+        disks = new DiskMonitor(log);
+    }
+
+    /** Returns the observer id of a log's leader, which is above those of shards and follows the order of log ids. */
+    static int getObserverId(int logId) {
+        return NodeIds.MAX_SHARDS + logId - LogIds.METADATA;
+    }
+
+    int getObserverId() {
+        return getObserverId(logId);
+    }
+
+    void onProbe(int observerNodeId, HealthMessage.Probe probe, boolean mayRelay) {
+        int leader = log.getLeaderReplica();
+        int observerId = probe.observerId();
+        if (leader == replica && mayObserve(observerId, observerNodeId)) {
+            // Of two leaders that do not reach each other, the one with the higher log id yields first.
+            boolean isEssential = !NodeIds.isShard(observerId) && observerId <= getObserverId();
+            addObservation(observerId, observerNodeId, isEssential ? HealthJudge.ESSENTIAL : 1, probe.delaysMillis());
+        } else if (mayRelay && leader >= 0 && leader != replica && probe.delaysMillis()[leader] == HealthJudge.NO_RESPONSE) {
+            node.send(NodeIds.ofLogNode(node.getGroup(), leader), new HealthMessage.RelayedProbe(observerNodeId, probe));
+        }
+    }
+
+    /** A service's process counts only for a stream of this group that it owns. */
+    private boolean mayObserve(int observerId, int observerNodeId) {
+        if (!NodeIds.isShard(observerId)) {
+            return NodeIds.isLogNode(observerNodeId);
+        }
+        ShardInfo shard = node.topology().get().findShard(observerId);
+        return shard != null
+                && shard.group() == logId
+                && node.shardAddresses().getOwnerNodeId(observerId) == observerNodeId;
+    }
+
+    private void addObservation(int observerId, int observerNodeId, int weight, long[] delaysMillis) {
+        long expiryMillis = node.getMonotonicMillis() + CandidateProber.VALIDITY_MILLIS;
+        judge.addObservation(observerId, new Observation(observerNodeId, weight, delaysMillis, expiryMillis));
+    }
+
+    void onProbeReply(int senderNodeId, HealthMessage.ProbeReply reply) {
+        ObservedLog observed = observedLogs.get(reply.logId());
+        if (observed != null) {
+            observed.prober.onReply(senderNodeId, reply);
+        }
+    }
+
+    void onAppend(int shardId) {
+        if (!judge.getObservations().isEmpty()) {
+            judge.recordServed(shardId, node.shardAddresses().getNodeId(shardId), node.getMonotonicMillis());
+        }
+    }
+
+    void onWitnessMessage(int senderNodeId, int witnessLogId) {
+        long now = node.getMonotonicMillis();
+        judge.recordServed(getObserverId(witnessLogId), senderNodeId, now);
+        ObservedLog observed = observedLogs.get(witnessLogId);
+        if (observed != null) {
+            observed.heardMillis = now;
+        }
+    }
+
+    void onDirective(ControlMessage.GroupDirective directive) {
+        boolean isExchanging = !directive.runs().isEmpty() || directive.layout().transfer() != null;
+        exchangeStartMillis = isExchanging ? Math.min(exchangeStartMillis, node.getMonotonicMillis()) : Long.MAX_VALUE;
+    }
+
+    void onTick(long nowMillis) {
+        boolean isLeader = log.getLeaderReplica() == replica;
+        disks.onTick(nowMillis, other -> isLeader || other == replica);
+        degradation.onTick(nowMillis, getOwnDelayMillis());
+        if (isLeader) {
+            observeLogs(nowMillis);
+            judgeLeader(nowMillis);
+            return;
+        }
+        if (isYielding) {
+            isYielding = false;
+            judge.recordMove(nowMillis);
+            if (getOwnDelayMillis() >= HealthJudge.SLOW_MILLIS) {
+                degradation.recordMove(nowMillis);
+            }
+        }
+        judge.clearObservations();
+        observedLogs.clear();
+        boolean isUnfit = degradation.isDegraded() || loop.getDelayMillis() >= HealthJudge.SLOW_MILLIS;
+        log.setVerdict(List.of(), isUnfit ? Set.of(replica) : Set.of());
+    }
+
+    private void observeLogs(long nowMillis) {
+        for (int otherLogId = LogIds.METADATA; otherLogId < node.topology().get().getGroupCount(); otherLogId++) {
+            ObservedLog observed = observedLogs.computeIfAbsent(otherLogId, id -> createObservedLog(id, nowMillis));
+            boolean hasSuspicion;
+            if (otherLogId == logId) {
+                hasSuspicion = loop.getDelayMillis() >= HealthJudge.SLOW_MILLIS;
+            } else if (otherLogId == LogIds.METADATA || logId == LogIds.METADATA) {
+                hasSuspicion = nowMillis - observed.heardMillis > WITNESS_TIMEOUT_MILLIS;
+            } else {
+                hasSuspicion = nowMillis - EXCHANGE_MILLIS > exchangeStartMillis;
+            }
+            observed.prober.onTick(nowMillis, hasSuspicion);
+        }
+    }
+
+    private ObservedLog createObservedLog(int otherLogId, long nowMillis) {
+        return new ObservedLog(
+                CandidateProber.createForLog(
+                        node.environment().network(), getObserverId(), otherLogId, LogIds.getGroup(otherLogId)),
+                nowMillis);
+    }
+
+    private void judgeLeader(long nowMillis) {
+        long[] diskDelaysMillis = new long[NodeIds.REPLICA_COUNT];
+        Arrays.setAll(diskDelaysMillis, disks::getDelayMillis);
+        addObservation(DISK_OBSERVER_ID, node.nodeId(), HealthJudge.ESSENTIAL, diskDelaysMillis);
+        List<Integer> successors = judge.selectSuccessors(nowMillis);
+        if (!isYielding && !successors.isEmpty()) {
+            LOG.warn("The leader of {} yields to replica {}: {}", LogIds.getName(logId), successors.getFirst(), listFindings());
+        }
+        isYielding = !successors.isEmpty();
+        log.setVerdict(successors, judge.listUnfitCandidates());
+    }
+
+    private long getOwnDelayMillis() {
+        return Math.max(loop.getDelayMillis(), disks.getDelayMillis(replica));
+    }
+
+    boolean isDegraded() {
+        return degradation.isDegraded();
+    }
+
+    /** Returns nothing on a follower. A replica that lags may be down, so its links are not listed. */
+    List<HealthFinding> listFindings() {
+        List<HealthFinding> findings = new ArrayList<>();
+        for (int other = 0; other < NodeIds.REPLICA_COUNT && log.getLeaderReplica() == replica; other++) {
+            int nodeId = NodeIds.ofLogNode(node.getGroup(), other);
+            long diskDelayMillis = disks.getDelayMillis(other);
+            if (diskDelayMillis >= HealthJudge.SLOW_MILLIS) {
+                findings.add(new HealthFinding(HealthFinding.Kind.LAGGING_LOG, nodeId, Member.NONE, diskDelayMillis));
+                continue;
+            }
+            long cpuDelayMillis = 0;
+            for (Observation observation : judge.getObservations().values()) {
+                long delayMillis = observation.delaysMillis()[other];
+                if (delayMillis == HealthJudge.NO_RESPONSE) {
+                    findings.add(new HealthFinding(HealthFinding.Kind.BROKEN_LINK, nodeId, observation.nodeId(), 0));
+                } else {
+                    cpuDelayMillis = Math.max(cpuDelayMillis, delayMillis);
+                }
+            }
+            if (cpuDelayMillis >= HealthJudge.SLOW_MILLIS) {
+                findings.add(new HealthFinding(HealthFinding.Kind.STARVED_CPU, nodeId, Member.NONE, cpuDelayMillis));
+            }
+        }
+        return findings;
+    }
+}

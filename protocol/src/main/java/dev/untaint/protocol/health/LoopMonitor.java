@@ -1,0 +1,69 @@
+package dev.untaint.protocol.health;
+
+import dev.untaint.protocol.message.HealthMessage;
+import dev.untaint.protocol.environment.Clock;
+
+/**
+ * Measures how much a process's event loop delays requests because it is denied CPU time. The delay of a busy process
+ * counts as 0: its load would move with its role. It runs on the owner thread.
+ */
+public final class LoopMonitor {
+    /** The caller schedules each tick this long after the start of the previous one. */
+    public static final long TICK_MILLIS = 50;
+
+    /** A command waits for its owner's loop, or its leader's, about this many times. */
+    private static final int WAITS_PER_REQUEST = 5;
+
+    /** Less lateness is within the error of timers and of the clock's rate. */
+    private static final long MIN_LATENESS_MILLIS = 5;
+
+    private static final long STALL_MILLIS = 250;
+    private static final long CPU_SAMPLE_MILLIS = 500;
+    private static final int BUSY_PERCENT_OF_CORE = 20;
+
+    private record CpuSample(long timeMillis, long cpuMillis) {}
+
+    private final Clock clock;
+    private final DelayWindow lateness = new DelayWindow();
+    private CpuSample previousSample;
+    private CpuSample lastSample;
+    private long tickMillis;
+    private long delayMillis;
+    private boolean isBusy = true;
+    private boolean hasStalledUnderLoad;
+
+    public LoopMonitor(Clock clock) {
+        this.clock = clock;
+        tickMillis = clock.getMonotonicMillis();
+        lastSample = new CpuSample(tickMillis, clock.getCpuMillis());
+        previousSample = lastSample;
+    }
+
+    public void onTick(long nowMillis) {
+        long lateMillis = nowMillis - tickMillis - TICK_MILLIS;
+        tickMillis = nowMillis;
+        lateness.addSample(nowMillis, lateMillis < MIN_LATENESS_MILLIS ? 0 : lateMillis);
+        if (nowMillis - lastSample.timeMillis >= CPU_SAMPLE_MILLIS) {
+            CpuSample sample = new CpuSample(nowMillis, clock.getCpuMillis());
+            isBusy = 100 * (sample.cpuMillis - previousSample.cpuMillis)
+                    >= BUSY_PERCENT_OF_CORE * (nowMillis - previousSample.timeMillis);
+            previousSample = lastSample;
+            lastSample = sample;
+        }
+        hasStalledUnderLoad = isBusy && lateMillis > STALL_MILLIS;
+        delayMillis = isBusy ? 0 : WAITS_PER_REQUEST * lateness.getMedianMillis();
+    }
+
+    public long getDelayMillis() {
+        return delayMillis;
+    }
+
+    public HealthMessage.ProbeReply createReply(HealthMessage.Probe probe) {
+        return new HealthMessage.ProbeReply(probe.observerId(), probe.logId(), delayMillis);
+    }
+
+    /** Returns whether the process's own work delayed the last tick, which explains unanswered probes. */
+    boolean hasStalledUnderLoad() {
+        return hasStalledUnderLoad;
+    }
+}

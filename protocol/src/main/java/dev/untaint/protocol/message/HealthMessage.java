@@ -1,0 +1,24 @@
+package dev.untaint.protocol.message;
+
+import dev.untaint.model.codec.Tag;
+
+/** The messages by which an observer compares a role's holder with its alternatives. Tags 200-209. */
+public sealed interface HealthMessage extends Message {
+    /**
+     * Requests a {@link ProbeReply}, and reports the results of the earlier probes.
+     *
+     * @param observerId a shard id, or the id of a log's leader as an observer
+     * @param logId the log whose replicas are probed; unused between service processes
+     * @param delaysMillis the delay of each probed node
+     */
+    @Tag(200)
+    record Probe(int observerId, int logId, long[] delaysMillis) implements HealthMessage {}
+
+    /** {@code delayMillis} is what the sender's lack of CPU time adds to a request. */
+    @Tag(201)
+    record ProbeReply(int observerId, int logId, long delayMillis) implements HealthMessage {}
+
+    /** A follower passes on a probe whose sender does not reach the leader. */
+    @Tag(202)
+    record RelayedProbe(int observerNodeId, Probe probe) implements HealthMessage {}
+}

@@ -1,0 +1,26 @@
+package dev.untaint.replication;
+
+import org.apache.ratis.server.raftlog.RaftLog;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/** The indexes that a replica's threads have last seen. Unlike those of Ratis, they are read without a lock. */
+final class LogProgress {
+    private final AtomicLongArray matchIndexes = new AtomicLongArray(ReplicaOptions.REPLICA_COUNT);
+    private volatile long lastIndex = RaftLog.INVALID_LOG_INDEX;
+
+    long getLastIndex() {
+        return lastIndex;
+    }
+
+    void setLastIndex(long index) {
+        lastIndex = index;
+    }
+
+    long getMatchIndex(int replica) {
+        return matchIndexes.get(replica);
+    }
+
+    void setMatchIndex(int replica, long index) {
+        matchIndexes.set(replica, index);
+    }
+}
