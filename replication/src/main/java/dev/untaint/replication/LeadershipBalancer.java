@@ -1,8 +1,8 @@
 package dev.untaint.replication;
 
-import java.util.Set;
-import java.util.List;
 import java.io.IOException;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -41,11 +41,13 @@ final class LeadershipBalancer {
     }
 
     /** Answers a leader's check. A replica that is not ready refuses the request. */
-    static void handleReadinessCheck(RatisSession session, PeerConnection connection, boolean isUnfit) throws IOException {
+    static void handleReadinessCheck(RatisSession session, PeerConnection connection, boolean isUnfit)
+            throws IOException {
         long requiredIndex = connection.getInput().readLong();
         session.checkHealth();
         StateMachineDriver driver = session.getDriver();
-        if (isUnfit || !session.isCaughtUp()
+        if (isUnfit
+                || !session.isCaughtUp()
                 || driver.getAppliedIndex() < requiredIndex
                 || !driver.testMachine(CheckpointedStateMachine::isReadyToLead)) {
             throw new IOException("this replica is not ready to lead from index " + requiredIndex);

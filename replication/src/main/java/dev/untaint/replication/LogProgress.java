@@ -1,7 +1,7 @@
 package dev.untaint.replication;
 
-import org.apache.ratis.server.raftlog.RaftLog;
 import java.util.concurrent.atomic.AtomicLongArray;
+import org.apache.ratis.server.raftlog.RaftLog;
 
 /** The indexes that a replica's threads have last seen. Unlike those of Ratis, they are read without a lock. */
 final class LogProgress {

@@ -1,7 +1,7 @@
 package dev.untaint.replication;
 
-import dev.untaint.protocol.environment.ReplicaControl;
 import dev.untaint.model.lineage.LossAcceptance;
+import dev.untaint.protocol.environment.ReplicaControl;
 import dev.untaint.protocol.environment.ReplicatedLog;
 import java.io.IOException;
 import java.net.InetSocketAddress;

@@ -1,6 +1,5 @@
 package dev.untaint.replication;
 
-import java.util.Set;
 import dev.untaint.model.lineage.LossAcceptance;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -12,6 +11,7 @@ import java.security.Principal;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
@@ -507,7 +507,9 @@ final class ReplicaSupervisor implements RaftReplica {
                 CheckpointSource.serveCheckpoint(connection, context.checkpoints(), this::reportCorruption);
             case FETCH_ENTRIES -> segmentRepairer.handleFetch(connection, session == null && storedStatus == null);
             case CREATE_CHECKPOINT -> requireSession().handleCreateCheckpoint(connection);
-            case CHECK_READINESS -> LeadershipBalancer.handleReadinessCheck(requireSession(), connection, verdict.unfitReplicas().contains(options.replica()));
+            case CHECK_READINESS ->
+                LeadershipBalancer.handleReadinessCheck(
+                        requireSession(), connection, verdict.unfitReplicas().contains(options.replica()));
             case START_ELECTION -> requireSession().handleStartElection(connection);
         }
     }

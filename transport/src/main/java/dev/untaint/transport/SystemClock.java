@@ -1,13 +1,14 @@
 package dev.untaint.transport;
 
-import java.lang.management.ManagementFactory;
 import com.sun.management.OperatingSystemMXBean;
 import dev.untaint.protocol.environment.Clock;
+import java.lang.management.ManagementFactory;
 
 /** The operating system's clocks, with timers on a node's event loop. Thread-safe. */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class SystemClock implements Clock {
-    private static final OperatingSystemMXBean SYSTEM = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+    private static final OperatingSystemMXBean SYSTEM =
+            (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
 
     /** Only tests set it, to open stored data at the time at which it was written. */
     @SuppressWarnings("NonFinalStaticField")

@@ -1,11 +1,11 @@
 package dev.untaint.control.health;
 
-import dev.untaint.protocol.health.DelayWindow;
-import dev.untaint.protocol.environment.ReplicaControl;
 import dev.untaint.model.id.NodeIds;
-import java.util.function.IntPredicate;
-import java.util.Arrays;
+import dev.untaint.protocol.environment.ReplicaControl;
+import dev.untaint.protocol.health.DelayWindow;
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /** Measures for how long each replica of a log has not fsynced an entry that this replica has appended. */
 final class DiskMonitor {

@@ -1,26 +1,26 @@
 package dev.untaint.control.health;
 
-import dev.untaint.protocol.health.HealthJudge.Observation;
+import dev.untaint.control.lineage.LogIds;
+import dev.untaint.model.id.NodeIds;
 import dev.untaint.model.placement.Member;
 import dev.untaint.model.topology.ShardInfo;
-import dev.untaint.control.lineage.LogIds;
-import dev.untaint.protocol.message.ControlMessage;
-import dev.untaint.protocol.message.HealthMessage;
+import dev.untaint.protocol.environment.LogNodeContext;
+import dev.untaint.protocol.environment.ReplicaControl;
 import dev.untaint.protocol.health.CandidateProber;
 import dev.untaint.protocol.health.Degradation;
 import dev.untaint.protocol.health.HealthJudge;
+import dev.untaint.protocol.health.HealthJudge.Observation;
 import dev.untaint.protocol.health.LoopMonitor;
-import dev.untaint.protocol.environment.LogNodeContext;
-import dev.untaint.protocol.environment.ReplicaControl;
-import dev.untaint.model.id.NodeIds;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
+import dev.untaint.protocol.message.ControlMessage;
+import dev.untaint.protocol.message.HealthMessage;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.Map;
-import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One replica's part in the health of its log's leader. The leader judges itself, and observes the logs that it depends
@@ -86,8 +86,12 @@ final class LeaderHealth {
             // Of two leaders that do not reach each other, the one with the higher log id yields first.
             boolean isEssential = !NodeIds.isShard(observerId) && observerId <= getObserverId();
             addObservation(observerId, observerNodeId, isEssential ? HealthJudge.ESSENTIAL : 1, probe.delaysMillis());
-        } else if (mayRelay && leader >= 0 && leader != replica && probe.delaysMillis()[leader] == HealthJudge.NO_RESPONSE) {
-            node.send(NodeIds.ofLogNode(node.getGroup(), leader), new HealthMessage.RelayedProbe(observerNodeId, probe));
+        } else if (mayRelay
+                && leader >= 0
+                && leader != replica
+                && probe.delaysMillis()[leader] == HealthJudge.NO_RESPONSE) {
+            node.send(
+                    NodeIds.ofLogNode(node.getGroup(), leader), new HealthMessage.RelayedProbe(observerNodeId, probe));
         }
     }
 
@@ -157,7 +161,9 @@ final class LeaderHealth {
     }
 
     private void observeLogs(long nowMillis) {
-        for (int otherLogId = LogIds.METADATA; otherLogId < node.topology().get().getGroupCount(); otherLogId++) {
+        for (int otherLogId = LogIds.METADATA;
+                otherLogId < node.topology().get().getGroupCount();
+                otherLogId++) {
             ObservedLog observed = observedLogs.computeIfAbsent(otherLogId, id -> createObservedLog(id, nowMillis));
             boolean hasSuspicion;
             if (otherLogId == logId) {
@@ -184,7 +190,11 @@ final class LeaderHealth {
         addObservation(DISK_OBSERVER_ID, node.nodeId(), HealthJudge.ESSENTIAL, diskDelaysMillis);
         List<Integer> successors = judge.selectSuccessors(nowMillis);
         if (!isYielding && !successors.isEmpty()) {
-            LOG.warn("The leader of {} yields to replica {}: {}", LogIds.getName(logId), successors.getFirst(), listFindings());
+            LOG.warn(
+                    "The leader of {} yields to replica {}: {}",
+                    LogIds.getName(logId),
+                    successors.getFirst(),
+                    listFindings());
         }
         isYielding = !successors.isEmpty();
         log.setVerdict(successors, judge.listUnfitCandidates());

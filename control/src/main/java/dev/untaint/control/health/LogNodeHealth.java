@@ -1,18 +1,18 @@
 package dev.untaint.control.health;
 
-import dev.untaint.protocol.message.Message;
-import dev.untaint.protocol.environment.ShardAddresses;
-import dev.untaint.protocol.message.StreamMessage;
-import dev.untaint.protocol.message.ControlMessage;
-import dev.untaint.protocol.message.HealthMessage;
-import dev.untaint.protocol.health.LoopMonitor;
+import dev.untaint.model.id.NodeIds;
 import dev.untaint.protocol.environment.LogNodeContext;
 import dev.untaint.protocol.environment.ReplicaControl;
-import dev.untaint.model.id.NodeIds;
-import java.util.function.Consumer;
-import java.util.TreeMap;
-import java.util.Map;
+import dev.untaint.protocol.environment.ShardAddresses;
+import dev.untaint.protocol.health.LoopMonitor;
+import dev.untaint.protocol.message.ControlMessage;
+import dev.untaint.protocol.message.HealthMessage;
+import dev.untaint.protocol.message.Message;
+import dev.untaint.protocol.message.StreamMessage;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** Responds to a log node's probes, and passes what the node receives to the {@link LeaderHealth} of its replicas. */
 public final class LogNodeHealth {
@@ -41,7 +41,8 @@ public final class LogNodeHealth {
             case ControlMessage.LineageEnvelope envelope ->
                 updateReplica(
                         envelope.receiverLogId(), health -> health.onWitnessMessage(senderId, envelope.senderLogId()));
-            case HealthMessage.Probe probe when probe.delaysMillis().length == NodeIds.REPLICA_COUNT -> {
+            case HealthMessage.Probe probe
+            when probe.delaysMillis().length == NodeIds.REPLICA_COUNT -> {
                 node.send(senderId, loop.createReply(probe));
                 updateReplica(probe.logId(), health -> health.onProbe(senderId, probe, true));
             }

@@ -10,7 +10,13 @@ import org.jspecify.annotations.Nullable;
  * @param cpuDelayMillis what the process's lack of CPU time adds to a request
  * @param degraded it has given up a shard for that, and is still slow
  */
-public record MemberReport(Member member, long processId, boolean stopping, long cpuDelayMillis, boolean degraded, List<ShardReport> shards) {
+public record MemberReport(
+        Member member,
+        long processId,
+        boolean stopping,
+        long cpuDelayMillis,
+        boolean degraded,
+        List<ShardReport> shards) {
     public @Nullable ShardReport findShard(int shardId) {
         return shards.stream()
                 .filter(shard -> shard.shardId() == shardId)

@@ -1,7 +1,7 @@
 package dev.untaint.protocol.environment;
 
-import java.util.Set;
 import java.util.List;
+import java.util.Set;
 
 /** What a log node needs from a replica to judge its leader, and to replace it. No method blocks. */
 public interface ReplicaControl {

@@ -1,10 +1,10 @@
 package dev.untaint.protocol.health;
 
-import dev.untaint.protocol.message.HealthMessage;
-import dev.untaint.protocol.environment.Network;
 import dev.untaint.model.id.NodeIds;
-import java.util.stream.IntStream;
+import dev.untaint.protocol.environment.Network;
+import dev.untaint.protocol.message.HealthMessage;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * One observer's probes of the candidates for a role. It probes only while it has a suspicion or a candidate is slow,

@@ -1,17 +1,17 @@
 package dev.untaint.protocol.health;
 
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.Arrays;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.List;
 
 /**
  * Decides whether the holder of a role yields it. It runs in the holder, on the owner thread.
@@ -147,7 +147,9 @@ public final class HealthJudge {
     public Set<Integer> listUnfitCandidates() {
         return observations.isEmpty()
                 ? Set.of()
-                : streamCandidates().filter(candidate -> countAdvantage(candidate) < 0).collect(Collectors.toSet());
+                : streamCandidates()
+                        .filter(candidate -> countAdvantage(candidate) < 0)
+                        .collect(Collectors.toSet());
     }
 
     /** Records that the holder has yielded. Each move doubles the time before it yields again. */
@@ -193,14 +195,16 @@ public final class HealthJudge {
         }
         return countAdvantage(candidate) > satisfiedCount
                 || observations.values().stream()
-                        .anyMatch(observation -> observation.weight == ESSENTIAL && observation.prefers(candidate, holder));
+                        .anyMatch(observation ->
+                                observation.weight == ESSENTIAL && observation.prefers(candidate, holder));
     }
 
     /** Returns the number of observers that are not essential. */
     private int countObservers() {
         int count = servedMillisByObserver.size();
         for (Map.Entry<Integer, Observation> entry : observations.entrySet()) {
-            count += Math.max(0, entry.getValue().weight) - (servedMillisByObserver.containsKey((int) entry.getKey()) ? 1 : 0);
+            count += Math.max(0, entry.getValue().weight)
+                    - (servedMillisByObserver.containsKey((int) entry.getKey()) ? 1 : 0);
         }
         return count;
     }

@@ -1,7 +1,7 @@
 package dev.untaint.protocol.health;
 
-import dev.untaint.protocol.message.HealthMessage;
 import dev.untaint.protocol.environment.Clock;
+import dev.untaint.protocol.message.HealthMessage;
 
 /**
  * Measures how much a process's event loop delays requests because it is denied CPU time. The delay of a busy process

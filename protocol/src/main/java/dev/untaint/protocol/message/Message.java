@@ -25,7 +25,13 @@ import dev.untaint.model.codec.Evolvable;
             ControlMessage.CopyReply.class
         })
 public sealed interface Message
-        permits ShardMessage, Routed, PlacementMessage, ControlMessage, ContextMessage, ReplacementMessage, HealthMessage {
+        permits ShardMessage,
+                Routed,
+                PlacementMessage,
+                ControlMessage,
+                ContextMessage,
+                ReplacementMessage,
+                HealthMessage {
     Codec<Message> CODEC = Codecs.get(Message.class);
 
     /** Bounds the list elements in a shard's message, and so the memory that its decoding takes. */

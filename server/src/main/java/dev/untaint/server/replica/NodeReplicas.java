@@ -1,12 +1,12 @@
 package dev.untaint.server.replica;
 
-import dev.untaint.control.health.LogNodeHealth;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.tls.Authority;
 import dev.untaint.config.tls.ClusterTls;
 import dev.untaint.control.coordinator.Coordinator;
 import dev.untaint.control.group.LogGroup;
+import dev.untaint.control.health.LogNodeHealth;
 import dev.untaint.control.lineage.LogIds;
 import dev.untaint.metrics.MetricsPage;
 import dev.untaint.model.id.NodeIds;

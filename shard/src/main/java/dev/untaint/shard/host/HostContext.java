@@ -1,12 +1,12 @@
 package dev.untaint.shard.host;
 
-import dev.untaint.protocol.health.Degradation;
-import dev.untaint.protocol.health.LoopMonitor;
 import dev.untaint.model.placement.Member;
 import dev.untaint.model.placement.PlacementTable;
 import dev.untaint.model.step.ServiceCode;
 import dev.untaint.model.topology.Topology;
 import dev.untaint.protocol.environment.Environment;
+import dev.untaint.protocol.health.Degradation;
+import dev.untaint.protocol.health.LoopMonitor;
 import dev.untaint.shard.stream.ShardOptions;
 
 /** What the parts of a {@link ShardHost} share. It runs on the owner thread. */

@@ -1,6 +1,5 @@
 package dev.untaint.shard.host;
 
-import dev.untaint.protocol.message.HealthMessage;
 import dev.untaint.model.id.NodeIds;
 import dev.untaint.model.placement.Assignment;
 import dev.untaint.model.placement.Member;
@@ -9,6 +8,7 @@ import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.protocol.environment.Environment;
 import dev.untaint.protocol.environment.PlacementFollower;
 import dev.untaint.protocol.message.CallMessage;
+import dev.untaint.protocol.message.HealthMessage;
 import dev.untaint.protocol.message.Message;
 import dev.untaint.protocol.message.PlacementMessage;
 import dev.untaint.protocol.message.Routed;

@@ -2,10 +2,10 @@ package dev.untaint.shard.host;
 
 import dev.untaint.model.id.NodeIds;
 import dev.untaint.model.topology.ShardInfo;
-import dev.untaint.protocol.message.HealthMessage;
-import dev.untaint.protocol.health.CandidateProber;
-import dev.untaint.shard.Shard;
 import dev.untaint.protocol.environment.Network;
+import dev.untaint.protocol.health.CandidateProber;
+import dev.untaint.protocol.message.HealthMessage;
+import dev.untaint.shard.Shard;
 import org.jspecify.annotations.Nullable;
 
 /** Probes the replicas of a shard's log group while the shard gets no acknowledgements. It runs on the owner thread. */

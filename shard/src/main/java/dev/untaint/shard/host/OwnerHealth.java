@@ -1,25 +1,25 @@
 package dev.untaint.shard.host;
 
-import dev.untaint.protocol.environment.Network;
-import dev.untaint.protocol.message.ShardMessage;
-import dev.untaint.protocol.message.CallMessage;
-import dev.untaint.protocol.message.PlacementMessage;
-import dev.untaint.protocol.message.StreamMessage;
-import dev.untaint.protocol.message.HealthMessage;
 import dev.untaint.model.placement.Member;
-import dev.untaint.protocol.health.HealthJudge.Observation;
+import dev.untaint.model.topology.ShardInfo;
+import dev.untaint.protocol.environment.Network;
 import dev.untaint.protocol.health.CandidateProber;
 import dev.untaint.protocol.health.HealthJudge;
+import dev.untaint.protocol.health.HealthJudge.Observation;
+import dev.untaint.protocol.message.CallMessage;
+import dev.untaint.protocol.message.HealthMessage;
+import dev.untaint.protocol.message.PlacementMessage;
+import dev.untaint.protocol.message.ShardMessage;
+import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.shard.Shard;
-import dev.untaint.model.topology.ShardInfo;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.TreeSet;
-import java.util.Set;
 import java.util.HashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Gives the {@link HealthJudge} of one shard its observations, and releases the stream on a verdict. It runs on the
@@ -173,7 +173,9 @@ final class OwnerHealth {
 
     private void compareWithStandby(long nowMillis) {
         long delayMillis = host.loop.getDelayMillis();
-        int standbyId = delayMillis < HealthJudge.SLOW_MILLIS ? Member.NONE : host.table.getAssignment(info.id()).standbyId();
+        int standbyId = delayMillis < HealthJudge.SLOW_MILLIS
+                ? Member.NONE
+                : host.table.getAssignment(info.id()).standbyId();
         if (standbyId == Member.NONE || standbyId == host.self.nodeId() || host.isDrained(standbyId)) {
             standbyProber = null;
             return;
@@ -185,7 +187,8 @@ final class OwnerHealth {
         standbyProber.onTick(nowMillis, true);
         long[] delaysMillis = {delayMillis, standbyProber.getDelayMillis(0)};
         judge.addObservation(
-                CLIENTS_ID, new Observation(host.self.nodeId(), HealthJudge.ESSENTIAL, delaysMillis, nowMillis + WINDOW_MILLIS));
+                CLIENTS_ID,
+                new Observation(host.self.nodeId(), HealthJudge.ESSENTIAL, delaysMillis, nowMillis + WINDOW_MILLIS));
         if (judge.isVerdictPending()) {
             network.send(standbyId, new PlacementMessage.PrepareTakeover(info.id()));
         }
@@ -207,7 +210,8 @@ final class OwnerHealth {
             host.degradation.recordMove(nowMillis);
         }
         judge.recordMove(nowMillis);
-        releaseDeadlineMillis = nowMillis + Math.min(QUIESCE_TIMEOUT_MILLIS + 2 * delayMillis, MAX_QUIESCE_TIMEOUT_MILLIS);
+        releaseDeadlineMillis =
+                nowMillis + Math.min(QUIESCE_TIMEOUT_MILLIS + 2 * delayMillis, MAX_QUIESCE_TIMEOUT_MILLIS);
         shard.setQuiescing(true);
     }
 }

@@ -1,7 +1,5 @@
 package dev.untaint.shard.host;
 
-import dev.untaint.protocol.health.LoopMonitor;
-import dev.untaint.protocol.message.HealthMessage;
 import dev.untaint.model.codec.Codecs;
 import dev.untaint.model.id.NodeIds;
 import dev.untaint.model.placement.Assignment;
@@ -13,7 +11,9 @@ import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.model.topology.Topology;
 import dev.untaint.protocol.environment.Environment;
 import dev.untaint.protocol.environment.PlacementFollower;
+import dev.untaint.protocol.health.LoopMonitor;
 import dev.untaint.protocol.message.CallMessage;
+import dev.untaint.protocol.message.HealthMessage;
 import dev.untaint.protocol.message.Message;
 import dev.untaint.protocol.message.MessagePolicy;
 import dev.untaint.protocol.message.PlacementMessage;
@@ -200,9 +200,11 @@ public final class ShardHost {
             when shards.containsKey(shardId) -> shards.get(shardId).health.onOwnerUnreachable(senderNodeId);
             case PlacementMessage.TakeoverStatus(int shardId, var readiness)
             when shards.containsKey(shardId) -> shards.get(shardId).onTakeoverStatus(senderNodeId, readiness);
-            case HealthMessage.Probe probe -> host.environment.network().send(senderNodeId, host.loop.createReply(probe));
+            case HealthMessage.Probe probe ->
+                host.environment.network().send(senderNodeId, host.loop.createReply(probe));
             case HealthMessage.ProbeReply reply
-            when shards.containsKey(reply.observerId()) -> shards.get(reply.observerId()).onProbeReply(senderNodeId, reply);
+            when shards.containsKey(reply.observerId()) ->
+                shards.get(reply.observerId()).onProbeReply(senderNodeId, reply);
             default -> {
                 // It is for a log node, or for a shard that this process has given up.
             }

@@ -1,9 +1,9 @@
 package dev.untaint.simulator.cluster;
 
-import dev.untaint.control.lineage.LogIds;
-import dev.untaint.control.health.LogNodeHealth;
 import dev.untaint.control.coordinator.Coordinator;
 import dev.untaint.control.group.LogGroup;
+import dev.untaint.control.health.LogNodeHealth;
+import dev.untaint.control.lineage.LogIds;
 import dev.untaint.model.id.NodeIds;
 import dev.untaint.model.spill.MemoryBudget;
 import dev.untaint.protocol.environment.Leases;

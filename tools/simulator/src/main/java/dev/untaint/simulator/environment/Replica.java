@@ -1,13 +1,13 @@
 package dev.untaint.simulator.environment;
 
-import dev.untaint.protocol.environment.ReplicaControl;
-import java.util.Set;
-import java.util.List;
 import dev.untaint.model.id.NodeIds;
 import dev.untaint.model.lineage.LossAcceptance;
 import dev.untaint.protocol.environment.LogNodeContext;
+import dev.untaint.protocol.environment.ReplicaControl;
 import dev.untaint.protocol.environment.ReplicatedLog;
 import dev.untaint.protocol.environment.ReplicatedStateMachine;
+import java.util.List;
+import java.util.Set;
 
 /** One process's replica of a {@link ReplicaSet}, with its state machine. A crash discards both. */
 public final class Replica<M extends ReplicatedStateMachine> implements ReplicatedLog, ReplicaControl {

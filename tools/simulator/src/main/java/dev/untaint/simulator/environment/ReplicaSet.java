@@ -301,8 +301,8 @@ public final class ReplicaSet<M extends ReplicatedStateMachine> {
     }
 
     private boolean isConnected(Replica<M> first, Replica<M> second) {
-        return first.getProcess().isRunning()
-                && second.getProcess().isRunning()
+        return first.getProcess().isResponsive()
+                && second.getProcess().isResponsive()
                 && network.isReachable(first.getNodeId(), second.getNodeId())
                 && network.isReachable(second.getNodeId(), first.getNodeId());
     }

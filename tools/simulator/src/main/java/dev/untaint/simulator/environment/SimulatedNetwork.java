@@ -75,6 +75,12 @@ public final class SimulatedNetwork {
         return () -> partitions.remove(partition);
     }
 
+    /** Blocks both directions between two nodes, and returns the action that ends that. */
+    public Runnable breakLink(int nodeId, int peerId) {
+        return addPartition((sender, receiver) ->
+                (sender == nodeId && receiver == peerId) || (sender == peerId && receiver == nodeId));
+    }
+
     public boolean hasCallsInTransit() {
         return lastCallArrivalMicros > events.getMicros();
     }

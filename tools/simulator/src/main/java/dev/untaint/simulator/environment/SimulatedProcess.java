@@ -19,6 +19,7 @@ import java.util.function.Supplier;
 public final class SimulatedProcess implements Clock, Background {
     private static final double SLOW_TASK_PROBABILITY = 0.02;
     private static final int MAX_PARALLELISM = 4;
+    private static final int SLOW_RUN_PERCENT = 3;
 
     private enum State {
         RUNNING,
@@ -39,6 +40,8 @@ public final class SimulatedProcess implements Clock, Background {
 
     private boolean isOutdated;
     private long deniedMillis;
+    private long slowdownId;
+    private boolean isSlow;
 
     public SimulatedProcess(EventQueue events, MachineClock clock) {
         this.events = events;
@@ -48,6 +51,11 @@ public final class SimulatedProcess implements Clock, Background {
 
     public boolean isRunning() {
         return state == State.RUNNING;
+    }
+
+    /** Returns whether the process runs often enough for Raft's heartbeats. */
+    public boolean isResponsive() {
+        return isRunning() || (isSlow && !isCrashed());
     }
 
     /** Gives the process an earlier version of its service's code. */
@@ -100,11 +108,34 @@ public final class SimulatedProcess implements Clock, Background {
         return clock.getMonotonicMillis();
     }
 
-    /** Records that the process got no CPU for {@code durationMillis}. Any other pause counts as one long task. */
-    public void addDeniedTime(long durationMillis) {
-        deniedMillis += durationMillis;
+    /**
+     * Lets the process run for only 3% of each period, and returns the action that ends that.
+     *
+     * @param isBusy whether the process's own work takes the rest, as in an overload, and not other processes
+     */
+    public Runnable slowDown(long periodMillis, boolean isBusy) {
+        long id = ++slowdownId;
+        isSlow = true;
+        runSlowPeriod(id, periodMillis, isBusy);
+        return () -> {
+            isSlow = false;
+            resume();
+        };
     }
 
+    private void runSlowPeriod(long id, long periodMillis, boolean isBusy) {
+        if (isSlow && id == slowdownId && !isCrashed()) {
+            long pauseMillis = periodMillis * (100 - SLOW_RUN_PERCENT) / 100;
+            pause();
+            events.schedule(pauseMillis * EventQueue.MICROS_PER_MILLI, () -> {
+                deniedMillis += isBusy ? 0 : pauseMillis;
+                resume();
+            });
+            events.schedule(periodMillis * EventQueue.MICROS_PER_MILLI, () -> runSlowPeriod(id, periodMillis, isBusy));
+        }
+    }
+
+    /** Any pause but that of {@link #slowDown} counts as one long task. */
     @Override
     public long getCpuMillis() {
         return getMonotonicMillis() - deniedMillis;

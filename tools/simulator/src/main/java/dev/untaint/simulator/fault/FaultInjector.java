@@ -49,6 +49,9 @@ public final class FaultInjector {
         CLOCK_JUMP,
         POWER_LOSS,
         FAILING_EFFECTS,
+        STARVED_CPU,
+        SLOW_LOG_DISK,
+        BROKEN_LINK,
         SHARD_ISOLATION,
         SHARD_STOP,
         SHARD_OUTDATED_CODE,
@@ -204,6 +207,15 @@ public final class FaultInjector {
                 sink.setFailureProbability(events.getRandom().nextDouble());
                 yield () -> sink.setFailureProbability(0);
             }
+            case STARVED_CPU -> node.getProcess().slowDown(events.getRandom().nextLong(80, 400), false);
+            case SLOW_LOG_DISK -> {
+                ReplicaSet<?> log = drawLog();
+                int replica = events.getRandom().nextInt(NodeIds.REPLICA_COUNT);
+                log.setFsyncDelay(replica, events.drawMicros(200, 1_500));
+                yield () -> log.setFsyncDelay(replica, 0);
+            }
+            case BROKEN_LINK ->
+                cluster.getNetwork().breakLink(node.getNodeId(), drawNode().getNodeId());
             case SHARD_ISOLATION -> isolateOwner((ShardNode) node);
             case SHARD_STOP -> stopShard((ShardNode) node);
             case SHARD_OUTDATED_CODE -> deployOutdatedCode((ShardNode) node);
