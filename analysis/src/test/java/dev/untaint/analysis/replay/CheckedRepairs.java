@@ -164,7 +164,8 @@ final class CheckedRepairs {
                 code,
                 removedIds,
                 stops,
-                cluster.retainedFromMillis);
+                cluster.retainedFromMillis,
+                (_, _) -> 0);
     }
 
     private void checkFields(TestRepair repair, RepairResult expected, String description) {

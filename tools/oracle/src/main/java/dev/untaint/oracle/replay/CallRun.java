@@ -219,7 +219,7 @@ final class CallRun {
     private boolean keepsPinnedWrites(List<Action> actions, Order order) {
         Map<String, Integer> nextIndexes = new HashMap<>();
         for (Action action : actions) {
-            if (action instanceof Action.Write write && pass.isPinned(getKey(), write.field())) {
+            if (action instanceof Action.Write write && pass.isPinned(getKey(), write.field(), order)) {
                 StepTrace original = findOriginalStep();
                 if (original == null || !order.equals(original.order())) {
                     return false;

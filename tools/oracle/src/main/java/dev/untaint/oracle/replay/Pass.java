@@ -135,8 +135,8 @@ final class Pass {
         return isReplay;
     }
 
-    boolean isPinned(Key key, String field) {
-        return setup.claim.isPinned().test(key.service(), field);
+    boolean isPinned(Key key, String field, Order order) {
+        return setup.claim.isPinned(key, field, order);
     }
 
     void pushCall(CallRun call) {
@@ -195,7 +195,7 @@ final class Pass {
             }
         }
         overlay.getWrites().forEach((field, value) -> {
-            if (!isPinned(key, field)) {
+            if (!isPinned(key, field, order)) {
                 state.writeField(key, field, value);
             }
         });

@@ -46,7 +46,7 @@ final class RemovalCheck implements Pass.StepListener {
                     action instanceof Action.Send send && earlier.contains(request.createChild(send.childId(), order));
             if (!sendsEarlierMember
                     && !(action instanceof Action.FieldAction access
-                            && setup.claim().isPinned().test(key.service(), access.field()))) {
+                            && setup.claim().isPinned(key, access.field(), order))) {
                 ops.add(convertAction(action, observation, fields));
             }
         }

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.function.ToLongBiFunction;
 
 /**
  * A committed repair: what the administrator asked for, and what the system claims about R.
@@ -16,6 +17,8 @@ import java.util.function.Predicate;
  * @param removedIds R after the repair, with the members of earlier ones. It may hold children that are not sent.
  * @param stops the requests that this repair's passes stopped, as far as they are reported
  * @param retainedFromMillis the replacement of an aborted child that was sent earlier starts at that child's first step
+ * @param pinStartTimestamp gets a service and a pinned field. The pin does not apply to earlier steps, which are past the
+ *     retention, and whose writes a repair may have changed before the pin was accepted.
  */
 public record RepairClaim(
         Kind kind,
@@ -26,7 +29,8 @@ public record RepairClaim(
         Application application,
         LongSet removedIds,
         Map<Long, Stop> stops,
-        long retainedFromMillis) {
+        long retainedFromMillis,
+        ToLongBiFunction<String, String> pinStartTimestamp) {
     /** Creates the claim of a repair whose retention covers the whole history. */
     public RepairClaim(
             Kind kind,
@@ -37,7 +41,12 @@ public record RepairClaim(
             Application application,
             LongSet removedIds,
             Map<Long, Stop> stops) {
-        this(kind, undoneEpoch, cutoverTimestamp, isMarked, isPinned, application, removedIds, stops, 0);
+        this(kind, undoneEpoch, cutoverTimestamp, isMarked, isPinned, application, removedIds, stops, 0, (_, _) -> 0);
+    }
+
+    boolean isPinned(Key key, String field, Order order) {
+        return isPinned.test(key.service(), field)
+                && order.timestamp() >= pinStartTimestamp.applyAsLong(key.service(), field);
     }
 
     public enum Kind {

@@ -254,7 +254,7 @@ public final class ReplayOracle {
             for (Action action : step.actions()) {
                 if (action instanceof Action.Write write
                         && step.order().epoch() < epoch
-                        && claim.isPinned().test(key.service(), write.field())) {
+                        && claim.isPinned(key, write.field(), step.order())) {
                     writes.add(new Pass.PinnedWrite(step.order(), step.request(), key, write));
                 }
             }

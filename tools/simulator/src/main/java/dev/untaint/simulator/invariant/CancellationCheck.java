@@ -1,4 +1,5 @@
 package dev.untaint.simulator.invariant;
+import dev.untaint.simulator.replay.PinnedHistory;
 
 import dev.untaint.control.coordinator.Repair;
 import dev.untaint.model.id.Ids;
@@ -123,31 +124,7 @@ record CancellationCheck(RunRecord run, Repair repair) {
     }
 
     private boolean hasChangedHistory(Pin pin) {
-        return run.histories().getEpochs().stream().anyMatch(epoch -> {
-            int number = epoch.closure().epoch();
-            return !groupWrites(epoch.steps(), pin, number)
-                    .equals(groupWrites(run.getDurableState().getRecords(), pin, number - 1));
-        });
-    }
-
-    /**
-     * Returns the writes to the field of {@code pin} up to {@code lastEpoch}, with request ids and timestamps,
-     * by key.
-     */
-    private static Map<String, List<List<Object>>> groupWrites(List<DurableRecord> records, Pin pin, int lastEpoch) {
-        Map<String, List<List<Object>>> writes = new HashMap<>();
-        for (DurableRecord durable : records) {
-            if (durable.record() instanceof StreamRecord.Step step
-                    && step.epoch() <= lastEpoch
-                    && durable.shard().service().equals(pin.service())) {
-                RecordConverter.convertStep(pin.service(), step).actions().stream()
-                        .filter(action -> action instanceof Action.Write write
-                                && write.field().equals(pin.field()))
-                        .forEach(write -> writes.computeIfAbsent(step.key(), _ -> new ArrayList<>())
-                                .add(List.of(step.request().id(), step.timestamp(), write)));
-            }
-        }
-        return writes;
+        return run.histories().getEpochs().stream().anyMatch(new PinnedHistory(run.getDurableState(), pin)::isChangedBy);
     }
 
     /**

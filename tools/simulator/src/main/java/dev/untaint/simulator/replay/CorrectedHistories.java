@@ -1,4 +1,7 @@
 package dev.untaint.simulator.replay;
+import dev.untaint.oracle.Check;
+import dev.untaint.model.id.Timestamps;
+import java.util.OptionalLong;
 
 import dev.untaint.control.coordinator.Repair;
 import dev.untaint.model.id.Ids;
@@ -70,6 +73,7 @@ public final class CorrectedHistories {
 
     private final ReplayOracle oracle = new ReplayOracle(EVALUATOR);
     private final List<Epoch> epochs = new ArrayList<>();
+    private final Map<Pin, Long> pinStartTimestamps = new HashMap<>();
     private final OriginalRecords records;
 
     private final DurableState state;
@@ -122,6 +126,7 @@ public final class CorrectedHistories {
                         .filter(id -> !MemberBatch.isKept(closure.findCause(id)))
                         .forEach(removedIds::add);
             }
+            closure.pins().forEach(pin -> pinStartTimestamps.computeIfAbsent(pin, _ -> findPinStartTimestamp(pin, closure)));
             List<ReportedRevisions.Row> calls = ReportedRevisions.listCalls(state, closure);
             RepairResult result =
                     oracle.applyRepair(createClaim(closure, removedIds, calls), findFacts(closure.epoch()));
@@ -244,7 +249,20 @@ public final class CorrectedHistories {
                 createApplication.apply(deployment.getVersion(closure.epoch())),
                 new LongOpenHashSet(removedIds),
                 stops,
-                repair.getRetainedFromMillis(retentionMillis));
+                repair.getRetainedFromMillis(retentionMillis),
+                (service, field) -> pinStartTimestamps.getOrDefault(new Pin(service, field), 0L));
+    }
+
+    /** A pin may be accepted once all writes that earlier repairs have changed are past the retention. */
+    private long findPinStartTimestamp(Pin pin, Closure closure) {
+        OptionalLong changeTimestamp = epochs.isEmpty()
+                ? OptionalLong.empty()
+                : new PinnedHistory(state, pin).findLastChangeTimestamp(epochs.getLast());
+        long retainedFromMillis = Timestamps.getTimeMillis(closure.getCutoverTimestamp()) - retentionMillis;
+        if (changeTimestamp.isPresent() && Timestamps.getTimeMillis(changeTimestamp.getAsLong()) >= retainedFromMillis) {
+            oracle.compareRows(Check.PINS, List.of(), List.of(pin + " with a retained write that a repair has changed"));
+        }
+        return changeTimestamp.orElse(-1) + 1;
     }
 
     public Repair getRepair(long repairId) {

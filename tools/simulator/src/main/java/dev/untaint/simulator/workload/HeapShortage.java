@@ -9,11 +9,11 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives service code an {@link OutOfMemoryError}: live handlers before an op, and service-defined operations wherever
- * they run. It has its own random numbers, so a run without a shortage does not depend on it.
+ * Gives service code an {@link OutOfMemoryError}: handlers before an op, and service-defined operations, both live and
+ * in repairs. It has its own random numbers, so a run without a shortage does not depend on it.
  */
 public final class HeapShortage {
-    /** A child request is listed as interrupted after 6 failed attempts, and a timeout counts as one. */
+    /** A child request is listed as interrupted after 6 failed attempts, and a rerun stops after 4. */
     private static final int MAX_ERROR_COUNT = 3;
 
     /** Operations are rarer than other ops. */
@@ -55,17 +55,13 @@ public final class HeapShortage {
         return failedSteps;
     }
 
-    /** Returns what the SDK makes of an error in the handler, or null if {@code step} goes on. */
-    @Nullable StepResult drawHandlerError(ExecutedStep step) {
-        if (!drawError(errorProbability)) {
-            return null;
-        }
-        failedSteps.add(step);
-        return handlerResult;
+    /** Returns what the SDK makes of an error in the handler, or null if its step goes on. */
+    @Nullable StepResult drawHandlerError() {
+        return drawError(errorProbability) ? handlerResult : null;
     }
 
-    /** Runs {@code action}, and counts {@code step} as failed if an operation has had an error meanwhile. */
-    <T> @Nullable T observeOperations(ExecutedStep step, Supplier<@Nullable T> action) {
+    /** Runs {@code action}, and counts {@code step} as failed if there is an error meanwhile. */
+    <T> @Nullable T observeErrors(ExecutedStep step, Supplier<@Nullable T> action) {
         int previousCount = errorCount;
         try {
             return action.get();

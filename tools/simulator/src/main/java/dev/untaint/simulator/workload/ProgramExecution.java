@@ -105,10 +105,10 @@ final class ProgramExecution extends ProgramInterpreter {
             instructions.addFirst(instruction);
             return new StepResult.AwaitConfirmations();
         }
-        StepResult error = heapShortage.drawHandlerError(getCurrentStep());
-        return error != null
-                ? error
-                : heapShortage.observeOperations(getCurrentStep(), () -> super.executeOp(instruction, step));
+        return heapShortage.observeErrors(getCurrentStep(), () -> {
+            StepResult error = heapShortage.drawHandlerError();
+            return error != null ? error : super.executeOp(instruction, step);
+        });
     }
 
     @Override

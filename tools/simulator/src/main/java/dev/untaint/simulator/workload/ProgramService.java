@@ -1,4 +1,6 @@
 package dev.untaint.simulator.workload;
+import dev.untaint.model.step.StepContext;
+import dev.untaint.model.step.StepResult;
 
 import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.Op;
@@ -70,7 +72,13 @@ public record ProgramService(
 
     @Override
     public void runHandler(Invocation invocation, StepDriver driver) {
-        driver.runExecution(new ProgramInterpreter(registry, deployment.getVersion(), invocation));
+        driver.runExecution(new ProgramInterpreter(registry, deployment.getVersion(), invocation) {
+            @Override
+            @Nullable StepResult executeOp(Instruction instruction, StepContext step) {
+                StepResult error = heapShortage.drawHandlerError();
+                return error != null ? error : super.executeOp(instruction, step);
+            }
+        });
     }
 
     @Override
