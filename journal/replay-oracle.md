@@ -89,8 +89,8 @@ Where the definition leaves room, the oracle decides as follows. A disagreement 
 This part is model-written. `CorrectedHistories` runs the oracle through all repairs of a run. `ReplayInvariant` and `PairingInvariant` compare its results with the durable records,
 in runs with only removals too. They replace `SerialHistoryInvariant`.
 
-The simulated operator gives a confirmation only after the repair has stopped for it, and the check demands exactly the oracle's set at the commit. The one allowance is a needless
-`allow_compensations` while a shard is offline. An operator that confirmed everything in advance would have hidden the missing confirmation below.
+The simulated operator gives a confirmation only after the repair has stopped for it, and the check demands exactly the oracle's set at the commit. A shard that is offline can add
+`allow_compensations`: see [the exact checks](simulator-checks.md). An operator that confirmed everything in advance would have hidden the missing confirmation below.
 
 The test of 507e7431 that added a read after an upgrade no longer stops a request. `IfUpgraded` adds a read or a write instead, and half of the runs register the earlier version.
 
@@ -120,7 +120,6 @@ The test of 507e7431 that added a read after an upgrade no longer stops a reques
 - A process that had lost its lease finished a long computation, and took over the call's queue of steps from its successor.
 - The exclusions of a repair did not extend to new children in `ContainmentInvariant`.
 - The simulated operator lacked the admin API's wait for the shards' receipts, so a coordinator on old disks answered it.
-- A removal that follows a tracer's removal, in a run with a replay or a pin, is checked only for being closed: the serial oracle cannot justify a member that an unevaluated operation has added.
 
 ### Result
 
@@ -129,4 +128,3 @@ Of 23,000 new seeds, [10 failed](bugs/replay-seed-failures.md), and those are fi
 ### Not covered
 
 `callOverHttp`, JSON values, small limits on fields and records, processes with different handlers during a replay, spilling, and an accepted loss in a random run with replays.
-With a short retention, a replay that names no request may be refused whenever any step has expired.

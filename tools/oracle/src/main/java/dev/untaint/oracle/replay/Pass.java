@@ -290,7 +290,7 @@ final class Pass {
             return dueOrder;
         }
         CallTrace previous = setup.previousReplays.get(childId);
-        boolean isPastRetention = previous != null && !previous.steps.isEmpty()
+        boolean isPastRetention = (previous != null && !previous.steps.isEmpty())
                 ? aborted.firstOrder.equals(previous.steps.getFirst().order())
                 : RequestIds.getTimeMillis(sendOrder.timestamp()) < setup.claim.retainedFromMillis();
         return isPastRetention ? aborted.firstOrder : dueOrder;

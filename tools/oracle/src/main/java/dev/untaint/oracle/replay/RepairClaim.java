@@ -17,8 +17,8 @@ import java.util.function.ToLongBiFunction;
  * @param removedIds R after the repair, with the members of earlier ones. It may hold children that are not sent.
  * @param stops the requests that this repair's passes stopped, as far as they are reported
  * @param retainedFromMillis the replacement of an aborted child that was sent earlier starts at that child's first step
- * @param pinStartTimestamp gets a service and a pinned field. The pin does not apply to earlier steps, which are past the
- *     retention, and whose writes a repair may have changed before the pin was accepted.
+ * @param pinStartTimestamp gets a service and a pinned field. The pin does not apply to earlier steps, which are past
+ *     the retention, and whose writes a repair may have changed before the pin was accepted.
  */
 public record RepairClaim(
         Kind kind,

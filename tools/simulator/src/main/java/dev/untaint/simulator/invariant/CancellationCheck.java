@@ -1,5 +1,4 @@
 package dev.untaint.simulator.invariant;
-import dev.untaint.simulator.replay.PinnedHistory;
 
 import dev.untaint.control.coordinator.Repair;
 import dev.untaint.model.id.Ids;
@@ -9,19 +8,13 @@ import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.repair.Pin;
 import dev.untaint.model.selector.Selector;
 import dev.untaint.model.spill.MemoryBudget;
-import dev.untaint.oracle.replay.Action;
 import dev.untaint.oracle.replay.RepairResult;
-import dev.untaint.simulator.cluster.DurableRecord;
 import dev.untaint.simulator.cluster.DurableState.RepairTimes;
-import dev.untaint.simulator.replay.RecordConverter;
+import dev.untaint.simulator.replay.PinnedHistory;
 import dev.untaint.simulator.replay.SentChild;
 import dev.untaint.simulator.workload.Administrator;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -124,7 +117,8 @@ record CancellationCheck(RunRecord run, Repair repair) {
     }
 
     private boolean hasChangedHistory(Pin pin) {
-        return run.histories().getEpochs().stream().anyMatch(new PinnedHistory(run.getDurableState(), pin)::isChangedBy);
+        return run.histories().getEpochs().stream()
+                .anyMatch(new PinnedHistory(run.getDurableState(), pin)::isChangedBy);
     }
 
     /**

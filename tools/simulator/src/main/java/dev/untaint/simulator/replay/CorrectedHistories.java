@@ -1,10 +1,8 @@
 package dev.untaint.simulator.replay;
-import dev.untaint.oracle.Check;
-import dev.untaint.model.id.Timestamps;
-import java.util.OptionalLong;
 
 import dev.untaint.control.coordinator.Repair;
 import dev.untaint.model.id.Ids;
+import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.EffectPairing;
 import dev.untaint.model.record.EffectStatus;
@@ -21,6 +19,7 @@ import dev.untaint.model.replay.Removal;
 import dev.untaint.model.selector.Selector;
 import dev.untaint.model.step.Limits;
 import dev.untaint.model.topology.ShardInfo;
+import dev.untaint.oracle.Check;
 import dev.untaint.oracle.OperationEvaluator;
 import dev.untaint.oracle.replay.Application;
 import dev.untaint.oracle.replay.EffectFacts;
@@ -49,6 +48,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -126,7 +126,8 @@ public final class CorrectedHistories {
                         .filter(id -> !MemberBatch.isKept(closure.findCause(id)))
                         .forEach(removedIds::add);
             }
-            closure.pins().forEach(pin -> pinStartTimestamps.computeIfAbsent(pin, _ -> findPinStartTimestamp(pin, closure)));
+            closure.pins()
+                    .forEach(pin -> pinStartTimestamps.computeIfAbsent(pin, _ -> findPinStartTimestamp(pin, closure)));
             List<ReportedRevisions.Row> calls = ReportedRevisions.listCalls(state, closure);
             RepairResult result =
                     oracle.applyRepair(createClaim(closure, removedIds, calls), findFacts(closure.epoch()));
@@ -259,8 +260,10 @@ public final class CorrectedHistories {
                 ? OptionalLong.empty()
                 : new PinnedHistory(state, pin).findLastChangeTimestamp(epochs.getLast());
         long retainedFromMillis = Timestamps.getTimeMillis(closure.getCutoverTimestamp()) - retentionMillis;
-        if (changeTimestamp.isPresent() && Timestamps.getTimeMillis(changeTimestamp.getAsLong()) >= retainedFromMillis) {
-            oracle.compareRows(Check.PINS, List.of(), List.of(pin + " with a retained write that a repair has changed"));
+        if (changeTimestamp.isPresent()
+                && Timestamps.getTimeMillis(changeTimestamp.getAsLong()) >= retainedFromMillis) {
+            oracle.compareRows(
+                    Check.PINS, List.of(), List.of(pin + " with a retained write that a repair has changed"));
         }
         return changeTimestamp.orElse(-1) + 1;
     }

@@ -1,15 +1,16 @@
 package dev.untaint.simulator.replay;
-import java.util.ArrayList;
+
+import dev.untaint.model.record.StreamRecord;
+import dev.untaint.model.repair.Pin;
 import dev.untaint.oracle.replay.Action;
 import dev.untaint.simulator.cluster.DurableRecord;
+import dev.untaint.simulator.cluster.DurableState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.List;
-import dev.untaint.model.repair.Pin;
 import java.util.stream.Stream;
-import dev.untaint.simulator.cluster.DurableState;
-import dev.untaint.model.record.StreamRecord;
-import java.util.HashMap;
 
 /** Compares the writes to the field of {@code pin} in a corrected history with those of the originals. */
 public record PinnedHistory(DurableState state, Pin pin) {
@@ -38,7 +39,9 @@ public record PinnedHistory(DurableState state, Pin pin) {
                 && first.reversed().get(equalCount).equals(second.reversed().get(equalCount))) {
             equalCount++;
         }
-        return Stream.concat(first.reversed().stream().skip(equalCount), second.reversed().stream().skip(equalCount));
+        return Stream.concat(
+                first.reversed().stream().skip(equalCount),
+                second.reversed().stream().skip(equalCount));
     }
 
     private Map<String, List<Write>> groupWrites(List<DurableRecord> records, int lastEpoch) {
@@ -48,7 +51,8 @@ public record PinnedHistory(DurableState state, Pin pin) {
                     && step.epoch() <= lastEpoch
                     && durable.shard().service().equals(pin.service())) {
                 RecordConverter.convertStep(pin.service(), step).actions().stream()
-                        .filter(action -> action instanceof Action.Write write && write.field().equals(pin.field()))
+                        .filter(action -> action instanceof Action.Write write
+                                && write.field().equals(pin.field()))
                         .forEach(write -> writes.computeIfAbsent(step.key(), _ -> new ArrayList<>())
                                 .add(new Write(step.request().id(), step.timestamp(), write)));
             }

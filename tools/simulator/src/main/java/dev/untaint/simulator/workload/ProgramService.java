@@ -1,6 +1,4 @@
 package dev.untaint.simulator.workload;
-import dev.untaint.model.step.StepContext;
-import dev.untaint.model.step.StepResult;
 
 import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.Op;
@@ -11,7 +9,9 @@ import dev.untaint.model.step.HandlerInfo;
 import dev.untaint.model.step.Invocation;
 import dev.untaint.model.step.ServiceCode;
 import dev.untaint.model.step.ServiceCode.PayloadChange;
+import dev.untaint.model.step.StepContext;
 import dev.untaint.model.step.StepDriver;
+import dev.untaint.model.step.StepResult;
 import dev.untaint.simulator.environment.SimulatedProcess;
 import java.util.List;
 import java.util.Set;
