@@ -1,6 +1,7 @@
 package dev.untaint.replication;
 
 import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
 
 /**
  * Decides when a leader sends requests to its followers. Not thread-safe. journal/commit-path.md has the measurements.
@@ -15,17 +16,20 @@ final class AppendSchedule {
     static final long BATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     static final long HEARTBEAT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(75);
 
-    /** Turns are spaced in proportion to their commands, so only concurrent commands wait, and share an entry. */
+    /** Turns are spaced in proportion to their commands and to the shortage of CPU, so that commands share an entry. */
     static final long MAX_TURN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private static final long TURN_INTERVAL_PER_COMMAND_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    private final DoubleSupplier cpuShortage;
     private long logEndIndex;
     private long replicatedEndIndex;
     private long turnStartNanos;
     private long turnIntervalNanos;
 
-    AppendSchedule(long nowNanos) {
+    /** {@code cpuShortage} is from 0 to 1. */
+    AppendSchedule(long nowNanos, DoubleSupplier cpuShortage) {
+        this.cpuShortage = cpuShortage;
         turnStartNanos = nowNanos - TURN_TIMEOUT_NANOS;
     }
 
@@ -43,8 +47,8 @@ final class AppendSchedule {
 
     void recordTurn(long nowNanos, int commandCount) {
         turnStartNanos = nowNanos;
-        turnIntervalNanos =
-                Math.clamp((commandCount - 1) * TURN_INTERVAL_PER_COMMAND_NANOS, 0, MAX_TURN_INTERVAL_NANOS);
+        long fullNanos = Math.clamp((commandCount - 1) * TURN_INTERVAL_PER_COMMAND_NANOS, 0, MAX_TURN_INTERVAL_NANOS);
+        turnIntervalNanos = fullNanos == 0 ? 0 : (long) (fullNanos * cpuShortage.getAsDouble());
     }
 
     boolean hasUnreplicatedEntries() {

@@ -39,7 +39,7 @@ final class Proposer {
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition entriesDrained = lock.newCondition();
     private final EntryEncoder encoder;
-    private final AppendSchedule schedule = new AppendSchedule(System.nanoTime());
+    private final AppendSchedule schedule;
     /** The sender that last replicated an entry first comes first. */
     private final List<Sender> senders = new ArrayList<>();
 
@@ -107,6 +107,7 @@ final class Proposer {
         this.failureListener = failureListener;
         statistics = context.statistics();
         encoder = new EntryEncoder(term);
+        schedule = new AppendSchedule(System.nanoTime(), context.options().cpuShortage());
     }
 
     static boolean isLeaderOfTerm(RaftServer.Division division, long term) {

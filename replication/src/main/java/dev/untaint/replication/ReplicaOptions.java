@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param tls null for plain TCP
  * @param peerSettings describes the settings on which the replicas must agree; a peer with another text is refused
  * @param spareNames for each replica, the spare that has replaced its first node, or an empty string
+ * @param cpuShortage from 0 to 1; a leader spaces its entries in proportion. Any thread may call it.
  */
 public record ReplicaOptions(
         Path directory,
@@ -33,7 +35,8 @@ public record ReplicaOptions(
         long checkpointThresholdBytes,
         @Nullable PeerTls tls,
         String peerSettings,
-        List<String> spareNames) {
+        List<String> spareNames,
+        DoubleSupplier cpuShortage) {
     public static final int REPLICA_COUNT = 3;
     public static final long DEFAULT_CHECKPOINT_THRESHOLD_BYTES = 64L << 20;
 
@@ -67,7 +70,8 @@ public record ReplicaOptions(
                 checkpointThresholdBytes,
                 null,
                 "",
-                List.of("", "", ""));
+                List.of("", "", ""),
+                () -> 1);
     }
 
     public ReplicaOptions withPeerChecks(@Nullable PeerTls peerTls, String settings, List<String> names) {
@@ -81,7 +85,23 @@ public record ReplicaOptions(
                 checkpointThresholdBytes,
                 peerTls,
                 settings,
-                names);
+                names,
+                cpuShortage);
+    }
+
+    public ReplicaOptions withCpuShortage(DoubleSupplier shortage) {
+        return new ReplicaOptions(
+                directory,
+                clusterId,
+                groupName,
+                replica,
+                peers,
+                preferredLeader,
+                checkpointThresholdBytes,
+                tls,
+                peerSettings,
+                spareNames,
+                shortage);
     }
 
     /** Returns the directory of the state machine's files, which each start replaces. */

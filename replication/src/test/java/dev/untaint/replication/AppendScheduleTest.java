@@ -11,7 +11,8 @@ import org.junit.jupiter.api.Test;
 class AppendScheduleTest {
     private static final long START_NANOS = 5_000_000_000L;
 
-    private final AppendSchedule schedule = new AppendSchedule(START_NANOS);
+    private double cpuShortage = 1;
+    private final AppendSchedule schedule = new AppendSchedule(START_NANOS, () -> cpuShortage);
 
     @Test
     void firstEntryOfATermIsDueAtOnce() {
@@ -44,5 +45,16 @@ class AppendScheduleTest {
         schedule.recordAppended(5);
         assertThat(schedule.getRequestDueNanos(4, START_NANOS)).isEqualTo(START_NANOS + BATCH_INTERVAL_NANOS);
         assertThat(schedule.getRequestDueNanos(5, START_NANOS)).isEqualTo(START_NANOS + HEARTBEAT_INTERVAL_NANOS);
+    }
+
+    @Test
+    void turnsAreSpacedOnlyAsFarAsCpuIsShort() {
+        cpuShortage = 0;
+        schedule.recordTurn(START_NANOS, 100);
+        assertThat(schedule.getTurnDueNanos()).isEqualTo(START_NANOS);
+
+        cpuShortage = 0.5;
+        schedule.recordTurn(START_NANOS, 100);
+        assertThat(schedule.getTurnDueNanos()).isEqualTo(START_NANOS + MAX_TURN_INTERVAL_NANOS / 2);
     }
 }

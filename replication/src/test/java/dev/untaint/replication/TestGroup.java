@@ -80,7 +80,8 @@ final class TestGroup implements AutoCloseable {
                 checkpointThresholdBytes,
                 null,
                 "",
-                replica.getSpareNames()));
+                replica.getSpareNames(),
+                () -> 0));
     }
 
     void startAll() throws IOException {

@@ -86,7 +86,7 @@ final class Ingress {
         }
     }
 
-    final LoadMeter loadMeter = new LoadMeter();
+    final LoadMeter loadMeter;
 
     private final Session session;
     private final ShardContext context;
@@ -97,6 +97,7 @@ final class Ingress {
     Ingress(Session session, ShardContext context) {
         this.session = session;
         this.context = context;
+        loadMeter = new LoadMeter(context.environment.background()::measureCpuShortage);
     }
 
     void submit(IngressRequest request, Consumer<IngressResponse> onResponse) {

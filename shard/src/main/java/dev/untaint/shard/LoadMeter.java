@@ -4,6 +4,7 @@ import dev.untaint.model.repair.LiveLoad;
 import dev.untaint.model.repair.LiveLoad.Totals;
 import dev.untaint.model.repair.WorkShare;
 import java.util.ArrayDeque;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Measures the shard's {@link LiveLoad}. Its baseline covers only time without a repair. Owner thread only. */
@@ -18,11 +19,20 @@ final class LoadMeter {
     /** One for each tick, the newest first. */
     private final ArrayDeque<Sample> idleSamples = new ArrayDeque<>();
 
+    private final DoubleSupplier cpuShortage;
+
+    /** The last value without a repair, whose own work takes the idle cores. */
+    private double baselineShortage = 1;
+
     private Totals baselinePerSecond = Totals.ZERO;
     private @Nullable Sample workStart;
     private LiveLoad load = LiveLoad.NONE;
     private long requestCount;
     private long totalLatencyMillis;
+
+    LoadMeter(DoubleSupplier cpuShortage) {
+        this.cpuShortage = cpuShortage;
+    }
 
     void recordRequest(long latencyMillis) {
         requestCount++;
@@ -37,6 +47,9 @@ final class LoadMeter {
             while (nowMillis - idleSamples.getLast().timeMillis > MAX_BASELINE_MILLIS) {
                 idleSamples.removeLast();
             }
+            if (requestCount > idleSamples.getLast().totals.requestCount()) {
+                baselineShortage = cpuShortage.getAsDouble();
+            }
             return;
         }
         if (workStart == null) {
@@ -46,6 +59,7 @@ final class LoadMeter {
         }
         load = new LiveLoad(
                 baselinePerSecond.requestCount(),
+                getConstrainedRate(),
                 baselinePerSecond.multiply((nowMillis - workStart.timeMillis) / 1e3),
                 sample.totals.subtract(workStart.totals));
     }
@@ -56,7 +70,11 @@ final class LoadMeter {
             return load;
         }
         updateBaseline();
-        return new LiveLoad(baselinePerSecond.requestCount(), Totals.ZERO, Totals.ZERO);
+        return new LiveLoad(baselinePerSecond.requestCount(), getConstrainedRate(), Totals.ZERO, Totals.ZERO);
+    }
+
+    private long getConstrainedRate() {
+        return Math.round(baselinePerSecond.requestCount() * baselineShortage);
     }
 
     /** A repair that closely follows another keeps the earlier baseline. */

@@ -27,10 +27,17 @@ public final class BackgroundPool implements Background, AutoCloseable {
     /** A sample takes about 30 microseconds, which is too long for every phase. */
     private static final long SAMPLE_INTERVAL_NANOS = 10_000_000;
 
+    private static final long OWNER_SAMPLE_INTERVAL_NANOS = 1_000_000_000;
+
     private final ThreadLocal<ThreadTimes> lastThreadTimes = ThreadLocal.withInitial(ThreadTimes::read);
     private final Executor owner;
     private final ThreadLimit threadLimit;
     private final ForkJoinPool pool;
+
+    /** Only the owner thread uses this and the next field. */
+    private @Nullable ThreadTimes ownerTimes;
+
+    private double shortage = 1;
 
     /** Creates a pool whose callbacks run on {@code owner}. Tasks get this thread's context class loader. */
     public BackgroundPool(Executor owner, int parallelism) {
@@ -52,6 +59,23 @@ public final class BackgroundPool implements Background, AutoCloseable {
     @Override
     public <T> void submit(Supplier<T> task, Consumer<T> onSuccess, Consumer<RuntimeException> onFailure) {
         pool.execute(() -> owner.execute(runTask(task, onSuccess, onFailure)));
+    }
+
+    @Override
+    public double measureCpuShortage() {
+        ThreadTimes previous = ownerTimes;
+        if (previous == null || System.nanoTime() - previous.sampleNanos() >= OWNER_SAMPLE_INTERVAL_NANOS) {
+            ThreadTimes current = ThreadTimes.read();
+            ownerTimes = current;
+            if (previous != null) {
+                double busyShare = (double) (current.runNanos() - previous.runNanos())
+                        / (current.sampleNanos() - previous.sampleNanos());
+                shortage = Math.max(
+                        CpuShortage.convertHeadroom(1 - busyShare),
+                        CpuShortage.getInstance().measure());
+            }
+        }
+        return shortage;
     }
 
     @Override

@@ -14,20 +14,36 @@ final class IdleCores {
     /** A core's number, and its ticks of idle time and of waiting for I/O. */
     private static final Pattern CORE_TIMES = Pattern.compile("cpu(\\d+) \\d+ \\d+ \\d+ (\\d+) (\\d+)");
 
+    private static final Path STATUS_FILE = Path.of("/proc/self/status");
     private static final long TICK_NANOS = 10_000_000;
     private static final long MIN_INTERVAL_NANOS = 5 * TICK_NANOS;
     private static final long MAX_INTERVAL_NANOS = 100 * TICK_NANOS;
 
-    private long sampleNanos = System.nanoTime() - MAX_INTERVAL_NANOS;
-    private long idleTicks;
+    private final long maxIntervalNanos;
+    private long sampleNanos = System.nanoTime();
+    private long idleTicks = readIdleTicks();
     private double count;
+
+    IdleCores() {
+        this(MAX_INTERVAL_NANOS);
+    }
+
+    /** A sample that is {@code maxIntervalNanos} old is not recent. */
+    IdleCores(long maxIntervalNanos) {
+        this.maxIntervalNanos = maxIntervalNanos;
+    }
+
+    /** Returns 0 without Linux's statistics. */
+    static int countAllowedCores() {
+        return parseAllowedCores(readFile(STATUS_FILE)).bitCount();
+    }
 
     /** Returns the mean over the last interval. It is 0 without a recent sample, or without Linux's statistics. */
     double measureCount() {
         long intervalNanos = System.nanoTime() - sampleNanos;
         if (intervalNanos >= MIN_INTERVAL_NANOS) {
             long ticks = readIdleTicks();
-            count = intervalNanos >= MAX_INTERVAL_NANOS ? 0 : (double) (ticks - idleTicks) * TICK_NANOS / intervalNanos;
+            count = intervalNanos >= maxIntervalNanos ? 0 : (double) (ticks - idleTicks) * TICK_NANOS / intervalNanos;
             idleTicks = ticks;
             sampleNanos += intervalNanos;
         }
@@ -35,8 +51,7 @@ final class IdleCores {
     }
 
     static long parseIdleTicks(String processStatus, String statistics) {
-        Matcher allowed = ALLOWED_CORES.matcher(processStatus);
-        BigInteger mask = allowed.find() ? new BigInteger(allowed.group(1).replace(",", ""), 16) : BigInteger.ZERO;
+        BigInteger mask = parseAllowedCores(processStatus);
         long ticks = 0;
         for (Matcher core = CORE_TIMES.matcher(statistics); core.find(); ) {
             if (mask.testBit(Integer.parseInt(core.group(1)))) {
@@ -46,12 +61,20 @@ final class IdleCores {
         return ticks;
     }
 
+    private static BigInteger parseAllowedCores(String processStatus) {
+        Matcher allowed = ALLOWED_CORES.matcher(processStatus);
+        return allowed.find() ? new BigInteger(allowed.group(1).replace(",", ""), 16) : BigInteger.ZERO;
+    }
+
     private static long readIdleTicks() {
+        return parseIdleTicks(readFile(STATUS_FILE), readFile(Path.of("/proc/stat")));
+    }
+
+    private static String readFile(Path file) {
         try {
-            return parseIdleTicks(
-                    Files.readString(Path.of("/proc/self/status")), Files.readString(Path.of("/proc/stat")));
+            return Files.readString(file);
         } catch (IOException _) {
-            return 0;
+            return "";
         }
     }
 }

@@ -54,7 +54,10 @@ public final class NodeEventLoop implements Executor, AutoCloseable {
 
     /** Creates a loop whose turns start up to {@code maxTurnIntervalMicros} apart: see {@link TurnPacer}. */
     public NodeEventLoop(String nodeName, long maxTurnIntervalMicros) {
-        TurnPacer pacer = new TurnPacer(TimeUnit.MICROSECONDS.toNanos(maxTurnIntervalMicros), System.nanoTime());
+        TurnPacer pacer = new TurnPacer(
+                TimeUnit.MICROSECONDS.toNanos(maxTurnIntervalMicros),
+                CpuShortage.getInstance()::measure,
+                System.nanoTime());
         ThreadFactory threads = new DefaultThreadFactory(nodeName + "-loop");
         group = new MultiThreadIoEventLoopGroup(
                 1,

@@ -1,12 +1,15 @@
 package dev.untaint.transport;
 
+import java.util.function.DoubleSupplier;
+
 /**
  * Spaces the turns of a busy event loop while the machine is short of CPU, like a network card's interrupt coalescing.
  * Events then arrive in batches, and their senders need not wake this thread: see journal/turn-pacing.md. Confined to
  * the event loop.
  *
- * <p>The interval grows with the time by which the loop's sleeps overrun, which is its wait for a core. On an
- * idle machine the interval is 0, and one minimal sleep per window keeps the estimate current.
+ * <p>The interval grows with the time by which the loop's sleeps overrun, which is its wait for a core, and
+ * with the {@link CpuShortage}, since sleeps also overrun beside idle cores. During a shortage, one minimal sleep per
+ * window keeps the estimate current.
  *
  * <p>A window is paced only if the one before it had at least one event per interval, so a lightly loaded node adds no
  * latency. If the rate falls below that while paced, the delay itself may be the cause, as with a client that sends one
@@ -36,6 +39,7 @@ final class TurnPacer {
     private static final int SLOPE_ABOVE_PLATEAU = 16;
 
     private final long maxIntervalNanos;
+    private final DoubleSupplier cpuShortage;
     private long intervalNanos;
     private long meanOverrunNanos;
     private long turnStartNanos;
@@ -49,7 +53,8 @@ final class TurnPacer {
     private boolean probeDue;
 
     /** Creates a pacer; with a {@code maxIntervalNanos} of 0 it never delays. */
-    TurnPacer(long maxIntervalNanos, long nowNanos) {
+    TurnPacer(long maxIntervalNanos, DoubleSupplier cpuShortage, long nowNanos) {
+        this.cpuShortage = cpuShortage;
         this.maxIntervalNanos = maxIntervalNanos;
         this.windowStartNanos = nowNanos;
         this.turnStartNanos = nowNanos;
@@ -84,9 +89,10 @@ final class TurnPacer {
         updatePause((double) windowEventCount / windowNanos);
         long waitNanos = Math.max(0, meanOverrunNanos - IDLE_OVERRUN_NANOS);
         long lowerNanos = Math.min(SLOPE_BELOW_PLATEAU * waitNanos, (long) (PLATEAU_SHARE * maxIntervalNanos));
-        long nextNanos = Math.clamp(SLOPE_ABOVE_PLATEAU * waitNanos, lowerNanos, maxIntervalNanos);
+        double shortage = windowEventCount * maxIntervalNanos > windowNanos ? cpuShortage.getAsDouble() : 0;
+        long nextNanos = (long) (shortage * Math.clamp(SLOPE_ABOVE_PLATEAU * waitNanos, lowerNanos, maxIntervalNanos));
         intervalNanos = pausedWindowCount == 0 && windowEventCount * nextNanos > windowNanos ? nextNanos : 0;
-        probeDue = windowEventCount * maxIntervalNanos > windowNanos;
+        probeDue = shortage > 0;
         windowEventCount = 0;
         windowOverrunNanos = 0;
         windowSleepCount = 0;

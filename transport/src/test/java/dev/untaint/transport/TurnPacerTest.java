@@ -11,7 +11,8 @@ class TurnPacerTest {
     private static final long CONTENDED_OVERRUN_NANOS = 1_000_000;
     private static final long HEAVY_GAP_NANOS = 50_000;
 
-    private final TurnPacer pacer = new TurnPacer(MAX_INTERVAL_NANOS, 0);
+    private double cpuShortage = 1;
+    private final TurnPacer pacer = new TurnPacer(MAX_INTERVAL_NANOS, () -> cpuShortage, 0);
     private long nowNanos;
     private int closedLoopEventsPerTurn = 1;
 
@@ -29,6 +30,16 @@ class TurnPacerTest {
     }
 
     @Test
+    void batchesInProportionToTheShortageOfCpu() {
+        cpuShortage = 0;
+        assertThat(countTurns(pacer, HEAVY_GAP_NANOS, CONTENDED_OVERRUN_NANOS, true))
+                .isEqualTo(20_000);
+        cpuShortage = 0.5;
+        assertThat(countTurns(pacer, HEAVY_GAP_NANOS, CONTENDED_OVERRUN_NANOS, true))
+                .isBetween(490, 510);
+    }
+
+    @Test
     void keepsOneIntervalUnderSlightContention() {
         for (long overrunNanos : new long[] {130_000, 175_000}) {
             long expectedCount = SECOND_NANOS / (2 * MAX_INTERVAL_NANOS / 3 + overrunNanos);
@@ -39,7 +50,7 @@ class TurnPacerTest {
 
     @Test
     void neverDelaysWithAMaximumOfZero() {
-        assertThat(countTurns(new TurnPacer(0, 0), HEAVY_GAP_NANOS, CONTENDED_OVERRUN_NANOS, true))
+        assertThat(countTurns(new TurnPacer(0, () -> 1, 0), HEAVY_GAP_NANOS, CONTENDED_OVERRUN_NANOS, true))
                 .isEqualTo(20_000);
     }
 

@@ -36,7 +36,10 @@ final class ThroughputController {
     /** So low because the log nodes and the store spend about 15 times as long on a sweep as its event loop does. */
     private static final double MIN_SHARE = 0.005;
 
-    /** The loss is measured with a delay. Work that takes all the throughput at full speed costs only this share. */
+    /**
+     * The loss is measured with a delay. Work that takes all the throughput at full speed costs only this share. It
+     * applies to shards that are short of CPU. With idle cores, the work starts at full speed.
+     */
     private static final double START_SHARE = 0.25;
 
     /** Below 0, so that a short collection does not slow the repair. */
@@ -118,7 +121,8 @@ final class ThroughputController {
 
     private void limitToStartShare(LiveLoad load) {
         if (load.baselineRate() >= MIN_MEASURABLE_RATE) {
-            excessSeconds = Math.max(excessSeconds, -Math.log(START_SHARE) / GAIN);
+            double shortage = (double) load.constrainedRate() / load.baselineRate();
+            excessSeconds = Math.max(excessSeconds, -Math.log(1 - (1 - START_SHARE) * shortage * shortage) / GAIN);
         }
     }
 

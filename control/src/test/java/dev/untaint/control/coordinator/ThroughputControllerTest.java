@@ -31,8 +31,8 @@ class ThroughputControllerTest {
     }
 
     private static Means runController(Totals baseline, DoubleFunction<Totals> cluster, int stepCount) {
-        var controller =
-                new ThroughputController(new LiveLoad(baseline.requestCount(), Totals.ZERO, Totals.ZERO), 0, 0);
+        var controller = new ThroughputController(
+                new LiveLoad(baseline.requestCount(), baseline.requestCount(), Totals.ZERO, Totals.ZERO), 0, 0);
         var delayed = new ArrayDeque<>(Collections.nCopies(DELAY_STEPS, LiveLoad.NONE));
         Totals actual = Totals.ZERO;
         double rateSum = 0;
@@ -45,7 +45,10 @@ class ThroughputControllerTest {
             actual = actual.add(current);
             double stepSeconds = STEP_MILLIS / 1e3;
             delayed.add(new LiveLoad(
-                    baseline.requestCount(), baseline.multiply(step * stepSeconds), actual.multiply(stepSeconds)));
+                    baseline.requestCount(),
+                    baseline.requestCount(),
+                    baseline.multiply(step * stepSeconds),
+                    actual.multiply(stepSeconds)));
             controller.updateShare(delayed.remove(), step < TRACE_STEPS ? 0 : 1, step * STEP_MILLIS);
         }
         return new Means(rateSum / stepCount, shareSum / stepCount);
@@ -86,6 +89,18 @@ class ThroughputControllerTest {
     void keepsFullSpeedIfTheDemandFalls() {
         assertFullSpeedAfterEachStart(new Totals(3_000, 60_000));
         assertFullSpeedAfterEachStart(Totals.ZERO);
+    }
+
+    @Test
+    void startsTheTraceAndTheSweepAtFullSpeedOnlyWithSpareCpu() {
+        var spare = new LiveLoad(10_000, 0, Totals.ZERO, Totals.ZERO);
+        var controller = new ThroughputController(spare, 0, 0);
+        assertThat(controller.getShare().permille()).isEqualTo(1_000);
+        controller.updateShare(spare, 1, STEP_MILLIS);
+        assertThat(controller.getShare().permille()).isEqualTo(1_000);
+
+        controller.updateShare(new LiveLoad(10_000, 10_000, Totals.ZERO, Totals.ZERO), 2, 2 * STEP_MILLIS);
+        assertThat(controller.getShare().permille()).isBetween(249, 251);
     }
 
     @Test

@@ -5,10 +5,11 @@ package dev.untaint.model.repair;
  * shard stalled, and so could not report.
  *
  * @param baselineRate the requests per second before the repair
+ * @param constrainedRate that rate, with each shard's part multiplied by its shortage of CPU at that time
  * @param expected what the shards would have completed at that rate
  */
-public record LiveLoad(long baselineRate, Totals expected, Totals actual) {
-    public static final LiveLoad NONE = new LiveLoad(0, Totals.ZERO, Totals.ZERO);
+public record LiveLoad(long baselineRate, long constrainedRate, Totals expected, Totals actual) {
+    public static final LiveLoad NONE = new LiveLoad(0, 0, Totals.ZERO, Totals.ZERO);
 
     /** The baseline is the mean over at least this time. */
     public static final long MIN_BASELINE_MILLIS = 3_000;
@@ -31,6 +32,10 @@ public record LiveLoad(long baselineRate, Totals expected, Totals actual) {
     }
 
     public LiveLoad merge(LiveLoad other) {
-        return new LiveLoad(baselineRate + other.baselineRate, expected.add(other.expected), actual.add(other.actual));
+        return new LiveLoad(
+                baselineRate + other.baselineRate,
+                constrainedRate + other.constrainedRate,
+                expected.add(other.expected),
+                actual.add(other.actual));
     }
 }

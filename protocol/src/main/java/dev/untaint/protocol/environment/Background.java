@@ -14,4 +14,9 @@ public interface Background {
 
     /** Runs {@code task} for each index below {@code count}, and waits for all. Only a submitted task may call. */
     void runParallel(int count, IntConsumer task);
+
+    /** Returns from 0, if the owner thread and its machine have ample CPU, to 1. Only the owner thread may call. */
+    default double measureCpuShortage() {
+        return 1;
+    }
 }
