@@ -143,7 +143,8 @@ public final class CorrectedHistories {
                 .forEach(cause -> oracle.addEmitter(cause.requestId()));
         for (DurableRecord durable : state.getRecords()) {
             if (durable.record() instanceof StreamRecord.Step step
-                    && step.details().cause() instanceof Cause cause) {
+                    && step.details().cause() != null) {
+                Cause cause = step.details().cause();
                 oracle.addCause(step.request().id(), cause.requestId(), cause.effectId());
             }
         }
