@@ -247,7 +247,7 @@ final class EngineState {
                 members.onEmitChange(change.emitId());
                 loader.consequences.addEmitter(change.requestId());
             }
-            case EngineMessage.FindCaller(CallAddress callee) -> loader.addCallerSearch(callee);
+            case EngineMessage.FindCaller search -> loader.addCallerSearch(search);
             case EngineMessage.HistoryExtended _ ->
                 partitions.all.forEach(partition -> partition.calls.repeatCallerSearches());
             case EngineMessage.WindowLimit limit -> window.setPeerLimit(senderGroup, limit);

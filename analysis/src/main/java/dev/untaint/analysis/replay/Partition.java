@@ -30,7 +30,7 @@ final class Partition {
     /** An executor's response to {@code item}, encoded. */
     record ItemResponse(CallScope.PendingItem item, byte[] content) {}
 
-    static final int ALL_GROUPS = -1;
+    static final int ALL_GROUPS = EngineMessage.FindCaller.ANY_GROUP;
 
     /** The slot of a broadcast. Keys have the lower ones. */
     static final int BROADCAST_SLOT = 192;
@@ -144,8 +144,9 @@ final class Partition {
                     continue;
                 }
             } else if (context.topology.getGroupCount() > 1) {
+                int group = message instanceof EngineMessage.FindCaller search ? search.group() : ALL_GROUPS;
                 remoteOutbox.add(
-                        new RemoteMessage(ALL_GROUPS, BROADCAST_SLOT, fields.encode(EngineMessage.CODEC, message)));
+                        new RemoteMessage(group, BROADCAST_SLOT, fields.encode(EngineMessage.CODEC, message)));
             }
             if (!(message instanceof EngineMessage.FindCaller)) {
                 localOutbox.add(message);

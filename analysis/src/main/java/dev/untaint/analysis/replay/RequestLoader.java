@@ -52,7 +52,7 @@ final class RequestLoader {
     private final RecordReader records;
     private final boolean marks;
     private final LongLinkedOpenHashSet changedIds = new LongLinkedOpenHashSet();
-    private final List<CallAddress> callerSearches = new ArrayList<>();
+    private final List<EngineMessage.FindCaller> callerSearches = new ArrayList<>();
     private int candidateCount;
 
     RequestLoader(ReplayContext context, RequestTable requests, Partitions partitions, Passes passes) {
@@ -78,8 +78,8 @@ final class RequestLoader {
         consequences.addEmitter(requestId);
     }
 
-    void addCallerSearch(CallAddress callee) {
-        callerSearches.add(callee);
+    void addCallerSearch(EngineMessage.FindCaller search) {
+        callerSearches.add(search);
     }
 
     boolean hasLookups() {

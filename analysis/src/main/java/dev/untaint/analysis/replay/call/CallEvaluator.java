@@ -230,7 +230,7 @@ final class CallEvaluator {
         boolean awaits = data.awaitedCount > 0;
         data.speculative &= obstacle == null && !data.executing;
         needsRerun |= data.speculative;
-        if (mayRun && !awaits && !data.executing && (needsRerun || (data.original.exists && !data.verified))) {
+        if (mayRun && !awaits && !data.executing && (needsRerun || (data.original.needsOutline() && !data.verified))) {
             data.speculative = false;
             executions.requestRun(data, needsRerun);
         }

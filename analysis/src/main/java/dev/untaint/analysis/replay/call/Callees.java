@@ -1,5 +1,10 @@
 package dev.untaint.analysis.replay.call;
 
+import dev.untaint.model.record.ResumePoint;
+import dev.untaint.model.topology.ShardInfo;
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.record.CallOwner;
+
 import dev.untaint.analysis.replay.message.CallBinding;
 import dev.untaint.analysis.replay.message.CallOrigin;
 import dev.untaint.analysis.replay.message.CallReport;
@@ -166,9 +171,27 @@ final class Callees {
         ChildBinding known = data.revision == null ? null : data.revision.binding();
         if (known != null) {
             scope.outbox.add(new EngineMessage.Register(known.sender(), callee));
-        } else if (!registerWithLocalCaller(callee)) {
-            scope.outbox.add(new EngineMessage.FindCaller(callee));
+            return;
         }
+        ShardInfo shard = scope.context.topology.findShard(guessCallerShard(data));
+        if (shard != null && shard.group() != scope.context.job.group()) {
+            scope.outbox.add(new EngineMessage.FindCaller(callee, shard.group()));
+        } else if (!registerWithLocalCaller(callee)) {
+            scope.outbox.add(new EngineMessage.FindCaller(callee, EngineMessage.FindCaller.ANY_GROUP));
+        }
+    }
+
+    /** Returns the shard that ran the caller, or -1 if no record names it. */
+    private static int guessCallerShard(CallData data) {
+        ResumePoint point = data.original.records.isEmpty()
+                ? null
+                : data.original.records.getFirst().getStep().details().resumePoint();
+        if (point != null && point.owner() instanceof CallOwner.Caller caller) {
+            return caller.shardId();
+        }
+        boolean isCalledByClientRoot =
+                data.call.path.indexOf('.') < 0 && data.origin.request().parentId() == Ids.NONE;
+        return isCalledByClientRoot ? Ids.getShardId(data.call.requestId) : -1;
     }
 
     /** Returns false if this group has no record of the caller. */

@@ -40,6 +40,9 @@ public final class Calls {
     }
 
     public void onMessage(EngineMessage.Addressed message) {
+        if (message instanceof EngineMessage.Bind bind && UnchangedLeaves.tryReport(scope, bind)) {
+            return;
+        }
         CallState call = switch (message) {
             case EngineMessage.Bind bind ->
                 scope.store.loadCall(bind.to(), bind.origin().firstEpoch(), bind.origin());
@@ -81,7 +84,8 @@ public final class Calls {
             }
             case EngineMessage.Register(CallAddress _, CallAddress callee) -> {
                 long id = DerivedIds.parseCalleeId(callee.path());
-                links.callees.putIfAbsent(id, new CallLinks.Callee(id, callee.service(), callee.key(), 0, null));
+                // An unchanged leaf has not kept its last binding.
+                links.callees.put(id, new CallLinks.Callee(id, callee.service(), callee.key(), 0, links.findReport(id)));
                 data.active = true;
             }
             case EngineMessage.Report report ->
@@ -113,8 +117,10 @@ public final class Calls {
     }
 
     /** Takes a {@link EngineMessage.FindCaller} from another group. */
-    public void findCaller(CallAddress callee) {
-        callees.registerWithLocalCaller(callee);
+    public void findCaller(EngineMessage.FindCaller search) {
+        if (!callees.registerWithLocalCaller(search.callee()) && search.group() != EngineMessage.FindCaller.ANY_GROUP) {
+            scope.outbox.add(new EngineMessage.FindCaller(search.callee(), EngineMessage.FindCaller.ANY_GROUP));
+        }
     }
 
     /** A call that has not found its caller keeps its steps, so no fold notices when it ceases to see a difference. */

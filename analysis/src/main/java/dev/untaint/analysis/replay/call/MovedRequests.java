@@ -1,5 +1,10 @@
 package dev.untaint.analysis.replay.call;
 
+import dev.untaint.analysis.replay.access.Access;
+import java.util.ArrayList;
+import dev.untaint.model.placement.Move;
+import dev.untaint.analysis.replay.read.LoadedRecord;
+
 import dev.untaint.analysis.replay.field.PlacedStep;
 import dev.untaint.analysis.replay.message.TargetSummary;
 import dev.untaint.analysis.replay.message.TargetSummary.Target;
@@ -34,10 +39,11 @@ final class MovedRequests {
         MovedRequests moves = new MovedRequests();
         List<ExecutedStep> baseSteps = data.wasRemoved ? data.original.steps : data.getBaseSteps();
         Target own = new Target(data.fields.name.service(), data.fields.name.key(), data.origin.handler());
-        if (data.hasCaller() && !baseSteps.isEmpty()) {
+        if (data.hasCaller() && !baseSteps.isEmpty() && data.committedCount > 0) {
+            moves.keptTargets.add(hashTarget(own));
+        } else if (data.hasCaller() && !baseSteps.isEmpty()) {
             moves.lostTargets.add(own);
-        }
-        if (data.hasCaller() && data.committedCount > 0) {
+        } else if (data.hasCaller() && data.committedCount > 0) {
             moves.gainedTargets.add(own);
         }
         baseSteps.forEach(step -> addSends(step.ops(), moves.lostTargets));
@@ -48,6 +54,18 @@ final class MovedRequests {
             }
         }
         return moves.build();
+    }
+
+    /** Like {@link #summarize}, for a callee that keeps its only step, which has no send. */
+    static TargetSummary summarizeUnchanged(LoadedRecord record) {
+        List<Long> setFields = new ArrayList<>(0);
+        record.getAccesses().fields().forEach((field, access) -> {
+            if (Access.hasPart(access.access(), Access.Put.class)) {
+                setFields.add(hashField(record.service, field));
+            }
+        });
+        long target = hashTarget(new Target(record.service, record.key, record.getStep().handler()));
+        return new TargetSummary(List.of(target), List.of(), List.of(), setFields, List.of());
     }
 
     /** Returns null unless the request of the settled {@code root} moves. */
@@ -102,7 +120,11 @@ final class MovedRequests {
     }
 
     private TargetSummary build() {
-        lostTargets.stream().filter(gainedTargets::contains).forEach(target -> keptTargets.add(hashTarget(target)));
+        for (Target target : lostTargets) {
+            if (gainedTargets.contains(target)) {
+                keptTargets.add(hashTarget(target));
+            }
+        }
         return new TargetSummary(
                 List.copyOf(keptTargets),
                 listUnkept(lostTargets),
@@ -112,7 +134,7 @@ final class MovedRequests {
     }
 
     private List<Target> listUnkept(Set<Target> targets) {
-        return targets.stream()
+        return targets.isEmpty() ? List.of() : targets.stream()
                 .filter(target -> !keptTargets.contains(hashTarget(target)))
                 .toList();
     }

@@ -56,9 +56,13 @@ public sealed interface EngineMessage {
     /**
      * No record names a caller's key, so the group that has the caller's records turns this into a {@link
      * Register}.
+     *
+     * @param group the only receiver, which asks all others if it lacks the caller
      */
     @Tag(6)
-    record FindCaller(CallAddress callee) implements Broadcast {}
+    record FindCaller(CallAddress callee, int group) implements Broadcast {
+        public static final int ANY_GROUP = -1;
+    }
 
     /** The sender has further records, so a {@link FindCaller} may succeed now. */
     @Tag(7)

@@ -38,6 +38,7 @@ public final class Original {
 
     private int openStepIndex = -1;
     private boolean interrupted;
+    private boolean hasWithheldEmit;
 
     Original(String path, List<LoadedRecord> allRecords) {
         records = omitRepeatedSteps(allRecords);
@@ -55,6 +56,7 @@ public final class Original {
                         + index + " of call '" + path + "'");
             }
             previousIndex = index;
+            hasWithheldEmit |= !record.getStep().details().pairedEmits().isEmpty() && record.hasWithheldEmit();
             recordsByStep[index] = record;
             for (int count = 0; count < suspensions.size(); count++) {
                 ends[index - suspensions.size() + count] = suspensions.get(count);
@@ -145,6 +147,16 @@ public final class Original {
                 : new RecordedOutput(last.callOutcome(), last.output());
     }
 
+    /** Returns whether only its handler can tell its callees, its steps that read the time, or that it is complete. */
+    public boolean needsOutline() {
+        for (LoadedRecord record : records) {
+            if (record.ops.isEmpty()) {
+                return true;
+            }
+        }
+        return exists && (records.isEmpty() || !calleeReplies.isEmpty());
+    }
+
     public boolean hasEnded() {
         return records.isEmpty()
                 || records.getLast().isStandalone()
@@ -170,7 +182,7 @@ public final class Original {
                 && last.outcome() != Outcome.OK
                 && last.request().parentId() == Ids.NONE) {
             return StopReason.REQUEST_FAILED;
-        } else if (records.stream().anyMatch(LoadedRecord::hasWithheldEmit)) {
+        } else if (hasWithheldEmit) {
             return StopReason.WITHHELD_EMIT;
         } else if (interrupted) {
             return StopReason.CALL_INTERRUPTED;
