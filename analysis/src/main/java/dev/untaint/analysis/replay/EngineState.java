@@ -18,7 +18,6 @@ import dev.untaint.model.repair.LegacyOperationFields;
 import dev.untaint.model.repair.MemberBatch;
 import dev.untaint.model.repair.ReplayCounts;
 import dev.untaint.model.repair.TraceCounts;
-import dev.untaint.model.replay.CallAddress;
 import dev.untaint.model.replay.PassState;
 import dev.untaint.model.replay.Removal;
 import dev.untaint.model.spill.MemoryBudget;

@@ -145,8 +145,7 @@ final class Partition {
                 }
             } else if (context.topology.getGroupCount() > 1) {
                 int group = message instanceof EngineMessage.FindCaller search ? search.group() : ALL_GROUPS;
-                remoteOutbox.add(
-                        new RemoteMessage(group, BROADCAST_SLOT, fields.encode(EngineMessage.CODEC, message)));
+                remoteOutbox.add(new RemoteMessage(group, BROADCAST_SLOT, fields.encode(EngineMessage.CODEC, message)));
             }
             if (!(message instanceof EngineMessage.FindCaller)) {
                 localOutbox.add(message);

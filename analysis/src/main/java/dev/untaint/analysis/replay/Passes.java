@@ -37,6 +37,7 @@ final class Passes {
     private final NavigableMap<Integer, Long> lastStops = new TreeMap<>();
 
     private int sequence;
+    private int runningPass = PassDecision.NONE.getNextPass();
     private int invalidPass = Integer.MAX_VALUE;
 
     Passes(ReplayContext context, RequestTable requests, Partitions partitions) {
@@ -51,6 +52,8 @@ final class Passes {
             return;
         }
         sequence = decision.sequence();
+        runningPass = decision.getNextPass();
+        partitions.all.forEach(partition -> partition.scope.fields.discardGuesses());
         StepOrder horizon = decision.horizon();
         if (horizon == null) {
             invalidPass = invalidPass < decision.pass() ? invalidPass : Integer.MAX_VALUE;
@@ -140,7 +143,9 @@ final class Passes {
                 }
             }
         }
-        return new PassState(firstStop, exactUntil, invalidPass);
+        // If all engines are idle, no call will check the remaining guesses, so the pass must go on without them.
+        boolean hasGuesses = partitions.all.stream().anyMatch(partition -> partition.scope.fields.hasGuesses());
+        return new PassState(firstStop, exactUntil, hasGuesses ? Math.min(invalidPass, runningPass) : invalidPass);
     }
 
     /** Returns whether the records may not show which of the request's steps follow its stop. */

@@ -20,7 +20,6 @@ import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.RecordView;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.StreamRecord;
-import dev.untaint.model.replay.CallAddress;
 import dev.untaint.model.replay.Removal;
 import dev.untaint.model.topology.ShardInfo;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

@@ -11,9 +11,12 @@ import dev.untaint.model.spill.SpillFile;
 import dev.untaint.model.step.CallTarget;
 import dev.untaint.model.step.StepResult;
 import java.nio.ByteBuffer;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The engine's tasks, rollbacks and memory. */
 class ReplayCostTest extends ReplayEngineTestBase {
@@ -90,6 +93,64 @@ class ReplayCostTest extends ReplayEngineTestBase {
 
         assertEquals(new Value.Int(callCount), getValue("balance"));
         assertTrue(repair.taskCount < 100, () -> repair.taskCount + " tasks");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20, 100})
+    void replaysACounterWithSeparateCallsInFewTasks(int resetPeriod) {
+        int linkCount = 1_000;
+        defineSplitCounter(resetPeriod);
+        define("scan", step -> new StepResult.Return(encodeLong(step.getAll().hashCode())));
+        for (int index = 0; index < linkCount; index++) {
+            cluster.startRequest("ada", createTarget("s1", "order" + index, "order"));
+            cluster.drain();
+            run("auditor", "scan");
+        }
+        Value recorded = getValue("rate");
+        TestRepair repair = replay();
+
+        if (resetPeriod == 0) {
+            assertEquals(new Value.Int(80 + linkCount), getValue("rate"));
+            assertTrue(repair.taskCount < linkCount / 5, () -> repair.taskCount + " tasks");
+        } else {
+            // The first reset ends the chain, although the guesses have passed it.
+            assertEquals(recorded, getValue("rate"));
+            assertEquals(2L * resetPeriod + 1, repair.getCounts().replay().rerunRequests());
+        }
+        assertTrue(repair.getExecutionCount() < 6L * linkCount, () -> repair.getExecutionCount() + " executions");
+    }
+
+    /** Each order whose index is a positive multiple of {@code resetPeriod} sets the counter to 0, after its get. */
+    private void defineSplitCounter(int resetPeriod) {
+        define("load", step -> new StepResult.Return(encodeLong(getNumber(step, "rate"))));
+        cluster.code.handlers.put("store", invocation -> step -> {
+            step.put("rate", new Value.Int(decodeLong(invocation.input())));
+            return DONE;
+        });
+        cluster.code.handlers.put("order", invocation -> {
+            int index = Integer.parseInt(invocation.key().substring("order".length()));
+            boolean resets = resetPeriod > 0 && index > 0 && index % resetPeriod == 0;
+            Iterator<TestCode.Steps> steps = List.<TestCode.Steps>of(
+                            _ -> call("s0", "k", "load"),
+                            step -> {
+                                long next = decodeLong(
+                                                step.getCallOutputs().getFirst().body())
+                                        + 1;
+                                return new StepResult.Call(List.of(
+                                        new CallTarget("s0", "k", "store", false, encodeLong(resets ? 0 : next))));
+                            },
+                            _ -> DONE)
+                    .iterator();
+            return step -> steps.next().runStep(step);
+        });
+    }
+
+    private static byte[] encodeLong(long value) {
+        return ByteBuffer.allocate(Long.BYTES).putLong(value).array();
+    }
+
+    private static long decodeLong(byte[] bytes) {
+        return ByteBuffer.wrap(bytes).getLong();
     }
 
     @Test

@@ -1,10 +1,5 @@
 package dev.untaint.analysis.replay.call;
 
-import dev.untaint.model.record.ResumePoint;
-import dev.untaint.model.topology.ShardInfo;
-import dev.untaint.model.id.Ids;
-import dev.untaint.model.record.CallOwner;
-
 import dev.untaint.analysis.replay.message.CallBinding;
 import dev.untaint.analysis.replay.message.CallOrigin;
 import dev.untaint.analysis.replay.message.CallReport;
@@ -12,8 +7,11 @@ import dev.untaint.analysis.replay.message.EngineMessage;
 import dev.untaint.analysis.replay.state.CallData;
 import dev.untaint.analysis.replay.state.CallLinks;
 import dev.untaint.analysis.replay.state.Original;
+import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.CallId;
+import dev.untaint.model.record.CallOwner;
 import dev.untaint.model.record.RecordedOutput;
+import dev.untaint.model.record.ResumePoint;
 import dev.untaint.model.replay.CallAddress;
 import dev.untaint.model.replay.CallExecution;
 import dev.untaint.model.replay.ChildBinding;
@@ -22,6 +20,7 @@ import dev.untaint.model.replay.ExecutedStep;
 import dev.untaint.model.replay.OutgoingCall;
 import dev.untaint.model.replay.StepOrder;
 import dev.untaint.model.step.CallTarget;
+import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.protocol.task.ItemResult;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

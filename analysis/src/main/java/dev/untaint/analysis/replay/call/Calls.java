@@ -85,7 +85,8 @@ public final class Calls {
             case EngineMessage.Register(CallAddress _, CallAddress callee) -> {
                 long id = DerivedIds.parseCalleeId(callee.path());
                 // An unchanged leaf has not kept its last binding.
-                links.callees.put(id, new CallLinks.Callee(id, callee.service(), callee.key(), 0, links.findReport(id)));
+                links.callees.put(
+                        id, new CallLinks.Callee(id, callee.service(), callee.key(), 0, links.findReport(id)));
                 data.active = true;
             }
             case EngineMessage.Report report ->

@@ -1,13 +1,10 @@
 package dev.untaint.analysis.replay.call;
 
 import dev.untaint.analysis.replay.access.Access;
-import java.util.ArrayList;
-import dev.untaint.model.placement.Move;
-import dev.untaint.analysis.replay.read.LoadedRecord;
-
 import dev.untaint.analysis.replay.field.PlacedStep;
 import dev.untaint.analysis.replay.message.TargetSummary;
 import dev.untaint.analysis.replay.message.TargetSummary.Target;
+import dev.untaint.analysis.replay.read.LoadedRecord;
 import dev.untaint.analysis.replay.state.CallData;
 import dev.untaint.analysis.replay.state.CallLinks;
 import dev.untaint.model.record.ByteSlice;
@@ -17,6 +14,7 @@ import dev.untaint.model.repair.Pin;
 import dev.untaint.model.replay.CallChanges;
 import dev.untaint.model.replay.ExecutedStep;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -64,7 +62,8 @@ final class MovedRequests {
                 setFields.add(hashField(record.service, field));
             }
         });
-        long target = hashTarget(new Target(record.service, record.key, record.getStep().handler()));
+        long target = hashTarget(
+                new Target(record.service, record.key, record.getStep().handler()));
         return new TargetSummary(List.of(target), List.of(), List.of(), setFields, List.of());
     }
 
@@ -134,9 +133,11 @@ final class MovedRequests {
     }
 
     private List<Target> listUnkept(Set<Target> targets) {
-        return targets.isEmpty() ? List.of() : targets.stream()
-                .filter(target -> !keptTargets.contains(hashTarget(target)))
-                .toList();
+        return targets.isEmpty()
+                ? List.of()
+                : targets.stream()
+                        .filter(target -> !keptTargets.contains(hashTarget(target)))
+                        .toList();
     }
 
     private static long hashTarget(Target target) {

@@ -154,6 +154,7 @@ final class StepWalk {
                             ? data.createPlacement(null, validCount, orders.get(validCount))
                             : step,
                     false);
+            data.fields.confirmStep(step);
             sharedCount += isShared ? 1 : 0;
         }
         if (execution == null || execution.output() != null) {

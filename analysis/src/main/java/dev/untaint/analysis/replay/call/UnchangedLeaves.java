@@ -1,15 +1,15 @@
 package dev.untaint.analysis.replay.call;
 
-import dev.untaint.analysis.replay.message.CallReport;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import dev.untaint.analysis.replay.message.CallBinding;
-import dev.untaint.model.replay.DerivedIds;
-import dev.untaint.model.record.Op;
-import dev.untaint.model.replay.CallAddress;
+import dev.untaint.analysis.replay.message.CallReport;
 import dev.untaint.analysis.replay.message.EngineMessage;
-import dev.untaint.analysis.replay.read.RecordReader;
-import dev.untaint.model.record.StepDetails;
 import dev.untaint.analysis.replay.read.LoadedRecord;
+import dev.untaint.analysis.replay.read.RecordReader;
+import dev.untaint.model.record.Op;
+import dev.untaint.model.record.StepDetails;
+import dev.untaint.model.replay.CallAddress;
+import dev.untaint.model.replay.DerivedIds;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
  * Reports for a callee that its binding does not change, from its record alone. Such a callee stays unloaded, like any
@@ -31,9 +31,13 @@ final class UnchangedLeaves {
             return false;
         }
         RecordReader records = scope.fields.records;
-        LongArrayList offsets = records.getIndex(callee.requestId()).offsetsByPath().get(callee.path());
+        LongArrayList offsets =
+                records.getIndex(callee.requestId()).offsetsByPath().get(callee.path());
         LoadedRecord record = offsets == null || offsets.size() > 1 ? null : records.getRecord(offsets.getLong(0));
-        if (record == null || !isPlainLeaf(record) || !binding.start().isBefore(record.order)) {
+        if (record == null
+                || !isPlainLeaf(record)
+                || !binding.start().isBefore(record.order)
+                || (record.hasOutputs() && scope.fields.hasGuesses())) {
             return false;
         }
         var report = new CallReport(

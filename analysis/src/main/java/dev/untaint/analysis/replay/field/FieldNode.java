@@ -46,6 +46,10 @@ final class FieldNode {
     @Nullable DirtyValue exit;
 
     boolean changesWrites;
+
+    /** {@link ShiftedPuts} must not guess its put. */
+    boolean checked;
+
     /** The shard's value may not follow from {@link #base}, so the node counts as a change. */
     boolean stale;
 

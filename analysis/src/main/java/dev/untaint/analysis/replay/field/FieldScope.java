@@ -8,8 +8,11 @@ import dev.untaint.model.codec.Codec;
 import dev.untaint.model.repair.LegacyOperationFields;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.function.LongPredicate;
 
 /** What the fields of one partition share, and what they have found. One thread uses it at a time. */
@@ -46,6 +49,9 @@ public final class FieldScope {
 
     final LongPredicate isRemoved;
 
+    /** Those that have a guess. */
+    final Set<ShiftedPuts> guessingFields = new LinkedHashSet<>();
+
     private final PriorityQueue<QueueEntry> queue = new PriorityQueue<>();
     private final Map<String, String> names = new HashMap<>();
     private ByteWriter buffer = new ByteWriter();
@@ -79,6 +85,15 @@ public final class FieldScope {
         workCount++;
         task.advance(maxTimestamp);
         return true;
+    }
+
+    /** Returns whether the folds rest on a put that no call has checked. */
+    public boolean hasGuesses() {
+        return !guessingFields.isEmpty();
+    }
+
+    public void discardGuesses() {
+        List.copyOf(guessingFields).forEach(ShiftedPuts::discardGuesses);
     }
 
     /** Returns an equal string, which for a frequent field name or call path is a shared one. */

@@ -61,6 +61,7 @@ public final class FieldState extends FoldTask {
     private @Nullable EventCursor events;
     private @Nullable EarlierChanges earlierChanges;
     private @Nullable OperationResults operations;
+    private @Nullable ShiftedPuts shiftedPuts;
     private boolean repeatsLegacyOperation;
     private int speculatedLinkCount;
     private StepOrder speculatedUntil = StepOrder.MIN;
@@ -142,6 +143,8 @@ public final class FieldState extends FoldTask {
         }
         if (counter != null) {
             counter.countChange(node, -1);
+        } else if (scope.context.replays && access != null) {
+            checkShift(node, access);
         }
         replaceAccess(node, access);
         if (counter == null) {
@@ -151,6 +154,26 @@ public final class FieldState extends FoldTask {
             checkCounter(counter);
         }
         key.onValuesChanged(node);
+    }
+
+    /** Compares the guess for the put of {@code node} with {@code access}, which its call has checked. */
+    private void checkShift(FieldNode node, Access access) {
+        Value shifted = node.previous == null ? null : ShiftedPuts.computeShift(node, node.previous.exit);
+        if (shifted != null && access.equals(new Access.Put(shifted)) && ShiftedPuts.followsGet(node)) {
+            shiftedPuts = shiftedPuts == null ? new ShiftedPuts(this) : shiftedPuts;
+            shiftedPuts.onHit(node);
+        } else if (shiftedPuts != null && shiftedPuts.isGuessed(node)) {
+            shiftedPuts.discardGuesses();
+        }
+        node.checked = true;
+    }
+
+    /** The call of the step at {@code site} keeps that step's recorded access. */
+    void confirmAccess(StepSite site) {
+        FieldNode node = shiftedPuts == null ? null : nodes.findFloor(site.order(), site.getSerial());
+        if (node != null && node.access != null && node.compareTo(site.order(), site.getSerial()) == 0) {
+            checkShift(node, node.access);
+        }
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -420,6 +443,7 @@ public final class FieldState extends FoldTask {
         boolean isAsRecorded =
                 node.access == null ? node.recordedAfter == null && node.base == null : node.access == node.recorded;
         DirtyValue exit = entry == null && isAsRecorded && !node.undecided ? null : runAccess(node, entry);
+        exit = shiftedPuts == null ? exit : shiftedPuts.guessExit(node, entry, exit);
         boolean hasChanged = !Objects.equals(exit, node.exit);
         node.exit = exit;
         if (hasChanged) {

@@ -166,6 +166,16 @@ public final class KeyFields {
                 : findScanDifference(site, getScanDigest(placed, excluded), excluded);
     }
 
+    /** Notes that a bound call keeps {@code placed}, so that the folds do not guess another put for it. */
+    public void confirmStep(PlacedStep placed) {
+        for (String field : scope.hasGuesses() ? placed.accesses().fields().keySet() : Set.<String>of()) {
+            FieldState state = fields.get(field);
+            if (state != null) {
+                state.confirmAccess(placed.site());
+            }
+        }
+    }
+
     /** Like {@link #findDifference}, for a step that will not be placed, so that no counter checks its adds. */
     public @Nullable FieldDifference findDifferenceWithoutCounters(PlacedStep placed) {
         placed.accesses().fields().forEach((field, access) -> {
