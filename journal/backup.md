@@ -57,3 +57,10 @@ closed streams whose ids start after the restore; and a policy that holds effect
 
 Treating a restore as an accepted loss was the first idea. It would make every repair of an earlier attack ask for `--allow-history-gaps`, although a cut has no gap.
 Only one consequence of a loss is true: the original may have attempted a due effect, so a repair reports it as `unknown`.
+
+## Left
+
+- **Nothing is measured:** neither the writes lost under load, nor the CPU cost, nor a restore's speed. A restore hashes each file twice, and copies it for two more replicas.
+- Backups pause from the moment a new group is in the cluster file until it serves: 18 s in one run on two shared cores. Leaving it out needs the restore to drop the metadata group's receipts of it.
+- No test restores a cluster with joined processes, a replacement by a spare, an added service, expired history, a containment or a replay. The simulator could restore if its invariants could forget what follows the cut.
+- A compensator that waits for the release shows only its shard in `blocked_on`.

@@ -5,8 +5,8 @@ if [[ -f $root/pom.xml ]]; then
   common_options=$root/launcher/src/main/resources/dev/untaint/launcher/jvm.options
   inputs=("$root"/{pom.xml,bin,{.,tools,examples}/*/{pom.xml,src/main},profiles})
 else
-  # A release has its jars, and may be installed read-only.
-  runtime=${XDG_CACHE_HOME:-$HOME/.cache}/untaint/$(stat --format '%n %s %Y' "$root"/lib/untaint-*.jar | sha256sum | cut -c -16)
+  # A release runs from its own files, which may be read-only. Only `untaint prepare` builds its runtime.
+  runtime=$root/runtime
   common_options=$root/bin/lib/jvm.options
   inputs=("$root/lib")
 fi
@@ -22,8 +22,14 @@ is_build_current() {
 build_if_stale() {
   if is_build_current; then
     reset_jar_times
-    return
+  elif [[ -f $root/pom.xml ]]; then
+    prepare_runtime
+  else
+    runtime=$root
   fi
+}
+
+prepare_runtime() {
   mkdir -p "$runtime"
   (
     flock 9
@@ -72,7 +78,8 @@ build_runtime() {
   ((${#plugin_jars[@]} == 0)) || cp -t "$runtime/plugins" "${plugin_jars[@]}"
   date +%s >"$runtime/jar-seconds"
   reset_jar_times
-  extract_native_libraries
+  extract_native_libraries "$(uname -m)" "$runtime/lib" "$runtime/native"
+  list_native_options "$runtime/native" | sed 's/.*/"&"/' >"$runtime/jvm.options"
   create_aot_cache
   mv "$runtime.stamp" "$runtime/stamp"
 }
@@ -80,9 +87,14 @@ build_runtime() {
 # Runs a main class of the build. The arguments are JVM options, the class and its arguments.
 # With $load_plugins set, the class path ends with the plug-ins.
 exec_java() {
-  local jars=("$runtime"/lib/*.jar) IFS=:
+  local jars=("$runtime"/lib/*.jar) IFS=: runtime_options
+  if [[ $runtime == "$root" ]]; then
+    mapfile -t runtime_options < <(list_native_options "$root/native/$(uname -m)")
+  else
+    runtime_options=("@$runtime/jvm.options" "-Duntaint.jvmOptionsFile=$runtime/jvm.options")
+  fi
   local class_path="${jars[*]}${UNTAINT_CLASSPATH:+:$UNTAINT_CLASSPATH}"
-  exec "$JAVA_HOME/bin/java" "@$common_options" "@$runtime/jvm.options" \
+  exec "$JAVA_HOME/bin/java" "@$common_options" "${runtime_options[@]}" \
     ${load_plugins:+"-Duntaint.nodeClassPath=$class_path"} -cp "$class_path${load_plugins:+:$runtime/plugins/*}" "$@"
 }
 
@@ -104,20 +116,23 @@ create_aot_cache() {
 }
 
 # Otherwise each process unpacks its own copy into /tmp, shares no pages with the others, and leaks it when killed.
+# The arguments are the architecture, the directory of the jars, and the output directory.
 extract_native_libraries() {
   local pattern jar library
-  case $(uname -m) in
+  case $1 in
     x86_64) pattern='librocksdbjni-linux64\.so|^linux/amd64/libzstd|epoll_x86_64\.so' ;;
     aarch64) pattern='librocksdbjni-linux-aarch64\.so|^linux/aarch64/libzstd|epoll_aarch_64\.so' ;;
-    *) fail "the architecture $(uname -m) is not supported" ;;
+    *) fail "the architecture $1 is not supported" ;;
   esac
-  for jar in "$runtime"/lib/{rocksdbjni,zstd-jni,netty-transport-native-epoll}*.jar; do
+  for jar in "$2"/{rocksdbjni,zstd-jni,netty-transport-native-epoll}*.jar; do
     for library in $([[ -f $jar ]] && "$JAVA_HOME/bin/jar" --list --file "$jar" | grep -E "$pattern"); do
-      "$JAVA_HOME/bin/jar" --extract --file "$jar" --dir "$runtime/unpacked" "$library"
-      mv "$runtime/unpacked/$library" "$runtime/native"
+      "$JAVA_HOME/bin/jar" --extract --file "$jar" --dir "$3/unpacked" "$library"
+      mv "$3/unpacked/$library" "$3"
     done
   done
-  rm -rf "$runtime/unpacked"
-  printf '"%s"\n' "-Djava.library.path=$runtime/native" "-DZstdNativePath=$(echo "$runtime"/native/libzstd*)" \
-    >"$runtime/jvm.options"
+  rm -rf "$3/unpacked"
+}
+
+list_native_options() {
+  printf '%s\n' "-Djava.library.path=$1" "-DZstdNativePath=$(echo "$1"/libzstd*)"
 }

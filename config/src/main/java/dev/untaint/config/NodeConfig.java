@@ -29,7 +29,7 @@ public sealed interface NodeConfig permits LogNodeConfig, SpareNodeConfig, Servi
 
     String name();
 
-    /** The address that the node binds, and that its peers connect to. */
+    /** The address that the node's peers connect to. See {@link Settings#getBindHost} for the one that it binds. */
     String host();
 
     /** The port for node-to-node messages. */
@@ -54,7 +54,7 @@ public sealed interface NodeConfig permits LogNodeConfig, SpareNodeConfig, Servi
         return new InetSocketAddress(host(), port());
     }
 
-    /** Returns the resolved address that the node's HTTP server binds. */
+    /** Returns the resolved address of the node's HTTP server. */
     default InetSocketAddress getHttpAddress() {
         return new InetSocketAddress(host(), getBaseUrl().getPort());
     }

@@ -24,6 +24,7 @@ import tools.jackson.databind.node.ObjectNode;
  *     firewalls, proxies and packet captures do not see that traffic. Turn it on where many nodes share a host.
  * @param replicaReplacementSeconds how long a log node must be unreachable before a spare replaces it
  * @param abandonOldResubmission opens data in which release 0.2.0 or an earlier one has left a resubmission unfinished
+ * @param bindHost the address on which every node listens; empty for each node's own host
  */
 public record Settings(
         long retentionSeconds,
@@ -42,7 +43,8 @@ public record Settings(
         boolean exposeDevelopmentHandlers,
         boolean unixSocketsEnabled,
         long replicaReplacementSeconds,
-        boolean abandonOldResubmission) {
+        boolean abandonOldResubmission,
+        String bindHost) {
     public static final Settings DEFAULTS = new Settings(
             Duration.ofDays(30).toSeconds(),
             true,
@@ -60,7 +62,8 @@ public record Settings(
             false,
             false,
             Duration.ofMinutes(5).toSeconds(),
-            false);
+            false,
+            "");
 
     public Settings {
         requirePositive("retention_seconds", retentionSeconds);
@@ -73,6 +76,10 @@ public record Settings(
         requirePositive("max_call_depth", maxCallDepth);
         requirePositive("replica_replacement_seconds", replicaReplacementSeconds);
         require(!(tlsEnabled && allowInsecureNetwork), "tls_enabled and allow_insecure_network exclude each other");
+        require(
+                bindHost.isEmpty() || tlsEnabled || allowInsecureNetwork || NodeValidator.LOOPBACK.matcher(bindHost).matches(),
+                "bind_host %s is not loopback, which requires tls_enabled or allow_insecure_network",
+                bindHost);
         trustedGateways = List.copyOf(trustedGateways);
         for (String gateway : trustedGateways) {
             require(
@@ -86,6 +93,11 @@ public record Settings(
     /** Returns a suffix for handshakes, with each setting that never changes and is not at its default. */
     public String describeFixedSettings() {
         return trackingEnabled ? "" : " with tracking_enabled=false";
+    }
+
+    /** Returns the address on which {@code node} listens. */
+    public String getBindHost(NodeConfig node) {
+        return bindHost.isEmpty() ? node.host() : bindHost;
     }
 
     /** Returns the scheme of every node's URL. */

@@ -54,7 +54,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Creates a cluster's certificate authorities, and the certificates of its nodes and gateways, with P-256 keys. Each
- * file is replaced atomically and an authority never is, so a run can be repeated, also after a crash. Not thread-safe.
+ * file is replaced atomically, so a run can be repeated, also after a crash. Not thread-safe.
  */
 public final class CertificateIssuer {
     private static final Duration AUTHORITY_LIFETIME = Duration.ofDays(3_650);
@@ -66,6 +66,16 @@ public final class CertificateIssuer {
 
     private static final int SERIAL_BITS = 127;
     private static final int CAUSE_KEY_BYTES = 32;
+
+    /** The steps of a replacement of all authorities, in order. Every machine needs one's files before the next. */
+    public enum RotationStep {
+        /** Creates new authorities, which are trusted beside the current ones. */
+        TRUST,
+        /** The new authorities issue all certificates. The old ones stay trusted. */
+        ISSUE,
+        /** Ends the trust in the old authorities. */
+        RETIRE
+    }
 
     private final SecureRandom random = new SecureRandom();
     private final List<Path> writtenFiles = new ArrayList<>();
@@ -123,6 +133,52 @@ public final class CertificateIssuer {
         return List.copyOf(issuer.writtenFiles);
     }
 
+    /** Returns the files that it wrote. A step can be repeated until the next one has run. */
+    public static List<Path> rotateAuthorities(ClusterFile cluster, RotationStep step, Instant now) {
+        CertificateIssuer issuer = new CertificateIssuer(requireTls(cluster), now);
+        try {
+            for (Authority authority : Authority.values()) {
+                issuer.rotateAuthority(authority, step);
+            }
+        } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
+            throw new LaunchException("cannot write the authorities in " + issuer.tls.getDirectory(), e);
+        }
+        if (step == RotationStep.ISSUE) {
+            issuer.writtenFiles.addAll(issueCertificates(cluster, now));
+        }
+        return List.copyOf(issuer.writtenFiles);
+    }
+
+    private void rotateAuthority(Authority authority, RotationStep step)
+            throws IOException, GeneralSecurityException, OperatorCreationException {
+        Path trustFile = tls.getCertificateFile(authority);
+        Path keyFile = tls.getAuthorityFile(authority);
+        Path nextKeyFile = keyFile.resolveSibling(authority.getName() + ".next.pem");
+        List<X509Certificate> trusted = Credential.readCertificates(trustFile);
+        X509Certificate current = Credential.readCertificate(keyFile);
+        boolean hasNext = Files.exists(nextKeyFile);
+        switch (step) {
+            case TRUST -> {
+                require(hasNext || trusted.size() == 1, "%s has an old authority; run the step retire first", trustFile);
+                if (!hasNext) {
+                    writeAuthority(authority, nextKeyFile);
+                }
+                writePem(trustFile, "rw-r--r--", current, Credential.readCertificate(nextKeyFile));
+            }
+            case ISSUE -> {
+                require(trusted.size() > 1, "%s has no new authority; run the step trust first", trustFile);
+                if (hasNext) {
+                    writePem(trustFile, "rw-r--r--", Credential.readCertificate(nextKeyFile), current);
+                    Files.move(nextKeyFile, keyFile, StandardCopyOption.ATOMIC_MOVE);
+                }
+            }
+            case RETIRE -> {
+                require(!hasNext, "%s has issued no certificate; run the step issue first", nextKeyFile);
+                writePem(trustFile, "rw-r--r--", current);
+            }
+        }
+    }
+
     private static ClusterTls requireTls(ClusterFile cluster) {
         return ClusterTls.find(cluster)
                 .orElseThrow(() -> new InvalidConfigException("the cluster file must have the setting tls_enabled"));
@@ -135,14 +191,19 @@ public final class CertificateIssuer {
         }
         Path file = tls.getAuthorityFile(authority);
         if (!Files.exists(file)) {
-            KeyPair keys = generateKeys();
-            X500Principal subject = ClusterTls.getSubject("untaint-" + authority.getName());
-            X509v3CertificateBuilder builder = startCertificate(subject, subject, keys, AUTHORITY_LIFETIME)
-                    .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-                    .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-            writeCredential(file, keys, signCertificate(builder, keys.getPrivate()));
+            writeAuthority(authority, file);
         }
         writePem(tls.getCertificateFile(authority), "rw-r--r--", Credential.readCertificate(file));
+    }
+
+    private void writeAuthority(Authority authority, Path file)
+            throws IOException, GeneralSecurityException, OperatorCreationException {
+        KeyPair keys = generateKeys();
+        X500Principal subject = ClusterTls.getSubject("untaint-" + authority.getName());
+        X509v3CertificateBuilder builder = startCertificate(subject, subject, keys, AUTHORITY_LIFETIME)
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+        writeCredential(file, keys, signCertificate(builder, keys.getPrivate()));
     }
 
     /** Tokens outlast certificates, so the key is never replaced. */

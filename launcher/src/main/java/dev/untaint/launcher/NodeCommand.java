@@ -19,6 +19,9 @@ final class NodeCommand {
     /** Set by {@code bin/untaint} if its class path has plug-ins, which nodes do not load. */
     private static final String CLASS_PATH_PROPERTY = "untaint.nodeClassPath";
 
+    /** Set by the {@code bin/untaint} of a release that has no such file. */
+    private static final List<String> NATIVE_PROPERTIES = List.of("ZstdNativePath", "java.library.path");
+
     private static final List<String> COMMON_OPTIONS = readCommonOptions();
 
     private NodeCommand() {}
@@ -32,6 +35,8 @@ final class NodeCommand {
         String optionsFile = System.getProperty(OPTIONS_FILE_PROPERTY);
         if (optionsFile != null) {
             command.add("@" + optionsFile);
+        } else if (System.getProperty(NATIVE_PROPERTIES.getFirst()) != null) {
+            NATIVE_PROPERTIES.forEach(name -> command.add("-D" + name + "=" + System.getProperty(name)));
         }
         List<String> overrides = node.isLogNodeOrSpare() ? spec.logJvmOptions() : spec.serviceJvmOptions();
         command.addAll(RoleOptions.getDefaults(node, overrides));

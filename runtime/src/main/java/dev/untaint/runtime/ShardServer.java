@@ -1,5 +1,6 @@
 package dev.untaint.runtime;
 
+import java.net.InetSocketAddress;
 import dev.untaint.api.Application;
 import dev.untaint.api.ErrorCode;
 import dev.untaint.api.HandlerRef;
@@ -219,7 +220,7 @@ public final class ShardServer implements AutoCloseable {
         HttpLimits httpLimits = HttpLimits.create(settings.maxKeyBytes(), settings.maxRequestBodyBytes());
         httpServer = new HttpServer(
                 loop,
-                node.getHttpAddress(),
+                new InetSocketAddress(settings.getBindHost(node), node.getBaseUrl().getPort()),
                 httpLimits,
                 IngressGuard.protect(new Ingress(adapter), service, host::getClusterFile, loop),
                 ClusterTls.find(cluster)

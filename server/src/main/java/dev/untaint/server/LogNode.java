@@ -1,5 +1,6 @@
 package dev.untaint.server;
 
+import java.net.InetSocketAddress;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.NodeConfig;
@@ -162,7 +163,7 @@ public final class LogNode implements AutoCloseable {
         started.start();
         AdminServer admin = new AdminServer(started, host::getClusterFile, () -> createReport(started));
         closeActions.push(admin::close);
-        admin.start(replica.getHttpAddress());
+        admin.start(new InetSocketAddress(host.getClusterFile().settings().getBindHost(replica), replica.adminUrl().getPort()));
         replicas = started;
         role = Role.REPLICA;
     }

@@ -102,7 +102,8 @@ public final class Transport implements Network, AutoCloseable {
         ClusterFile cluster = clusterFile.get();
         security = TransportSecurity.create(cluster, nodeId);
         List<Channel> servers = new ArrayList<>();
-        servers.add(loop.listen(cluster.getAddress(nodeId), this::accept));
+        NodeConfig node = cluster.getNode(nodeId);
+        servers.add(loop.listen(new InetSocketAddress(cluster.settings().getBindHost(node), node.port()), this::accept));
         unixSocketsEnabled = cluster.settings().unixSocketsEnabled();
         if (unixSocketsEnabled) {
             loop.setPolledInput(inboundRings);

@@ -1,5 +1,6 @@
 package dev.untaint.cli.cluster;
 
+import java.util.stream.Stream;
 import dev.untaint.cli.connection.DirectoryOption;
 import dev.untaint.launcher.CertificateIssuer;
 import dev.untaint.launcher.ClusterDirectory;
@@ -36,6 +37,18 @@ public final class TlsCommand {
             @Parameters(paramLabel = "NAME") String name) {
         printFiles(CertificateIssuer.issueJoinCertificate(
                 ClusterDirectory.open(directory.path).readClusterFile(), name, service, host, Instant.now()));
+    }
+
+    @Command(name = "rotate", description = "Replaces the authorities in three steps, without an outage.")
+    void rotateAuthorities(
+            @Mixin DirectoryOption directory,
+            @Parameters(paramLabel = "STEP", description = "trust, then issue, then retire.") String stepName) {
+        CertificateIssuer.RotationStep step = Stream.of(CertificateIssuer.RotationStep.values())
+                .filter(candidate -> candidate.name().equalsIgnoreCase(stepName))
+                .findAny()
+                .orElseThrow(() -> new IllegalArgumentException("STEP must be trust, issue or retire, but is " + stepName));
+        printFiles(CertificateIssuer.rotateAuthorities(
+                ClusterDirectory.open(directory.path).readClusterFile(), step, Instant.now()));
     }
 
     private void printFiles(List<Path> files) {

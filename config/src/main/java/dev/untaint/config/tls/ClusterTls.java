@@ -2,6 +2,7 @@ package dev.untaint.config.tls;
 
 import static dev.untaint.config.InvalidConfigException.require;
 
+import java.security.cert.X509Certificate;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.InvalidConfigException;
 import dev.untaint.config.TextFiles;
@@ -86,6 +87,7 @@ public final class ClusterTls {
         return directory;
     }
 
+    /** Returns the file with the trusted certificates of {@code authority}. The first one issues new certificates. */
     public Path getCertificateFile(Authority authority) {
         return directory.resolve(authority.getName() + ".crt");
     }
@@ -134,7 +136,7 @@ public final class ClusterTls {
         Credential credential = readCredential(file, nodeName);
         require(
                 Stream.of(Authority.LOG, Authority.SERVICE)
-                        .map(authority -> Credential.readCertificate(getCertificateFile(authority)))
+                        .flatMap(authority -> Credential.readCertificates(getCertificateFile(authority)).stream())
                         .anyMatch(credential::isSignedBy),
                 "%s is not signed by an authority in %s; 'untaint tls create' renews it",
                 file,
@@ -198,8 +200,9 @@ public final class ClusterTls {
             keyManagers.init(keys, NO_PASSWORD);
             KeyStore anchors = createEmptyStore();
             for (Authority authority : trusted) {
-                anchors.setCertificateEntry(
-                        authority.getName(), Credential.readCertificate(getCertificateFile(authority)));
+                for (X509Certificate certificate : Credential.readCertificates(getCertificateFile(authority))) {
+                    anchors.setCertificateEntry(Integer.toString(anchors.size()), certificate);
+                }
             }
             TrustManagerFactory trustManagers = TrustManagerFactory.getInstance("PKIX");
             trustManagers.init(anchors);

@@ -2,6 +2,8 @@ package dev.untaint.config.tls;
 
 import static dev.untaint.config.InvalidConfigException.require;
 
+import java.util.ArrayList;
+import java.util.List;
 import dev.untaint.config.InvalidConfigException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -17,7 +19,6 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** A private key with its certificate. Both are in one PEM file, so that a renewal replaces them atomically. */
@@ -31,7 +32,7 @@ public record Credential(PrivateKey key, X509Certificate certificate) {
                     "%s holds a private key and is readable by every user; set its mode to 600",
                     file);
             PrivateKey key = KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm())
-                    .generatePrivate(new PKCS8EncodedKeySpec(readBlock(file, "PRIVATE KEY")));
+                    .generatePrivate(new PKCS8EncodedKeySpec(readBlocks(file, "PRIVATE KEY").getFirst()));
             return new Credential(key, certificate);
         } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw new InvalidConfigException("cannot read the private key in " + file + ": " + e, e);
@@ -66,10 +67,19 @@ public record Credential(PrivateKey key, X509Certificate certificate) {
         }
     }
 
+    /** Returns the first certificate in {@code file}. */
     public static X509Certificate readCertificate(Path file) {
+        return readCertificates(file).getFirst();
+    }
+
+    /** Returns one or more certificates. */
+    public static List<X509Certificate> readCertificates(Path file) {
         try {
-            return (X509Certificate) CertificateFactory.getInstance("X.509")
-                    .generateCertificate(new ByteArrayInputStream(readBlock(file, "CERTIFICATE")));
+            List<X509Certificate> certificates = new ArrayList<>();
+            for (byte[] block : readBlocks(file, "CERTIFICATE")) {
+                certificates.add((X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(block)));
+            }
+            return certificates;
         } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw new InvalidConfigException(
                     "cannot read the certificate in %s (%s); 'untaint tls create' writes it"
@@ -78,11 +88,11 @@ public record Credential(PrivateKey key, X509Certificate certificate) {
         }
     }
 
-    private static byte[] readBlock(Path file, String label) throws IOException {
-        Matcher block = Pattern.compile("-----BEGIN " + label + "-----([^-]+)-----END")
-                .matcher(Files.readString(file, StandardCharsets.ISO_8859_1));
-        require(block.find(), "%s has no PEM block with the label %s", file, label);
-        return Base64.getMimeDecoder().decode(block.group(1));
+    private static List<byte[]> readBlocks(Path file, String label) throws IOException {
+        List<byte[]> blocks = Pattern.compile("-----BEGIN " + label + "-----([^-]+)-----END")
+                .matcher(Files.readString(file, StandardCharsets.ISO_8859_1)).results().map(block -> Base64.getMimeDecoder().decode(block.group(1))).toList();
+        require(!blocks.isEmpty(), "%s has no PEM block with the label %s", file, label);
+        return blocks;
     }
 
     @Override

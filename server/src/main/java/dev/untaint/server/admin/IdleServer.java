@@ -21,6 +21,7 @@ public final class IdleServer implements AutoCloseable {
     private static final long MAX_BODY_BYTES = 16 << 20;
 
     private final NodeConfig node;
+    private final String bindHost;
     private final Supplier<String> unreadyReason;
     private final CertificateMonitor certificates;
     private final Javalin server;
@@ -29,6 +30,7 @@ public final class IdleServer implements AutoCloseable {
     public IdleServer(
             ClusterFile cluster, NodeConfig node, Supplier<String> unreadyReason, Supplier<NodeReport> report) {
         this.node = node;
+        bindHost = cluster.settings().getBindHost(node);
         this.unreadyReason = unreadyReason;
         certificates = new CertificateMonitor(cluster, node.name());
         server = Javalin.create(config -> {
@@ -46,7 +48,7 @@ public final class IdleServer implements AutoCloseable {
     }
 
     public void start() {
-        server.start(node.host(), node.getBaseUrl().getPort());
+        server.start(bindHost, node.getBaseUrl().getPort());
     }
 
     @Override

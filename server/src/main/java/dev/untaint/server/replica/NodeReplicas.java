@@ -252,9 +252,10 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
         host.announceReplacements(table);
     }
 
+    /** The replica binds its own entry. */
     private List<InetSocketAddress> getPeers(ToIntFunction<LogNodeConfig> port) {
         return clusterFile.getLogNodes(config.group()).stream()
-                .map(peer -> InetSocketAddress.createUnresolved(peer.host(), port.applyAsInt(peer)))
+                .map(peer -> InetSocketAddress.createUnresolved(peer.replica() == config.replica() ? clusterFile.settings().getBindHost(peer) : peer.host(), port.applyAsInt(peer)))
                 .toList();
     }
 

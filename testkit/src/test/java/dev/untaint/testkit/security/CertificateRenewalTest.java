@@ -1,8 +1,10 @@
 package dev.untaint.testkit.security;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.untaint.launcher.CertificateIssuer.RotationStep;
 import dev.untaint.client.Selector;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.NodeConfig;
@@ -77,6 +79,42 @@ class CertificateRenewalTest {
         Scripts.setValue(cluster.getServiceClient(), "attacker", "k", "forged");
         cluster.repair(Selector.ofPrincipal("attacker"));
         assertThat(Scripts.getValue(cluster.getServiceClient(), "k")).isEmpty();
+    }
+
+    @Test
+    void restartedNodesConnectAfterEachStepOfARotationOfTheAuthorities() throws Exception {
+        Path peerFile = tls.getNodeFile("log-0-0");
+        Credential oldCredential = Credential.read(peerFile);
+        String oldContent = Files.readString(peerFile);
+        assertThatThrownBy(() -> rotateAuthorities(RotationStep.ISSUE)).hasMessageContaining("run the step trust first");
+        rotateAuthorities(RotationStep.TRUST);
+        assertThatThrownBy(() -> rotateAuthorities(RotationStep.RETIRE)).hasMessageContaining("run the step issue first");
+        rotateAuthorities(RotationStep.TRUST);
+
+        rotateAuthorities(RotationStep.ISSUE);
+        // One machine gets its new file late.
+        String newContent = Files.readString(peerFile);
+        Files.writeString(peerFile, oldContent);
+        restartAndWrite("log-0-0");
+        assertThatThrownBy(() -> rotateAuthorities(RotationStep.TRUST)).hasMessageContaining("run the step retire first");
+        Files.writeString(peerFile, newContent);
+
+        rotateAuthorities(RotationStep.RETIRE);
+        restartAndWrite("s0-0");
+        assertThat(Credential.readCertificates(tls.getCertificateFile(Authority.LOG)))
+                .singleElement()
+                .matches(Credential.read(peerFile)::isSignedBy)
+                .matches(authority -> !oldCredential.isSignedBy(authority));
+    }
+
+    private static void rotateAuthorities(RotationStep step) {
+        CertificateIssuer.rotateAuthorities(file, step, Instant.now());
+    }
+
+    private static void restartAndWrite(String nodeName) throws InterruptedException {
+        cluster.getNodes().stopNode(nodeName);
+        cluster.getNodes().up();
+        Scripts.setValue(cluster.getServiceClient(), "user", "rotation", nodeName);
     }
 
     @Test
