@@ -77,7 +77,10 @@ public record Settings(
         requirePositive("replica_replacement_seconds", replicaReplacementSeconds);
         require(!(tlsEnabled && allowInsecureNetwork), "tls_enabled and allow_insecure_network exclude each other");
         require(
-                bindHost.isEmpty() || tlsEnabled || allowInsecureNetwork || NodeValidator.LOOPBACK.matcher(bindHost).matches(),
+                bindHost.isEmpty()
+                        || tlsEnabled
+                        || allowInsecureNetwork
+                        || NodeValidator.LOOPBACK.matcher(bindHost).matches(),
                 "bind_host %s is not loopback, which requires tls_enabled or allow_insecure_network",
                 bindHost);
         trustedGateways = List.copyOf(trustedGateways);

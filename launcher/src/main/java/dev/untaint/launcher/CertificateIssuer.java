@@ -159,7 +159,10 @@ public final class CertificateIssuer {
         boolean hasNext = Files.exists(nextKeyFile);
         switch (step) {
             case TRUST -> {
-                require(hasNext || trusted.size() == 1, "%s has an old authority; run the step retire first", trustFile);
+                require(
+                        hasNext || trusted.size() == 1,
+                        "%s has an old authority; run the step retire first",
+                        trustFile);
                 if (!hasNext) {
                     writeAuthority(authority, nextKeyFile);
                 }

@@ -29,8 +29,8 @@ public record RestoredLayout(ClusterDirectory directory, ClusterSpec spec, Clust
 
     /** {@code layout} may have services that {@code original} lacks. {@code directory} is a real path. */
     public static RestoredLayout create(ClusterFile original, LayoutState layout, Path directory, int basePort) {
-        Settings settings =
-                original.settings().withOverrides(Map.of("tls_directory", Settings.DEFAULTS.tlsDirectory(), "bind_host", ""));
+        Settings settings = original.settings()
+                .withOverrides(Map.of("tls_directory", Settings.DEFAULTS.tlsDirectory(), "bind_host", ""));
         var allocator = new NodeAllocator(
                 settings.getUrlScheme(), directory.resolve("data"), directory.resolve("run"), _ -> basePort);
         Topology initial = original.toTopology();

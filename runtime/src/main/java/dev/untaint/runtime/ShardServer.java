@@ -1,6 +1,5 @@
 package dev.untaint.runtime;
 
-import java.net.InetSocketAddress;
 import dev.untaint.api.Application;
 import dev.untaint.api.ErrorCode;
 import dev.untaint.api.HandlerRef;
@@ -30,6 +29,7 @@ import dev.untaint.shard.host.ShardStores;
 import dev.untaint.shard.stream.ShardOptions;
 import dev.untaint.transport.NodeEventLoop;
 import dev.untaint.transport.NodeHost;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -220,7 +220,8 @@ public final class ShardServer implements AutoCloseable {
         HttpLimits httpLimits = HttpLimits.create(settings.maxKeyBytes(), settings.maxRequestBodyBytes());
         httpServer = new HttpServer(
                 loop,
-                new InetSocketAddress(settings.getBindHost(node), node.getBaseUrl().getPort()),
+                new InetSocketAddress(
+                        settings.getBindHost(node), node.getBaseUrl().getPort()),
                 httpLimits,
                 IngressGuard.protect(new Ingress(adapter), service, host::getClusterFile, loop),
                 ClusterTls.find(cluster)

@@ -1,6 +1,5 @@
 package dev.untaint.server;
 
-import java.net.InetSocketAddress;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.NodeConfig;
@@ -14,6 +13,7 @@ import dev.untaint.server.replica.ReplacementMonitor;
 import dev.untaint.transport.NodeHost;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -163,7 +163,9 @@ public final class LogNode implements AutoCloseable {
         started.start();
         AdminServer admin = new AdminServer(started, host::getClusterFile, () -> createReport(started));
         closeActions.push(admin::close);
-        admin.start(new InetSocketAddress(host.getClusterFile().settings().getBindHost(replica), replica.adminUrl().getPort()));
+        admin.start(new InetSocketAddress(
+                host.getClusterFile().settings().getBindHost(replica),
+                replica.adminUrl().getPort()));
         replicas = started;
         role = Role.REPLICA;
     }

@@ -1,25 +1,26 @@
 package dev.untaint.testkit;
 
-import dev.untaint.config.LogNodeConfig;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import dev.untaint.launcher.ClusterDirectory;
-import dev.untaint.config.ClusterFile;
-import dev.untaint.launcher.ClusterSpec;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import dev.untaint.launcher.Ports;
-import dev.untaint.examples.script.ScriptApplication;
-import dev.untaint.config.Settings;
-import dev.untaint.runtime.ShardServer;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.untaint.config.ClusterFile;
+import dev.untaint.config.LogNodeConfig;
+import dev.untaint.config.Settings;
+import dev.untaint.examples.script.ScriptApplication;
+import dev.untaint.launcher.ClusterDirectory;
+import dev.untaint.launcher.ClusterSpec;
+import dev.untaint.launcher.Ports;
+import dev.untaint.runtime.ShardServer;
+import dev.untaint.server.LogNode;
+import java.io.IOException;
 import java.net.ConnectException;
 import java.net.Socket;
-import dev.untaint.server.LogNode;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The setting {@code bind_host}. */
 class BindHostTest {
@@ -39,7 +40,8 @@ class BindHostTest {
                         .build());
         ClusterFile file = cluster.readClusterFile();
         LogNodeConfig log = file.getLogNode("log-0-0");
-        List<Integer> ports = new ArrayList<>(List.of(log.port(), log.adminUrl().getPort(), log.replicationPort(), log.metadataPort()));
+        List<Integer> ports = new ArrayList<>(
+                List.of(log.port(), log.adminUrl().getPort(), log.replicationPort(), log.metadataPort()));
         ports.addAll(file.getNode("s0-0").getPorts());
         ports.add(file.getNode("log-spare-0").getBaseUrl().getPort());
 
@@ -48,7 +50,9 @@ class BindHostTest {
                 var _ = ShardServer.start(cluster.getClusterFilePath(), "s0-0", new ScriptApplication())) {
             for (int port : ports) {
                 ProcessCluster.waitUntil("port " + port, () -> acceptsConnection(BIND_HOST, port));
-                assertThat(acceptsConnection(ADVERTISED_HOST, port)).as("port %d", port).isFalse();
+                assertThat(acceptsConnection(ADVERTISED_HOST, port))
+                        .as("port %d", port)
+                        .isFalse();
             }
         }
     }

@@ -103,7 +103,8 @@ public final class Transport implements Network, AutoCloseable {
         security = TransportSecurity.create(cluster, nodeId);
         List<Channel> servers = new ArrayList<>();
         NodeConfig node = cluster.getNode(nodeId);
-        servers.add(loop.listen(new InetSocketAddress(cluster.settings().getBindHost(node), node.port()), this::accept));
+        servers.add(
+                loop.listen(new InetSocketAddress(cluster.settings().getBindHost(node), node.port()), this::accept));
         unixSocketsEnabled = cluster.settings().unixSocketsEnabled();
         if (unixSocketsEnabled) {
             loop.setPolledInput(inboundRings);

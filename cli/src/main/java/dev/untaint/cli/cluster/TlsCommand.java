@@ -1,6 +1,5 @@
 package dev.untaint.cli.cluster;
 
-import java.util.stream.Stream;
 import dev.untaint.cli.connection.DirectoryOption;
 import dev.untaint.launcher.CertificateIssuer;
 import dev.untaint.launcher.ClusterDirectory;
@@ -8,6 +7,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -46,7 +46,8 @@ public final class TlsCommand {
         CertificateIssuer.RotationStep step = Stream.of(CertificateIssuer.RotationStep.values())
                 .filter(candidate -> candidate.name().equalsIgnoreCase(stepName))
                 .findAny()
-                .orElseThrow(() -> new IllegalArgumentException("STEP must be trust, issue or retire, but is " + stepName));
+                .orElseThrow(
+                        () -> new IllegalArgumentException("STEP must be trust, issue or retire, but is " + stepName));
         printFiles(CertificateIssuer.rotateAuthorities(
                 ClusterDirectory.open(directory.path).readClusterFile(), step, Instant.now()));
     }

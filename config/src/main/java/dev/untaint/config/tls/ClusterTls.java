@@ -2,7 +2,6 @@ package dev.untaint.config.tls;
 
 import static dev.untaint.config.InvalidConfigException.require;
 
-import java.security.cert.X509Certificate;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.InvalidConfigException;
 import dev.untaint.config.TextFiles;
@@ -13,6 +12,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
+import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;

@@ -2,8 +2,6 @@ package dev.untaint.config.tls;
 
 import static dev.untaint.config.InvalidConfigException.require;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.untaint.config.InvalidConfigException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -18,7 +16,9 @@ import java.security.Signature;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /** A private key with its certificate. Both are in one PEM file, so that a renewal replaces them atomically. */
@@ -32,7 +32,8 @@ public record Credential(PrivateKey key, X509Certificate certificate) {
                     "%s holds a private key and is readable by every user; set its mode to 600",
                     file);
             PrivateKey key = KeyFactory.getInstance(certificate.getPublicKey().getAlgorithm())
-                    .generatePrivate(new PKCS8EncodedKeySpec(readBlocks(file, "PRIVATE KEY").getFirst()));
+                    .generatePrivate(new PKCS8EncodedKeySpec(
+                            readBlocks(file, "PRIVATE KEY").getFirst()));
             return new Credential(key, certificate);
         } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw new InvalidConfigException("cannot read the private key in " + file + ": " + e, e);
@@ -77,7 +78,8 @@ public record Credential(PrivateKey key, X509Certificate certificate) {
         try {
             List<X509Certificate> certificates = new ArrayList<>();
             for (byte[] block : readBlocks(file, "CERTIFICATE")) {
-                certificates.add((X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(block)));
+                certificates.add((X509Certificate)
+                        CertificateFactory.getInstance("X.509").generateCertificate(new ByteArrayInputStream(block)));
             }
             return certificates;
         } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
@@ -90,7 +92,10 @@ public record Credential(PrivateKey key, X509Certificate certificate) {
 
     private static List<byte[]> readBlocks(Path file, String label) throws IOException {
         List<byte[]> blocks = Pattern.compile("-----BEGIN " + label + "-----([^-]+)-----END")
-                .matcher(Files.readString(file, StandardCharsets.ISO_8859_1)).results().map(block -> Base64.getMimeDecoder().decode(block.group(1))).toList();
+                .matcher(Files.readString(file, StandardCharsets.ISO_8859_1))
+                .results()
+                .map(block -> Base64.getMimeDecoder().decode(block.group(1)))
+                .toList();
         require(!blocks.isEmpty(), "%s has no PEM block with the label %s", file, label);
         return blocks;
     }

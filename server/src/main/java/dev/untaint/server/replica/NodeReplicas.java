@@ -30,6 +30,7 @@ import dev.untaint.replication.PeerTls;
 import dev.untaint.replication.RaftReplica;
 import dev.untaint.replication.ReplicaOptions;
 import dev.untaint.replication.StateMachineFactory;
+import dev.untaint.transport.CpuShortage;
 import dev.untaint.transport.JoinExchange;
 import dev.untaint.transport.NodeHost;
 import dev.untaint.transport.TransportListener;
@@ -218,7 +219,8 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
         replicas.add(new Replica(
                 name,
                 RaftReplica.start(
-                        options.withPeerChecks(createPeerTls(), clusterFile.describeFixedProperties(), spareNames),
+                        options.withPeerChecks(createPeerTls(), clusterFile.describeFixedProperties(), spareNames)
+                                .withCpuShortage(CpuShortage.getInstance()::measure),
                         host.getLoop(),
                         factory),
                 port));
@@ -255,7 +257,11 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
     /** The replica binds its own entry. */
     private List<InetSocketAddress> getPeers(ToIntFunction<LogNodeConfig> port) {
         return clusterFile.getLogNodes(config.group()).stream()
-                .map(peer -> InetSocketAddress.createUnresolved(peer.replica() == config.replica() ? clusterFile.settings().getBindHost(peer) : peer.host(), port.applyAsInt(peer)))
+                .map(peer -> InetSocketAddress.createUnresolved(
+                        peer.replica() == config.replica()
+                                ? clusterFile.settings().getBindHost(peer)
+                                : peer.host(),
+                        port.applyAsInt(peer)))
                 .toList();
     }
 

@@ -1,10 +1,9 @@
 package dev.untaint.testkit.security;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import dev.untaint.launcher.CertificateIssuer.RotationStep;
 import dev.untaint.client.Selector;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.NodeConfig;
@@ -13,6 +12,7 @@ import dev.untaint.config.tls.ClusterTls;
 import dev.untaint.config.tls.Credential;
 import dev.untaint.examples.script.ScriptApplication;
 import dev.untaint.launcher.CertificateIssuer;
+import dev.untaint.launcher.CertificateIssuer.RotationStep;
 import dev.untaint.launcher.ClusterSpec;
 import dev.untaint.testkit.TestCluster;
 import java.io.IOException;
@@ -86,9 +86,11 @@ class CertificateRenewalTest {
         Path peerFile = tls.getNodeFile("log-0-0");
         Credential oldCredential = Credential.read(peerFile);
         String oldContent = Files.readString(peerFile);
-        assertThatThrownBy(() -> rotateAuthorities(RotationStep.ISSUE)).hasMessageContaining("run the step trust first");
+        assertThatThrownBy(() -> rotateAuthorities(RotationStep.ISSUE))
+                .hasMessageContaining("run the step trust first");
         rotateAuthorities(RotationStep.TRUST);
-        assertThatThrownBy(() -> rotateAuthorities(RotationStep.RETIRE)).hasMessageContaining("run the step issue first");
+        assertThatThrownBy(() -> rotateAuthorities(RotationStep.RETIRE))
+                .hasMessageContaining("run the step issue first");
         rotateAuthorities(RotationStep.TRUST);
 
         rotateAuthorities(RotationStep.ISSUE);
@@ -96,7 +98,8 @@ class CertificateRenewalTest {
         String newContent = Files.readString(peerFile);
         Files.writeString(peerFile, oldContent);
         restartAndWrite("log-0-0");
-        assertThatThrownBy(() -> rotateAuthorities(RotationStep.TRUST)).hasMessageContaining("run the step retire first");
+        assertThatThrownBy(() -> rotateAuthorities(RotationStep.TRUST))
+                .hasMessageContaining("run the step retire first");
         Files.writeString(peerFile, newContent);
 
         rotateAuthorities(RotationStep.RETIRE);
