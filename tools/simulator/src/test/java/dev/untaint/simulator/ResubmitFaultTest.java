@@ -243,7 +243,7 @@ class ResubmitFaultTest extends ResubmitTestBase {
         checksPromises = false; // The invariants allow no loss.
         ServiceKey caller = group == 0 ? A : B;
         ServiceKey callee = group == 0 ? B : A;
-        long requestId = runTainted(caller, add(-10), sleepFor(500), callOrSend(callee, delayMillis, add(10)));
+        runTainted(caller, add(-10), sleepFor(500), callOrSend(callee, delayMillis, add(10)));
         scenario.runFor(500);
         long repairId = removeRequests(FORGER);
         scenario.runFor(2_000);
