@@ -36,3 +36,38 @@ We designed, and did not build, copying the compensations from the live tracer. 
 tracer keeps neither real values nor who read which field, so it would need two more columns. It also does not exist after a commit, so the
 replay would stay as a second path, with other counts for the top fields. A filter of keys for each query batch would not speed up `exposed`,
 since most queries are exposed. The followers' cores are idle, and are the next thing to use.
+
+## A second attempt at `exposed`
+
+This section is model-written. The goal was a third of the time. **It is missed: the scan's CPU time fell by a tenth.**
+
+`IncidentBenchmark generate DIRECTORY 0.25 cluster.log_groups=4` has 43.9 million reads in 94,500 query batches, and 4.0 million exposed queries. `summarize DIRECTORY 3 warm warm` ran on three cores
+of a saturated machine. The table has the second run of each JVM, and the versions alternated.
+
+| CPU seconds of `exposed` | runs |
+|---|---|
+| before | 16.4, 16.1, 15.7 |
+| with the first four changes below | 14.5, 16.0, 13.9 |
+
+| change | share of the samples, before and after |
+|---|---|
+| Ids are collected in lists, behind a filter of recent ones, and sorted into bitmaps once. Each insertion had searched and shifted an array. | 18%, 13% |
+| A read first tries the version that the previous read of its key had. | 13%, under 7% |
+| One zstd context for a task, not for each batch | 5%, 0 |
+| Columns of integers are decoded in one loop. | no visible gain |
+| Folds skip reads up to the next write: `exposed` always, and `changes` while the field is untainted. | Not timed. It concerns a field that an attack writes back unchanged, which has 33 million reads in the full incident. A test bounds the records read. |
+
+No change was timed alone, since each is smaller than the noise between runs.
+
+**Wrong guess:** that removing the three largest entries of the profile, 36% together, would gain as much. Their cache misses moved to the code beside them.
+
+**The profile is flat,** at 320 ns per read: finding the key and its versions 32%, decoding columns 20%, decompressing the log's pages 16%, decompressing the batches 13%, and ids 13%.
+The two decompressions alone take nearly the third that was the goal, so no scan of this format reaches it.
+
+| redesign | verdict |
+|---|---|
+| Store the query batches apart from the log's pages. They are 313 MB of a history of 3.0 GB, but a cold scan reads 1.5 GB. | It would save the 16%, and most of the disk reads. Not built. |
+| A filter of keys or field names in each batch | Three quarters of the queries are exposed, so few batches could be skipped. Not built. |
+| Scan a third on each replica, as `507e7431` did | No gain on one machine, whose cores the four leaders already fill. Up to a factor of 3 on separate machines. Not ported. |
+
+`requests` and `changes` take 2.4 and 4.3 CPU seconds in a JVM's first run, and 0.8 and 1.6 in its second. So two thirds of a first summary is compilation and cold code.

@@ -21,6 +21,7 @@ import dev.untaint.model.spill.MemoryBudget;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -94,6 +95,34 @@ class ClosureReportsTest {
         assertThatThrownBy(() -> findExposed(scan))
                 .isInstanceOf(MemoryBudgetException.class)
                 .hasMessageContaining("give the log nodes more heap");
+    }
+
+    @Test
+    void reportsSkipTheReadsOfAnUntaintedFieldUntilItsNextWrite() {
+        int readCount = 50_000;
+        cluster.runRequest(USER, 0, "key", step -> step.set("version", 1));
+        cluster.runRequest(ATTACKER, 0, "key", step -> step.set("version", 1));
+        IntStream.range(0, readCount).forEach(_ -> cluster.runRequest(USER, 0, "key", step -> step.get("version")));
+        cluster.runRequest(ATTACKER, 0, "key", step -> step.set("version", 2));
+        cluster.runRequest(USER, 0, "key", step -> step.get("version"));
+        runQuery("get", step -> step.get("version"));
+        ClosureScan scan = createLimitedScan(Long.MAX_VALUE);
+        AtomicLong accessCount = new AtomicLong();
+        ClosureScan countingScan = new ClosureScan(
+                new CountingHistory(scan.history(), accessCount),
+                scan.topology(),
+                scan.closure(),
+                scan.earlierClosures(),
+                scan.tasks(),
+                scan.memory());
+
+        assertThat(TestRun.previewFields(countingScan))
+                .extracting(ClosurePreview.Field::currentValue, ClosurePreview.Field::taintedRequests)
+                .containsExactly(tuple(new Value.Int(2), 1L));
+        assertThat(findExposed(countingScan)).isTrue();
+
+        assertThat(exposedPrincipals).containsExactly("get");
+        assertThat(accessCount).hasValueLessThan(readCount);
     }
 
     @Test

@@ -97,8 +97,29 @@ public final class ByteReader {
         throw new MalformedDataException("integer before position " + position + " exceeds 64 bits");
     }
 
+    /** Reads {@code count} unsigned integers. Those of one byte need no call and no access to a field. */
+    public long[] readUnsignedColumn(int count) {
+        long[] values = new long[count];
+        byte[] input = bytes;
+        int next = position;
+        for (int index = 0; index < count; index++) {
+            if (next < limit && input[next] >= 0) {
+                values[index] = input[next++];
+            } else {
+                position = next;
+                values[index] = readUnsigned();
+                next = position;
+            }
+        }
+        position = next;
+        return values;
+    }
+
     public long readSigned() {
-        long value = readUnsigned();
+        return decodeZigZag(readUnsigned());
+    }
+
+    public static long decodeZigZag(long value) {
         return (value >>> 1) ^ -(value & 1);
     }
 

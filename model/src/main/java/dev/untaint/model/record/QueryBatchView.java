@@ -1,5 +1,6 @@
 package dev.untaint.model.record;
 
+import com.github.luben.zstd.ZstdDecompressCtx;
 import dev.untaint.model.codec.ByteReader;
 import dev.untaint.model.codec.MalformedDataException;
 import java.util.ArrayList;
@@ -29,8 +30,8 @@ public final class QueryBatchView {
     private final List<EncodedOps> opLists = new ArrayList<>();
 
     /** Throws {@link MalformedDataException} if {@code compressedReads} is not a result of {@link QueryReads}. */
-    public QueryBatchView(byte[] compressedReads) {
-        input = new ByteReader(QueryReads.decompress(compressedReads));
+    public QueryBatchView(byte[] compressedReads, ZstdDecompressCtx decompressor) {
+        input = new ByteReader(QueryReads.decompress(compressedReads, decompressor));
         int version = input.readByte();
         if (version != QueryReads.FORMAT_VERSION) {
             throw new MalformedDataException("query batch has format version " + version);
@@ -42,11 +43,12 @@ public final class QueryBatchView {
         }
         input.limitElements(QueryReads.MAX_OP_COUNT);
         ids = readDifferences();
+        long[] shards = input.readUnsignedColumn(count);
+        long[] sequences = input.readUnsignedColumn(count);
         for (int index = 0; index < count; index++) {
-            ids[index] = ids[index] << QueryReads.ID_SUFFIX_BITS | input.readUnsigned() << QueryReads.SEQUENCE_BITS;
-        }
-        for (int index = 0; index < count; index++) {
-            ids[index] |= input.readUnsigned();
+            ids[index] = ids[index] << QueryReads.ID_SUFFIX_BITS
+                    | shards[index] << QueryReads.SEQUENCE_BITS
+                    | sequences[index];
         }
         epochs = readDifferences();
         keyVersions = readDifferences();
@@ -93,10 +95,10 @@ public final class QueryBatchView {
     }
 
     private long[] readDifferences() {
-        long[] values = new long[count];
+        long[] values = input.readUnsignedColumn(count);
         long previous = 0;
         for (int index = 0; index < count; index++) {
-            previous += input.readSigned();
+            previous += ByteReader.decodeZigZag(values[index]);
             values[index] = previous;
         }
         return values;
@@ -104,20 +106,18 @@ public final class QueryBatchView {
 
     /** Returns for each read what {@code readValue} returned for its value. */
     private int[] readDictionary(IntSupplier readValue) {
+        long[] codes = input.readUnsignedColumn(count);
         int[] values = new int[count];
-        for (int index = 0; index < count; index++) {
-            values[index] = Math.clamp(input.readUnsigned(), -1, Integer.MAX_VALUE);
-        }
         int[] dictionary = new int[count];
         int size = 0;
         for (int index = 0; index < count; index++) {
-            int code = values[index];
+            long code = codes[index];
             if (code == 0) {
                 dictionary[size++] = readValue.getAsInt();
             } else if (code < 0 || code > size) {
                 throw new MalformedDataException("dictionary code " + code + " exceeds " + size);
             }
-            values[index] = dictionary[(code == 0 ? size : code) - 1];
+            values[index] = dictionary[(code == 0 ? size : (int) code) - 1];
         }
         return values;
     }

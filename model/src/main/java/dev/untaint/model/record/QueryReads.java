@@ -1,6 +1,7 @@
 package dev.untaint.model.record;
 
 import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import dev.untaint.model.codec.ByteReader;
 import dev.untaint.model.codec.ByteWriter;
@@ -135,18 +136,22 @@ public final class QueryReads {
 
     /** Throws {@link MalformedDataException} if {@code compressedReads} is not a result of {@link #encode}. */
     public static List<QueryRead> decode(byte[] compressedReads) {
-        QueryBatchView batch = new QueryBatchView(compressedReads);
-        return IntStream.range(0, batch.getCount()).mapToObj(batch::decodeRead).toList();
+        try (var decompressor = new ZstdDecompressCtx()) {
+            QueryBatchView batch = new QueryBatchView(compressedReads, decompressor);
+            return IntStream.range(0, batch.getCount())
+                    .mapToObj(batch::decodeRead)
+                    .toList();
+        }
     }
 
-    static byte[] decompress(byte[] frame) {
+    static byte[] decompress(byte[] frame, ZstdDecompressCtx decompressor) {
         try {
             long size = Zstd.getFrameContentSize(frame);
             if (size <= 0 || size > getMaxDecodedBytes(frame)) {
                 throw new MalformedDataException(
                         "query batch has content size " + size + ", expected 1.." + getMaxDecodedBytes(frame));
             }
-            return Zstd.decompress(frame, (int) size);
+            return decompressor.decompress(frame, (int) size);
         } catch (ZstdException | IndexOutOfBoundsException error) {
             throw new MalformedDataException("query batch is not a zstd frame", error);
         }

@@ -135,7 +135,7 @@ final class DirtyVersionCache {
                     && counter.staysDirty()
                     && replay.summarizeCounter(counter, name, fromOffset, committed ? context.endOffset : toOffset)
                             != null;
-            replay.replay(name, fromOffset, staysDirty ? fromOffset + 1 : toOffset, (record, _, after) -> {
+            replay.replayWrites(name, fromOffset, staysDirty ? fromOffset + 1 : toOffset, (record, _, after) -> {
                 if (record.lastWritePosition > 0) {
                     field.addState(record.lastWritePosition, after);
                     allocation.growTo(otherBytes + field.getAllocatedBytes());

@@ -80,13 +80,12 @@ final class DirtyVersions {
         return positions.size();
     }
 
-    boolean isDirty(long position) {
-        int index = findIndex(position);
+    /** {@code index} is a result of {@link #findIndex}. */
+    boolean isDirty(int index) {
         return index >= 0 && kinds.getInt(index) != CLEAN;
     }
 
-    boolean changesAtLeast(long position, Op.AtLeast observation) {
-        int index = findIndex(position);
+    boolean changesAtLeast(int index, Op.AtLeast observation) {
         return switch (index < 0 ? CLEAN : kinds.getInt(index)) {
             case CLEAN -> false;
             case NUMBER -> observation.result() != (numbers.getLong(index) >= observation.threshold());
@@ -103,7 +102,13 @@ final class DirtyVersions {
         }
     }
 
-    private int findIndex(long position) {
+    /** Returns the index of the version at {@code position}, or -1 before the first. It tries {@code hint} first. */
+    int findIndex(long position, int hint) {
+        if (hint < size()
+                && (hint < 0 || positions.getLong(hint) <= position)
+                && (hint + 1 == size() || position < positions.getLong(hint + 1))) {
+            return hint;
+        }
         int index = Arrays.binarySearch(positions.elements(), 0, size(), position);
         return index >= 0 ? index : ~index - 1;
     }

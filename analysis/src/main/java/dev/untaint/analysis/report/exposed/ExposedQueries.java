@@ -1,5 +1,6 @@
 package dev.untaint.analysis.report.exposed;
 
+import com.github.luben.zstd.ZstdDecompressCtx;
 import dev.untaint.analysis.history.History;
 import dev.untaint.analysis.history.Index;
 import dev.untaint.analysis.report.scan.ClosureScan;
@@ -16,6 +17,7 @@ import dev.untaint.model.repair.Closure;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -49,7 +51,7 @@ public final class ExposedQueries {
         void visit(QueryBatchView batch, int index);
     }
 
-    /** One task. It visits one read of each exposed attempt in its range of offsets, and returns them by epoch. */
+    /** One task. It visits a read of each exposed attempt in its range of offsets, and returns them by epoch. */
     interface RangeScan {
         Map<Integer, QueryIdSet> scanRange(ReadVisitor visitor);
     }
@@ -140,17 +142,20 @@ public final class ExposedQueries {
     }
 
     private Map<Integer, QueryIdSet> scanRange(long fromOffset, long toOffset, ReadVisitor visitor) {
-        Int2ObjectMap<QueryIdSet> idsByEpoch = new Int2ObjectArrayMap<>();
-        try (ExposureCheck checker = checks.get()) {
+        Int2ObjectMap<QueryIdSet.Builder> idsByEpoch = new Int2ObjectArrayMap<>();
+        try (ExposureCheck checker = checks.get();
+                var decompressor = new ZstdDecompressCtx()) {
+            int repairEpoch = scan.closure().epoch();
             scan.history().scanQueryBatches(fromOffset, toOffset, stored -> {
-                QueryBatchView batch =
-                        mayHaveEarlierReads(stored.shardId(), stored.offset()) ? openBatch(stored.record()) : null;
+                QueryBatchView batch = mayHaveEarlierReads(stored.shardId(), stored.offset())
+                        ? openBatch(stored.record(), decompressor)
+                        : null;
                 for (int index = 0; batch != null && index < batch.getCount(); index++) {
-                    if (batch.getEpoch(index) >= scan.closure().epoch()) {
+                    if (batch.getEpoch(index) >= repairEpoch) {
                         addRepairedRead(stored, Ids.getTimeMillis(batch.getRequestId(index)));
                     } else if (checker.isExposed(stored.shardId(), batch, index)
                             && idsByEpoch
-                                    .computeIfAbsent(batch.getEpoch(index), _ -> new QueryIdSet())
+                                    .computeIfAbsent(batch.getEpoch(index), _ -> new QueryIdSet.Builder())
                                     .add(batch.getRequestId(index))) {
                         visitor.visit(batch, index);
                     }
@@ -158,20 +163,22 @@ public final class ExposedQueries {
                 return true;
             });
         }
-        return idsByEpoch;
+        Map<Integer, QueryIdSet> sets = new HashMap<>();
+        idsByEpoch.forEach((epoch, ids) -> sets.put(epoch, ids.build()));
+        return sets;
     }
 
     private boolean mayHaveEarlierReads(int shardId, long offset) {
         return shardIds.get(shardId) && offset <= lastOffsets.getOrDefault(shardId, Long.MAX_VALUE);
     }
 
-    private @Nullable QueryBatchView openBatch(StreamRecord record) {
+    private @Nullable QueryBatchView openBatch(StreamRecord record, ZstdDecompressCtx decompressor) {
         StreamRecord.QueryBatch batch = (StreamRecord.QueryBatch) record;
         if (batch.lostCount() > 0) {
             hasLostReads = true;
         }
         try {
-            return new QueryBatchView(batch.compressedReads());
+            return new QueryBatchView(batch.compressedReads(), decompressor);
         } catch (MalformedDataException _) {
             // The log does not decompress a batch when it is appended. One shard's must not fail the whole list.
             hasLostReads = true;

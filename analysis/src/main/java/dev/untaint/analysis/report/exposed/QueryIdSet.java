@@ -2,6 +2,8 @@ package dev.untaint.analysis.report.exposed;
 
 import dev.untaint.model.codec.ByteReader;
 import dev.untaint.model.codec.ByteWriter;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -22,6 +24,35 @@ final class QueryIdSet {
 
     private final Long2ObjectOpenHashMap<RoaringBitmap> bitmaps = new Long2ObjectOpenHashMap<>();
 
+    /**
+     * Collects ids in about the order of their times, with repetitions. Inserting each into its bitmap would search and
+     * shift an array. Not thread-safe.
+     */
+    static final class Builder {
+        private static final int RECENT_BITS = 12;
+
+        private final Long2ObjectOpenHashMap<IntArrayList> timesByKey = new Long2ObjectOpenHashMap<>();
+        private final long[] recentIds = new long[1 << RECENT_BITS];
+
+        /** Returns false if {@code id} was added recently. */
+        boolean add(long id) {
+            int slot = (int) HashCommon.mix(id) & (recentIds.length - 1);
+            if (recentIds[slot] == id && id != 0) {
+                return false;
+            }
+            recentIds[slot] = id;
+            timesByKey.computeIfAbsent(id & ~TIME_MASK, _ -> new IntArrayList()).add((int) (id >>> TIME_SHIFT));
+            return true;
+        }
+
+        QueryIdSet build() {
+            QueryIdSet set = new QueryIdSet();
+            timesByKey.forEach(
+                    (key, times) -> set.bitmaps.put(key, RoaringBitmap.bitmapOfUnordered(times.toIntArray())));
+            return set;
+        }
+    }
+
     static QueryIdSet decode(byte[] bytes) throws IOException {
         QueryIdSet set = new QueryIdSet();
         for (ByteReader reader = new ByteReader(bytes); reader.hasRemaining(); ) {
@@ -41,9 +72,8 @@ final class QueryIdSet {
         return writer.toByteArray();
     }
 
-    /** Returns false if the set already has {@code id}. */
-    boolean add(long id) {
-        return getBitmap(id & ~TIME_MASK).checkedAdd((int) (id >>> TIME_SHIFT));
+    void add(long id) {
+        getBitmap(id & ~TIME_MASK).add((int) (id >>> TIME_SHIFT));
     }
 
     void addAll(QueryIdSet other) {

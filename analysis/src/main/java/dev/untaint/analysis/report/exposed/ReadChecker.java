@@ -22,9 +22,14 @@ final class ReadChecker implements ExposureCheck {
 
     private static final int MAX_RETAINED_OPS = 16;
 
-    /** What a read of a written key with {@code ops} needs. An element is null if no member wrote its op's field. */
+    /**
+     * What a read of a written key with {@code ops} needs.
+     *
+     * @param versions an element is null if no member wrote its op's field
+     * @param lastIndexes for each of those, the version of the previous read
+     */
     private record RecentKey(
-            int shardId, byte[] key, List<Op> ops, @Nullable DirtyVersions[] versions) {}
+            int shardId, byte[] key, List<Op> ops, @Nullable DirtyVersions[] versions, int[] lastIndexes) {}
 
     private final WrittenFields fields;
     private final DirtyVersionCache cache;
@@ -51,10 +56,14 @@ final class ReadChecker implements ExposureCheck {
         long position = batch.getKeyVersion(index);
         for (int op = 0; key != null && op < key.versions.length; op++) {
             DirtyVersions versions = key.versions[op];
-            if (versions != null
-                    && (ops.get(op) instanceof Op.AtLeast atLeast
-                            ? versions.changesAtLeast(position, atLeast)
-                            : versions.isDirty(position))) {
+            if (versions == null) {
+                continue;
+            }
+            int version = versions.findIndex(position, key.lastIndexes[op]);
+            key.lastIndexes[op] = version;
+            if (ops.get(op) instanceof Op.AtLeast atLeast
+                    ? versions.changesAtLeast(version, atLeast)
+                    : versions.isDirty(version)) {
                 return true;
             }
         }
@@ -80,17 +89,21 @@ final class ReadChecker implements ExposureCheck {
         return lastOps;
     }
 
+    @SuppressWarnings("ReferenceEquality")
     private @Nullable RecentKey findKey(int shardId, ByteSlice name, List<Op> ops) {
         long hash = name.computeHash(lastOpsHash + shardId);
         RecentKey recent = recentKeys.get(hash);
-        if (recent != null && recent.shardId == shardId && recent.ops.equals(ops) && name.contentEquals(recent.key)) {
+        if (recent != null
+                && recent.shardId == shardId
+                && (recent.ops == ops || recent.ops.equals(ops))
+                && name.contentEquals(recent.key)) {
             return recent;
         }
         WrittenFields.Key key = fields.findKey(shardId, name);
         if (key == null) {
             return null;
         }
-        recent = new RecentKey(shardId, name.toByteArray(), ops, new DirtyVersions[ops.size()]);
+        recent = new RecentKey(shardId, name.toByteArray(), ops, new DirtyVersions[ops.size()], new int[ops.size()]);
         boolean isSmall = ops.size() <= MAX_RETAINED_OPS;
         for (int op = 0; op < ops.size(); op++) {
             DirtyVersions versions = findVersions(key, ops.get(op));

@@ -34,8 +34,21 @@ public final class FieldReplay implements AutoCloseable {
         allocation = memory.createAllocation();
     }
 
-    /** Returns the state at {@code toOffset}, or before the first record that sees the closure's own repair. */
+    /**
+     * Returns the state at {@code toOffset}, or before the first record that sees the closure's own repair. Records
+     * that only read the field while it is untainted may be skipped, since they observe no difference.
+     */
     public FoldState replay(FieldName name, long fromOffset, long toOffset, Visitor visitor) {
+        return replay(name, fromOffset, toOffset, true, visitor);
+    }
+
+    /** Like {@link #replay}, but any record that only reads the field may be skipped. */
+    public void replayWrites(FieldName name, long fromOffset, long toOffset, Visitor visitor) {
+        replay(name, fromOffset, toOffset, false, visitor);
+    }
+
+    private FoldState replay(
+            FieldName name, long fromOffset, long toOffset, boolean visitsTaintedReads, Visitor visitor) {
         selectKey(name);
         FoldState state = context.earlierClosures.createInitialState(fromOffset, name.field);
         for (long nextOffset = fromOffset; nextOffset < toOffset; ) {
@@ -53,6 +66,9 @@ public final class FieldReplay implements AutoCloseable {
                     record.applyStep(0, record.size(), state);
                     visitor.visit(record, before, state);
                 }
+            }
+            if (nextOffset < toOffset && !(visitsTaintedReads && state.isTainted())) {
+                nextOffset = loader.reader.findNextWrite(name.fieldTerm, nextOffset, toOffset);
             }
         }
         return state;
