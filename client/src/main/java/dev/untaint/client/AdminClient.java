@@ -218,6 +218,14 @@ public final class AdminClient implements AutoCloseable {
         }
     }
 
+    /** Polls until the repair is cancelled, or {@link RepairStatus#isSwept}. */
+    public RepairStatus awaitSweep(String id) throws InterruptedException {
+        return new RepairStatus(pollUntil(getRepairPath(id), json -> {
+            var status = new RepairStatus(json);
+            return status.isSwept() || status.isCancelled();
+        }));
+    }
+
     /** Returns the first response of {@code path} that satisfies {@code condition}. */
     public JsonNode pollUntil(String path, Predicate<JsonNode> condition) throws InterruptedException {
         while (true) {

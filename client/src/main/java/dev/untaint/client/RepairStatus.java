@@ -26,6 +26,11 @@ public record RepairStatus(JsonNode json) {
         return getState().equals("done");
     }
 
+    /** Returns whether the repair is done and has ended its sweep, so that {@code changed_fields} is exact. */
+    public boolean isSwept() {
+        return isDone() && !json.path("sweeping").asBoolean();
+    }
+
     public boolean isCancelled() {
         return getState().equals("cancelled");
     }

@@ -111,6 +111,11 @@ final class SessionUpcalls implements OutboxHost, RepairHost {
     }
 
     @Override
+    public boolean hasHeldCalls() {
+        return session.calls.holds.hasHeldCalls();
+    }
+
+    @Override
     public boolean hasHoldBacklog() {
         return session.calls.holds.hasBacklog();
     }

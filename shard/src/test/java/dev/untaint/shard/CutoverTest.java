@@ -41,9 +41,23 @@ class CutoverTest extends ShardFixture {
         settle();
         assertThat(getResponse(held).epoch()).isOne();
         assertValue("k", 101);
-        // The sweep leaves the released calls as much time as the fence took.
+        assertThat(group.summary).isEqualTo(new StreamSummary(0, 0, 1, 1, 1, 120, List.of()));
+    }
+
+    @Test
+    void largeSweepFollowsTheSettlementAndLeavesReleasedCallsAsMuchTimeAsTheFenceTook() {
+        options = options.withFeedMemoryBytes(10_000);
+        crashAndRestart();
+        group.stage(createCompensation("k", 100));
+        group.fence();
+        submit("other", "increment");
+        advance(120);
+
+        group.commit();
         advance(100);
-        assertThat(group.summary.finishedEpoch()).isZero();
+
+        assertThat(group.statuses.getLast().settlement()).isEqualTo(new StreamMessage.Settlement(1, 120));
+        assertThat(group.summary.changedFields()).isZero();
         advance(100);
         assertThat(group.summary).isEqualTo(new StreamSummary(0, 0, 1, 1, 1, 120, List.of()));
     }

@@ -283,6 +283,21 @@ class StagedFeedTest extends ShardFixture {
         assertThat(group.statuses.getLast().error()).isEmpty();
     }
 
+    @Test
+    void operationThatMeetsAFullHeapIsEvaluatedAgain() {
+        service.operationError = new OutOfMemoryError("injected failure");
+        var maximum = new FeedItem.OperationCall("max", new Value.Int(7));
+        group.stage(new Compensation("k", "n", 0, Value.ABSENT, List.of(maximum)));
+        advance(2_000);
+        service.operationError = null;
+
+        advance(2_000);
+
+        assertThat(group.statuses.getLast().error()).isEmpty();
+        fenceAndCommit();
+        assertValue("k", 7);
+    }
+
     private void restartWithBudget(long feedMemoryBytes) {
         options = new ShardOptions(Limits.DEFAULTS, true, 1 << 20, 10_000, feedMemoryBytes);
         crashAndRestart();

@@ -146,10 +146,11 @@ public final class TestCluster implements AutoCloseable {
 
     private RepairStatus awaitRepair(String id, Predicate<RepairStatus> condition) throws InterruptedException {
         Instant deadline = Instant.now().plus(TIMEOUT);
-        return admin.awaitRepair(id, status -> {
-            requireBefore(deadline, status.json());
-            return condition.test(status);
-        });
+        return new RepairStatus(admin.pollUntil(AdminClient.getRepairPath(id), json -> {
+            requireBefore(deadline, json);
+            var status = new RepairStatus(json);
+            return status.isDone() ? status.isSwept() : status.isCancelled() || condition.test(status);
+        }));
     }
 
     private static void requireBefore(Instant deadline, JsonNode status) {

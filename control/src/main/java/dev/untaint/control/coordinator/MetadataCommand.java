@@ -129,6 +129,9 @@ public sealed interface MetadataCommand {
     @Tag(6)
     record Finish(long repairId, Repair.Done done) implements MetadataCommand {}
 
+    @Tag(91)
+    record Settle(long repairId, Repair.Settlement settlement) implements MetadataCommand {}
+
     /** Changes nothing. Its commit proves that the leader's state was current. */
     @Tag(7)
     record Barrier() implements MetadataCommand {}

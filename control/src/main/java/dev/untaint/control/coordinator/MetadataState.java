@@ -222,6 +222,12 @@ final class MetadataState {
                         repair -> repair.state() instanceof Repair.Queued && commit.epoch() == getEpoch() + 1
                                 ? repair.withState(commit)
                                 : null);
+            case MetadataCommand.Settle(long id, Repair.Settlement settlement) ->
+                updateRepair(
+                        id,
+                        repair -> repair.state() instanceof Repair.Committed commit && commit.settlement() == null
+                                ? repair.withState(commit.withSettlement(settlement))
+                                : null);
             case MetadataCommand.Finish(long id, Repair.Done done) ->
                 updateRepair(id, repair -> repair.state() instanceof Repair.Committed ? repair.withState(done) : null);
         };

@@ -122,6 +122,9 @@ public record Repair(
         }
     }
 
+    /** An administrator sees the repair as done from {@code doneMillis} on, while the shards still sweep. */
+    public record Settlement(long longestHoldMillis, long doneMillis) {}
+
     /** If {@code isAdopted}, the commit was lost and taken over from a log group, and a count of 0 is unknown. */
     @Tag(2)
     public record Committed(
@@ -129,12 +132,23 @@ public record Repair(
             Stamp attempt,
             TraceCounts counts,
             @Since(7) boolean isAdopted,
-            @Since(9) boolean releasesHeld) implements State {
+            @Since(9) boolean releasesHeld,
+            @Since(10) @Nullable Settlement settlement)
+            implements State {
+        public Committed(int epoch, Stamp attempt, TraceCounts counts, boolean isAdopted, boolean releasesHeld) {
+            this(epoch, attempt, counts, isAdopted, releasesHeld, null);
+        }
+
         public Committed(int epoch, Stamp attempt, TraceCounts counts, boolean isAdopted) {
             this(epoch, attempt, counts, isAdopted, false);
         }
+
+        Committed withSettlement(Settlement next) {
+            return new Committed(epoch, attempt, counts, isAdopted, releasesHeld, next);
+        }
     }
 
+    /** Every shard has finished its sweep too. */
     @Tag(3)
     public record Done(Committed commit, long changedFields, long longestHoldMillis, long doneMillis)
             implements State {}
@@ -204,6 +218,18 @@ public record Repair(
 
     public @Nullable Committed findCommit() {
         return state instanceof Done done ? done.commit() : state instanceof Committed commit ? commit : null;
+    }
+
+    /** Returns null unless the repair is done. The shards may still sweep. */
+    public @Nullable Settlement findSettlement() {
+        return state instanceof Done done
+                ? new Settlement(done.longestHoldMillis(), done.doneMillis())
+                : state instanceof Committed commit ? commit.settlement() : null;
+    }
+
+    /** Returns whether the repair is done, and some of its compensations are not recorded yet. */
+    public boolean isSweeping() {
+        return state instanceof Committed commit && commit.settlement() != null;
     }
 
     /** Returns whether the repair can still be cancelled. */

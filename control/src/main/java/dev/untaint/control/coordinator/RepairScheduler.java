@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -280,23 +281,28 @@ final class RepairScheduler {
     }
 
     private void finishRepair(Repair repair, Repair.Committed commit) {
-        if (groups.allMatch(report -> report.finish().epoch() == commit.epoch()
-                && report.finish().activity().waitingFor().isEmpty())) {
-            List<FinishReport> reports = groups.streamReports()
-                    .map(ControlMessage.GroupReport::finish)
-                    .toList();
+        if (!groups.allMatch(report ->
+                report.finish().epoch() == commit.epoch() && report.finish().settled())) {
+            return;
+        }
+        List<FinishReport> reports =
+                groups.streamReports().map(ControlMessage.GroupReport::finish).toList();
+        Repair.Settlement settlement = Objects.requireNonNullElseGet(
+                commit.settlement(),
+                () -> new Repair.Settlement(
+                        reports.stream()
+                                .mapToLong(FinishReport::longestHoldMillis)
+                                .max()
+                                .orElse(0),
+                        term.getClusterMillis()));
+        if (reports.stream().allMatch(report -> report.activity().waitingFor().isEmpty())) {
+            long changedFields =
+                    reports.stream().mapToLong(FinishReport::changedFields).sum();
             proposeCommand(new MetadataCommand.Finish(
                     repair.id(),
-                    new Repair.Done(
-                            commit,
-                            reports.stream()
-                                    .mapToLong(FinishReport::changedFields)
-                                    .sum(),
-                            reports.stream()
-                                    .mapToLong(FinishReport::longestHoldMillis)
-                                    .max()
-                                    .orElse(0),
-                            term.getClusterMillis())));
+                    new Repair.Done(commit, changedFields, settlement.longestHoldMillis(), settlement.doneMillis())));
+        } else if (commit.settlement() == null) {
+            proposeCommand(new MetadataCommand.Settle(repair.id(), settlement));
         }
     }
 

@@ -6,9 +6,9 @@ import java.util.List;
 /**
  * What an administrator sees of a repair.
  *
- * @param blockedOn not empty exactly if the phase is {@link Phase#BLOCKED}, or if it is {@link Phase#DONE} and a log
- *     group that has lost the repair has yet to apply it again
- * @param changedFields the dirty fields until the repair is done
+ * @param blockedOn not empty exactly if the phase is {@link Phase#BLOCKED}, or if it is {@link Phase#DONE} and the
+ *     sweep is blocked, or a log group that has lost the repair has yet to apply it again
+ * @param changedFields the dirty fields until the sweep has ended
  * @param sweptFields the fields that the shards have changed so far
  */
 public record RepairStatus(
@@ -42,7 +42,7 @@ public record RepairStatus(
         }
         Phase phase = switch (repair.state()) {
             case Repair.Unapplied _ when plan != null -> Phase.PLANNED;
-            case Repair.Committed _ -> Phase.APPLYING;
+            case Repair.Committed _ -> repair.isSweeping() ? Phase.DONE : Phase.APPLYING;
             case Repair.Cancelled _ -> Phase.CANCELLED;
             default -> Phase.TRACING;
         };
@@ -51,6 +51,9 @@ public record RepairStatus(
 
     /** Returns this status as blocked on {@code names}, if the repair has anything left to do. */
     public RepairStatus withBlockedOn(List<String> names) {
+        if (repair.isSweeping()) {
+            return new RepairStatus(repair, phase, names, counts, changedFields, sweptFields);
+        }
         boolean resting = phase == Phase.PLANNED || phase == Phase.DONE || phase == Phase.CANCELLED;
         return resting ? this : new RepairStatus(repair, Phase.BLOCKED, names, counts, changedFields, sweptFields);
     }

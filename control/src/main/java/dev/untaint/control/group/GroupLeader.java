@@ -360,6 +360,7 @@ final class GroupLeader {
                 report.finish().activity().waitingFor().isEmpty()
                         ? report.finish().epoch()
                         : 0);
+        decisiveState.add(report.finish().settled() ? report.finish().epoch() : 0);
         decisiveState.add(
                 report.policy().laggingShards().isEmpty() ? report.policy().version() : 0);
         decisiveState.add(report.policy().activeRepairIds());

@@ -285,6 +285,7 @@ final class RepairParticipant {
         int epoch = term.state.getEpoch();
         PreparedRepair unfinished = term.state.findUnfinished();
         List<String> waitingFor = new ArrayList<>();
+        boolean isSettled = true;
         int minFinishedEpoch = epoch;
         long changedFields = 0;
         long longestHoldMillis = 0;
@@ -311,6 +312,10 @@ final class RepairParticipant {
                     && (hasWork || !session.getStream().isOffline());
             if (isAwaited) {
                 waitingFor.add(session.describe());
+                StreamMessage.Settlement settlement = session.findSettlement(epoch);
+                isSettled &= settlement != null;
+                longestHoldMillis =
+                        Math.max(longestHoldMillis, settlement == null ? 0 : settlement.longestHoldMillis());
             }
             finishProgress.recordShard(session.getId(), isAwaited, stream.writerEpoch(), nowMillis);
             progress += session.getProgress();
@@ -322,7 +327,8 @@ final class RepairParticipant {
                 changedFields,
                 longestHoldMillis,
                 new ControlMessage.Activity(finishProgress.updateProgress(progress, nowMillis), waitingFor),
-                listLostEpochs());
+                listLostEpochs(),
+                isSettled);
     }
 
     /** Returns the repairs whose revisions this group has lost, unless a later one has computed them again. */

@@ -279,6 +279,12 @@ final class ShardSession {
                 : "";
     }
 
+    /** Returns null unless the present owner has only the sweep of {@code epoch} left. */
+    StreamMessage.@Nullable Settlement findSettlement(int epoch) {
+        StreamMessage.Settlement settlement = status == null ? null : status.settlement();
+        return settlement != null && settlement.epoch() == epoch ? settlement : null;
+    }
+
     long getProgress() {
         return (status == null ? 0 : status.repairProgress() + status.feedChunkCount())
                 + stream.getState().summary().finishedEpoch();

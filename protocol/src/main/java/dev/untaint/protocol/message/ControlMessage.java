@@ -188,6 +188,7 @@ public sealed interface ControlMessage extends Message {
      * @param minFinishedEpoch the last epoch that all of the group's shards have finished
      * @param hasUnfinishedWork a shard that has work in {@code epoch} has not finished it
      * @param lostReplayEpochs the repairs of the replay engine that the group has lost, and applied without revisions
+     * @param settled each shard for which {@code activity} waits has only its sweep left
      */
     record FinishReport(
             int epoch,
@@ -196,7 +197,8 @@ public sealed interface ControlMessage extends Message {
             long changedFields,
             long longestHoldMillis,
             Activity activity,
-            List<Integer> lostReplayEpochs) {}
+            List<Integer> lostReplayEpochs,
+            boolean settled) {}
 
     /** {@code progress} changes whenever work gets done. {@code waitingFor} names what the rest depends on. */
     record Activity(long progress, List<String> waitingFor) {}

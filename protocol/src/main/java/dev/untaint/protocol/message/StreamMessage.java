@@ -370,6 +370,7 @@ public sealed interface StreamMessage extends ShardMessage {
      * @param repairProgress increases while the shard applies compensations and resolves effects
      * @param error why the shard cannot go on, such as an operation that its service lacks; else empty
      * @param errorPermanent the staged chunks cannot be applied, however long the repair waits
+     * @param settlement present while only the sweep of the activated repair is left
      */
     @Tag(10)
     record ShardStatus(
@@ -387,8 +388,12 @@ public sealed interface StreamMessage extends ShardMessage {
             LiveLoad load,
             ReplayStatus replay,
             List<String> pinnedFields,
-            List<Finding> feedFindings)
+            List<Finding> feedFindings,
+            @Nullable Settlement settlement)
             implements FromShard {}
+
+    /** The activation of {@code epoch} is durable, and so is all that the repair does to effects and child requests. */
+    record Settlement(int epoch, long longestHoldMillis) {}
 
     /** Asks which commands the repairs up to {@code epoch} undid. A group that lacks that epoch does not answer. */
     @Tag(11)

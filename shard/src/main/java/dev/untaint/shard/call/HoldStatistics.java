@@ -39,6 +39,10 @@ public final class HoldStatistics {
                 || context.getMonotonicMillis() < activationMillis + Math.min(longestMillis, MAX_BACKLOG_MILLIS);
     }
 
+    public boolean hasHeldCalls() {
+        return heldCallCount > 0;
+    }
+
     /** Returns until when the last hold may slow requests down. */
     public long getRecoveryEndMillis() {
         return heldCallCount > 0 ? context.getMonotonicMillis() + RECOVERY_MILLIS : recoveryEndMillis;
@@ -71,6 +75,9 @@ public final class HoldStatistics {
         }
         call.pausedMillis += heldMillis;
         call.heldSinceMillis = Call.NOT_HELD;
+        if (heldCallCount == 0) {
+            parts.repair.startWorkIfReleased();
+        }
     }
 
     public void onActivation() {

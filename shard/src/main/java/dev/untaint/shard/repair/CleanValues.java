@@ -31,11 +31,20 @@ public final class CleanValues {
         /** The process lacks the operation or the memory, or cannot handle the value. A deployment may change that. */
         final boolean isOperationMissing;
 
+        /** Another attempt in this process may succeed. */
+        final boolean isOutOfMemory;
+
         private final String error;
 
         private EvaluationException(Compensation compensation, String error, boolean isOperationMissing) {
+            this(compensation, error, isOperationMissing, false);
+        }
+
+        private EvaluationException(
+                Compensation compensation, String error, boolean isOperationMissing, boolean isOutOfMemory) {
             super("field " + compensation.field() + " of key " + compensation.key() + " " + error, null, false, false);
             this.isOperationMissing = isOperationMissing;
+            this.isOutOfMemory = isOutOfMemory;
             this.error = error;
         }
     }
@@ -143,7 +152,8 @@ public final class CleanValues {
                     "needs operation %s of another version: %.500s".formatted(call.operation(), error.getMessage()),
                     true);
         } catch (OutOfMemoryError _) {
-            throw new EvaluationException(compensation, "needs more memory for operation " + call.operation(), true);
+            throw new EvaluationException(
+                    compensation, "needs more memory for operation " + call.operation(), true, true);
         } catch (RuntimeException | Error error) {
             throw new EvaluationException(
                     compensation,

@@ -289,11 +289,11 @@ public final class RepairFollower {
     }
 
     /**
-     * The held calls go before the sweep, and the finish record must follow the last hold for it to be reported. Calls
+     * The held calls go before the work, whose end must follow the last hold for that to be reported. Calls
      * that a later epoch holds, or whose key has several slices, wait for this work, so it cannot wait for them.
      */
-    void startWorkIfReleased() {
-        if (work != null && !workStarted && (isWorkAwaited() || !host.hasHoldBacklog())) {
+    public void startWorkIfReleased() {
+        if (work != null && !workStarted && (isWorkAwaited() || !host.hasHeldCalls())) {
             workStarted = true;
             work.start();
         }
@@ -401,6 +401,7 @@ public final class RepairFollower {
                 host.getLoad(getWorkShare()),
                 host.createReplayStatus(),
                 context.code.getPinnedFields(),
-                feed.findings.listFindings()));
+                feed.findings.listFindings(),
+                work == null ? null : work.findSettlement()));
     }
 }

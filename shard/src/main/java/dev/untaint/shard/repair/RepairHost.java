@@ -44,6 +44,8 @@ public interface RepairHost {
     /** Returns whether calls are held, or the released ones are presumably still running. */
     boolean hasHoldBacklog();
 
+    boolean hasHeldCalls();
+
     void onKeyDrain(StreamMessage.@Nullable KeyDrain drain);
 
     void onPolicy(Policy policy);

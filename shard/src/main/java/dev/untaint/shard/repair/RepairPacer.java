@@ -12,9 +12,11 @@ import dev.untaint.shard.stream.StreamWriter;
  * <p>A slice lasts three times as long as the pause before it did. During the ramp-up it lasts a third of that, because
  * the calls that the fence held are due then, and compiler threads take the spare cores. Once clients lose throughput,
  * slices are minimal, and a further pause after each slows the work to the coordinator's {@link WorkShare}.
+ * The ramp-up and that share begin with a large sweep. Before it, the first slices are exempt.
  */
 final class RepairPacer {
     private static final long RAMP_UP_MILLIS = 300;
+    private static final long EXEMPT_SLICE_COUNT = 16;
     private static final int FULL_SPEED_SLICE_FACTOR = 3;
     private static final int RAMP_UP_PAUSES_PER_SLICE = 3;
 
@@ -48,7 +50,8 @@ final class RepairPacer {
     private final ShardContext context;
     private final Runnable work;
     private final long[] pausedMillis = new long[PauseCause.values().length];
-    private final long rampUpEndMillis;
+    private long rampUpEndMillis = Long.MIN_VALUE;
+    private long exemptSliceCount = EXEMPT_SLICE_COUNT;
     private long remainingMillis = MIN_SLICE_MILLIS;
     private long remainingUnits = RAMP_UP_SLICE_UNITS;
     private long deadlineMillis;
@@ -64,6 +67,10 @@ final class RepairPacer {
         session = repair.session;
         context = repair.context;
         this.work = work;
+    }
+
+    void startRampUp() {
+        exemptSliceCount = 0;
         rampUpEndMillis = context.getMonotonicMillis() + RAMP_UP_MILLIS;
     }
 
@@ -126,7 +133,7 @@ final class RepairPacer {
 
     private void endPause() {
         long pauseMillis = context.getMonotonicMillis() - pauseStartMillis;
-        WorkShare share = repair.isWorkAwaited() ? WorkShare.FULL : repair.getWorkShare();
+        WorkShare share = exemptSliceCount-- > 0 || repair.isWorkAwaited() ? WorkShare.FULL : repair.getWorkShare();
         long delayMillis = share.getPauseMillis(sliceMillis + Math.min(pauseMillis, MAX_SLICE_MILLIS));
         if (delayMillis == 0) {
             startSlice(pauseMillis);

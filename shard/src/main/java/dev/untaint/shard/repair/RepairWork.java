@@ -2,15 +2,30 @@ package dev.untaint.shard.repair;
 
 import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.StreamRecord;
+import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.protocol.message.StreamMessage.Commit;
 import dev.untaint.shard.stream.SessionScope;
 import dev.untaint.shard.stream.ShardContext;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** What remains of a repair after its activation: compensations, members' effects, and pending sends. */
+/**
+ * What remains of a repair after its activation: members' effects, pending sends, and compensations.
+ *
+ * <p>No call can see a value that awaits its compensation, and after a crash the group derives the feed again from its
+ * log. So the repair is done without a large sweep: the shard reports a settlement once all else is durable, and
+ * sweeps afterwards.
+ */
 final class RepairWork {
     private static final Logger LOG = LoggerFactory.getLogger(RepairWork.class);
+
+    /** A feed within both of these bounds is swept at once, which is faster than another log entry. */
+    private static final long MAX_SMALL_FEED_BYTES = 32 << 10;
+
+    private static final int SMALL_FEED_BUDGET_DIVISOR = 1_024;
+    /** A large sweep waits at most this long for the settlement, which a compensator can delay. */
+    private static final long MAX_SWEEP_DELAY_MILLIS = 500;
 
     final Compensations compensations;
     final EffectResolver resolver;
@@ -26,6 +41,10 @@ final class RepairWork {
     private final StagedFeed feed;
     private final Sweep sweep;
     private final RepairPacer pacer;
+    private final boolean hasLargeSweep;
+    private StreamMessage.@Nullable Settlement settlement;
+    private boolean settling;
+    private boolean sweeping;
     private boolean sendsChecked;
     private boolean heldChildrenChecked;
     private boolean finished;
@@ -39,6 +58,13 @@ final class RepairWork {
         epoch = commit.epoch();
         this.feed = feed;
         feed.stopPrefetch();
+        StagedCompensations staged = feed.getCompensations();
+        hasLargeSweep = !staged.isEmpty()
+                && (staged.getSpilled() != null
+                        || staged.getAllocatedBytes()
+                                > Math.min(
+                                        MAX_SMALL_FEED_BYTES,
+                                        context.options.feedMemoryBytes() / SMALL_FEED_BUDGET_DIVISOR));
         pacer = new RepairPacer(repair, this::runWork);
         compensations = new Compensations(repair, epoch, feed);
         sweep = new Sweep(repair, feed.getCompensations(), compensations, pacer);
@@ -57,11 +83,10 @@ final class RepairWork {
         // Scheduled, so that the calls that the fence held go first.
         session.schedule(0, () -> {
             repair.host.discardQueryAttemptsBefore(epoch);
-            sweep.start();
             pairer.start();
             repair.outbox.dropUndoneEntries(epoch, () -> {
                 sendsChecked = true;
-                finishIfDone();
+                pacer.resumeWork();
             });
             repair.heldChildren.dropUndoneChildren(epoch, () -> {
                 heldChildrenChecked = true;
@@ -69,6 +94,10 @@ final class RepairWork {
             });
             pacer.resumeWork();
         });
+    }
+
+    StreamMessage.@Nullable Settlement findSettlement() {
+        return settlement;
     }
 
     void onTick(long nowMillis) {
@@ -88,32 +117,65 @@ final class RepairWork {
             if (heldChildrenChecked) {
                 feed.deliveries.applyDeliveries(repair, commit, pacer);
             }
-            sweep.resume();
-            finishIfDone();
+            if (!sweeping && maySweep()) {
+                sweeping = true;
+                if (hasLargeSweep) {
+                    pacer.startRampUp();
+                }
+                sweep.start();
+            }
+            if (sweeping) {
+                sweep.resume();
+            }
+            if (isOnlySweepLeft() && !feed.hasCompensations()) {
+                finish();
+            } else if (hasLargeSweep
+                    && !settling
+                    && isOnlySweepLeft()
+                    && compensations.getError().isEmpty()) {
+                settle();
+            }
         }
     }
 
-    private void finishIfDone() {
-        if (!finished
-                && sendsChecked
+    private boolean maySweep() {
+        return !hasLargeSweep
+                || repair.isWorkAwaited()
+                || (!repair.host.hasHoldBacklog()
+                        && (settlement != null
+                                || context.getMonotonicMillis() - startMillis >= MAX_SWEEP_DELAY_MILLIS));
+    }
+
+    private void settle() {
+        settling = true;
+        session.stream.awaitDurable(session.stream.getLastPosition(), () -> {
+            settlement = new StreamMessage.Settlement(epoch, repair.host.getLongestHoldMillis());
+            repair.scheduleStatus();
+            resolver.scheduleResume();
+        });
+    }
+
+    private boolean isOnlySweepLeft() {
+        return sendsChecked
                 && heldChildrenChecked
-                && !feed.hasCompensations()
                 && feed.deliveries.isEmpty()
                 && resolver.isDone()
                 && pairer.isDone()
                 && expiredEffects.isDone()
-                && !repair.host.hasUnresolvedEmits()) {
-            finished = true;
-            feed.close();
-            LOG.info(
-                    "Applied the repair of epoch {} in {} ms, of which {}",
-                    epoch,
-                    context.getMonotonicMillis() - startMillis,
-                    pacer.describeTimes());
-            session.stream.append(new StreamRecord.RepairFinished(epoch, new long[0]));
-            session.stream.awaitDurable(session.stream.getLastPosition(), this::removeOverlayWhenStored);
-            repair.onWorkFinished();
-        }
+                && !repair.host.hasUnresolvedEmits();
+    }
+
+    private void finish() {
+        finished = true;
+        feed.close();
+        LOG.info(
+                "Applied the repair of epoch {} in {} ms, of which {}",
+                epoch,
+                context.getMonotonicMillis() - startMillis,
+                pacer.describeTimes());
+        session.stream.append(new StreamRecord.RepairFinished(epoch, new long[0]));
+        session.stream.awaitDurable(session.stream.getLastPosition(), this::removeOverlayWhenStored);
+        repair.onWorkFinished();
     }
 
     private void removeOverlayWhenStored() {

@@ -25,6 +25,8 @@ import org.slf4j.LoggerFactory;
 final class StagedFeed {
     private static final Logger LOG = LoggerFactory.getLogger(StagedFeed.class);
     private static final long RETRY_MILLIS = 1_000;
+    /** Then the field counts as failed, so that a later item can withdraw it. */
+    private static final int MAX_MEMORY_RETRIES = 6;
     /** Further chunks are dropped, and sent again. */
     private static final long MAX_QUEUED_BYTES = 8 << 20;
     /** Failures stay in memory. Staging stops when they exceed the memory budget by this much. */
@@ -50,6 +52,7 @@ final class StagedFeed {
     private String diskError = "";
     private long queuedBytes;
     private long chunkCount;
+    private int memoryRetryCount;
     private boolean inBackground;
     private boolean closed;
 
@@ -162,13 +165,25 @@ final class StagedFeed {
                 inBackground = true;
                 session.submit(
                         () -> chunk.evaluate(context.code, this::findState),
-                        changes -> resumeStaging(() -> stageChunk(chunk, changes)),
+                        changes -> onEvaluated(chunk, changes),
                         error -> resumeStaging(() -> {
                             throw error;
                         }));
             } else {
                 stageChunk(chunk, chunk.evaluate(context.code, this::findState));
             }
+        }
+    }
+
+    private void onEvaluated(DecodedChunk chunk, List<DecodedChunk.Change> changes) {
+        boolean isOutOfMemory = changes.stream()
+                .map(change -> change.state().failure())
+                .anyMatch(failure -> failure != null && failure.isOutOfMemory);
+        if (isOutOfMemory && memoryRetryCount < MAX_MEMORY_RETRIES) {
+            session.schedule(RETRY_MILLIS << memoryRetryCount++, () -> resumeStaging(() -> {}));
+        } else {
+            memoryRetryCount = isOutOfMemory ? memoryRetryCount : 0;
+            resumeStaging(() -> stageChunk(chunk, changes));
         }
     }
 

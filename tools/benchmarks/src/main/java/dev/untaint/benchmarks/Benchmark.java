@@ -341,7 +341,7 @@ public final class Benchmark implements AutoCloseable {
             throws InterruptedException {
         RepairStatus status = repair.status();
         Closure closure = verifier.readClosure(status.getId());
-        RepairImpact impact = RepairImpact.compute(log, repair.interval(), closure::contains);
+        RepairImpact impact = RepairImpact.compute(log, repair.sweptInterval(), closure::contains);
         progress.accept("Not verified yet: untainted_throughput_ratio %.4f, worst_window_ratio %.4f"
                 .formatted(impact.untaintedThroughputRatio(), impact.worstWindowRatio()));
         BenchmarkResult.HonestRequests honest =
@@ -364,6 +364,7 @@ public final class Benchmark implements AutoCloseable {
                 honest,
                 repair.getPlanSeconds(),
                 repair.interval().getSeconds(),
+                repair.sweptInterval().getSeconds(),
                 repair.getLongestHoldMillis(),
                 cost,
                 review,

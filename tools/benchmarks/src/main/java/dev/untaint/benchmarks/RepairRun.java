@@ -18,8 +18,9 @@ import tools.jackson.databind.JsonNode;
  * A finished repair of the attack, as a polling client saw it.
  *
  * @param interval from submitting the repair until a poll returned {@code done}
+ * @param sweptInterval from the same time until the sweep had ended too
  */
-public record RepairRun(RepairStatus status, Interval interval, List<StateChange> states) {
+public record RepairRun(RepairStatus status, Interval interval, Interval sweptInterval, List<StateChange> states) {
 
     /** Submits the repair, applies it with {@code options} without waiting for its plan, and waits until it is done. */
     public static RepairRun run(
@@ -55,7 +56,8 @@ public record RepairRun(RepairStatus status, Interval interval, List<StateChange
             throw new BenchmarkException(
                     "the repair is not done after %.1f s: %s".formatted(interval.getSeconds(), status.json()));
         }
-        return new RepairRun(status, interval, states);
+        RepairStatus swept = status.isSwept() ? status : admin.awaitSweep(id);
+        return new RepairRun(swept, interval, new Interval(startNanos, System.nanoTime()), states);
     }
 
     /** Waits for the section of the summary that counts the honest requests. */
@@ -79,9 +81,11 @@ public record RepairRun(RepairStatus status, Interval interval, List<StateChange
     }
 
     String describeTimings() {
-        return "repair_seconds %.2f, plan_seconds %.2f, longest_hold_millis %d, tainted_requests %d, changed_fields %d"
+        return ("repair_seconds %.2f, swept_seconds %.2f, plan_seconds %.2f, longest_hold_millis %d,"
+                        + " tainted_requests %d, changed_fields %d")
                 .formatted(
                         interval.getSeconds(),
+                        sweptInterval.getSeconds(),
                         getPlanSeconds(),
                         getLongestHoldMillis(),
                         status.getTaintedRequests(),

@@ -81,7 +81,8 @@ class ProgressCheckTest {
                 0,
                 0,
                 new Activity(++reportedProgress, List.of("a shard")),
-                List.of());
+                List.of(),
+                false);
         return envelope.withMessage(new GroupReport(
                 report.stamp(),
                 report.runs(),

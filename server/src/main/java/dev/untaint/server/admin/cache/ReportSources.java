@@ -79,7 +79,7 @@ record ReportSources(LocalReplicas local, GroupCalls groups, Path directory, Mem
     private boolean isReadable(Report.Subject subject, long refreshMillis) {
         requireCurrent(subject);
         return subject.committed()
-                ? local.getStatus(subject.repairId()).phase() == RepairStatus.Phase.DONE
+                ? local.getStatus(subject.repairId()).repair().state() instanceof Repair.Done
                 : local.readCoordinator(coordinator -> coordinator.requestClosure(subject.repairId(), refreshMillis));
     }
 

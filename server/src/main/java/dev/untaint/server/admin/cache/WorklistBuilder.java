@@ -102,11 +102,13 @@ public final class WorklistBuilder {
         allocation = memory.createAllocation();
     }
 
-    /** Returns the epoch of each repair that is done, by its id. */
+    /** Returns the epoch of each repair that is done, by its id, or throws 202 while one of them sweeps. */
     public static Map<Long, Integer> listDoneEpochs(LocalReplicas local) {
         Map<Long, Integer> epochs = new HashMap<>();
         for (RepairStatus status : local.readCoordinator(Coordinator::listStatuses)) {
-            if (status.repair().state() instanceof Repair.Done done) {
+            if (status.repair().isSweeping()) {
+                throw ApiException.createNotReady();
+            } else if (status.repair().state() instanceof Repair.Done done) {
                 epochs.put(status.repair().id(), done.commit().epoch());
             }
         }

@@ -90,14 +90,19 @@ public final class RepairStatusJson {
                     warnings.add("the plan is cancelled at " + Json.formatTime(expiryMillis) + " unless it is applied");
                 }
             }
-            case Repair.Done done ->
-                json.put("longest_hold_millis", done.longestHoldMillis())
-                        .put("done_at", Json.formatTime(done.doneMillis()));
             case Repair.Cancelled(String reason) -> json.put("reason", reason);
             case Repair.Queued queued ->
                 json.put("max_tainted_requests", convertBound(queued.maxTaintedRequests()))
                         .put("max_rerun_requests", convertBound(queued.maxRerunRequests()));
-            case Repair.Committed _ -> {}
+            case Repair.Committed _, Repair.Done _ -> {}
+        }
+        Repair.Settlement settlement = repair.findSettlement();
+        if (settlement != null) {
+            json.put("longest_hold_millis", settlement.longestHoldMillis())
+                    .put("done_at", Json.formatTime(settlement.doneMillis()));
+        }
+        if (repair.isSweeping()) {
+            json.put("sweeping", true);
         }
         return json.putPOJO("warnings", warnings);
     }

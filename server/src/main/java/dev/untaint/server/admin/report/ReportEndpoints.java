@@ -38,6 +38,7 @@ import io.javalin.http.Handler;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -51,6 +52,8 @@ import tools.jackson.databind.node.ObjectNode;
  * coordinator's {@link Reports}.
  */
 public final class ReportEndpoints {
+    private static final Duration SWEEP_POLL_INTERVAL = Duration.ofMillis(50);
+
     private static final List<String> EFFECT_STATUSES = Stream.concat(
                     Json.formatConstants(Stream.concat(
                                     Stream.of(EffectStatus.values()),
@@ -211,13 +214,17 @@ public final class ReportEndpoints {
     private ReportBlock.Source requireStableRepair(ReportBlock.Source parts, long repairId, RepairList list) {
         return sink -> {
             JsonNode status = requireClosure(leaders, repairId);
+            boolean needsSweep = list != RepairList.REQUESTS && list != RepairList.UNDONE;
+            while (needsSweep
+                    && status.path("sweeping").asBoolean()
+                    && status.path("blocked_on").isEmpty()) {
+                Thread.sleep(SWEEP_POLL_INTERVAL);
+                status = requireClosure(leaders, repairId);
+            }
             boolean committed = status.hasNonNull("epoch");
-            if (committed
-                    && !status.hasNonNull("done_at")
-                    && list != RepairList.REQUESTS
-                    && list != RepairList.UNDONE) {
+            if (committed && needsSweep && (!status.hasNonNull("done_at") || status.has("sweeping"))) {
                 throw ApiException.createUnavailable(
-                        "repair %d has committed, and its list %s is incomplete until it is done; blocked on %s"
+                        "repair %d has committed, and its list %s is incomplete until its sweep ends; blocked on %s"
                                 .formatted(repairId, list.getPath(), status.path("blocked_on")));
             }
             parts.forEachBlock(sink);

@@ -50,6 +50,7 @@ public final class DurableState {
     private final Map<Integer, Long> firstEndPositions = new HashMap<>();
     private final List<Long> commitTimestamps = new ArrayList<>();
     private final List<Long> doneTimestamps = new ArrayList<>();
+    private final List<Long> sweptTimestamps = new ArrayList<>();
     private final List<Consumer<DurableRecord>> listeners = new ArrayList<>();
 
     private final Map<Long, Selector> createdSelectors = new HashMap<>();
@@ -179,8 +180,11 @@ public final class DurableState {
             if (commit != null && commit.epoch() > commitTimestamps.size()) {
                 commitTimestamps.add(events.createTimestamp());
             }
-            if (repair.state() instanceof Repair.Done done && done.commit().epoch() > doneTimestamps.size()) {
+            if (commit != null && repair.findSettlement() != null && commit.epoch() > doneTimestamps.size()) {
                 doneTimestamps.add(events.createTimestamp());
+            }
+            if (repair.state() instanceof Repair.Done done && done.commit().epoch() > sweptTimestamps.size()) {
+                sweptTimestamps.add(events.createTimestamp());
             }
         }
     }
@@ -213,8 +217,9 @@ public final class DurableState {
         return commitTimestamps.size();
     }
 
+    /** Returns the last epoch whose repair is done, and has ended its sweep. */
     public int getDoneEpoch() {
-        return doneTimestamps.size();
+        return sweptTimestamps.size();
     }
 
     public long getCommitTimestamp(int epoch) {
@@ -232,6 +237,11 @@ public final class DurableState {
         }
     }
 
+    public long getSweptTimestamp(int epoch) {
+        return epoch <= sweptTimestamps.size() ? sweptTimestamps.get(epoch - 1) : NEVER;
+    }
+
+    /** Returns when an administrator could first see the repair as done, which may precede its sweep. */
     public long getDoneTimestamp(int epoch) {
         return epoch <= doneTimestamps.size() ? doneTimestamps.get(epoch - 1) : NEVER;
     }

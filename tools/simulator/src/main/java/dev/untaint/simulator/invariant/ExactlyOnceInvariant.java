@@ -60,8 +60,8 @@ public final class ExactlyOnceInvariant implements Invariant {
                     report.accept("field " + change.field() + " is compensated a second time by " + durable);
                 }
             }
-            if (durable.timestamp() > run.getDurableState().getDoneTimestamp(compensated.epoch())) {
-                report.accept("the repair was done before " + durable);
+            if (durable.timestamp() > run.getDurableState().getSweptTimestamp(compensated.epoch())) {
+                report.accept("the sweep had ended before " + durable);
             }
         });
     }
