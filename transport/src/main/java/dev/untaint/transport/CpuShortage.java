@@ -13,8 +13,8 @@ import java.util.function.LongSupplier;
  * less. Batching itself frees cores, so the value is gradual, and settles where both balance.
  */
 public final class CpuShortage {
-    private static final double AMPLE_HEADROOM = 0.4;
-    private static final double MIN_HEADROOM = 0.15;
+    private static final double AMPLE_HEADROOM = 0.3;
+    private static final double MIN_HEADROOM = 0.1;
 
     /** The kernel counts in ticks of 10 ms, and a sample takes about 0.1 ms. */
     private static final long SAMPLE_INTERVAL_NANOS = 200_000_000;

@@ -21,7 +21,7 @@ class CpuShortageTest {
     void followsTheHeadroomWithinASecond() {
         assertThat(shortage.measure()).isOne();
         assertThat(measureForOneSecond(0.6)).isZero();
-        assertThat(measureForOneSecond(0.275)).isCloseTo(0.5, within(0.05));
+        assertThat(measureForOneSecond(0.2)).isCloseTo(0.5, within(0.05));
         assertThat(measureForOneSecond(0.05)).isOne();
         assertThat(sampleCount).isEqualTo(15);
     }

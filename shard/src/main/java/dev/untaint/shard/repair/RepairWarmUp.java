@@ -34,7 +34,8 @@ final class RepairWarmUp {
             try {
                 listModuleClasses(member).forEach(RepairWarmUp::initializeClass);
             } catch (IOException | URISyntaxException error) {
-                LOG.warn("The first repair will be slower, since the classes beside {} cannot be listed", member, error);
+                LOG.warn(
+                        "The first repair will be slower, since the classes beside {} cannot be listed", member, error);
             }
         }
     }
@@ -45,7 +46,8 @@ final class RepairWarmUp {
      */
     static List<String> listModuleClasses(Class<?> member) throws IOException, URISyntaxException {
         String packageName = member.getPackageName();
-        String prefix = packageName.substring(0, packageName.lastIndexOf('.') + 1).replace('.', '/');
+        String prefix =
+                packageName.substring(0, packageName.lastIndexOf('.') + 1).replace('.', '/');
         URL url = Objects.requireNonNull(member.getResource(member.getSimpleName() + CLASS_SUFFIX));
         if (url.openConnection() instanceof JarURLConnection jar) {
             return convertPaths(jar.getJarFile().stream().map(JarEntry::getName), prefix);
@@ -60,7 +62,8 @@ final class RepairWarmUp {
 
     private static List<String> convertPaths(Stream<String> paths, String prefix) {
         return paths.filter(path -> path.startsWith(prefix) && path.endsWith(CLASS_SUFFIX))
-                .map(path -> path.substring(0, path.length() - CLASS_SUFFIX.length()).replace('/', '.'))
+                .map(path ->
+                        path.substring(0, path.length() - CLASS_SUFFIX.length()).replace('/', '.'))
                 .sorted()
                 .toList();
     }
