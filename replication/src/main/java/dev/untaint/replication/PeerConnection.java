@@ -35,7 +35,8 @@ final class PeerConnection implements Closeable {
         START_ELECTION,
         CHECK_INTEGRITY,
         CREATE_CHECKPOINT,
-        FETCH_ENTRIES
+        FETCH_ENTRIES,
+        EXCHANGE_STOP_TOKEN
     }
 
     private static final int ACCEPTED = 0;

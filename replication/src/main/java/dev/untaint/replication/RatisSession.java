@@ -49,6 +49,7 @@ final class RatisSession implements Closeable {
     private final RaftServer.Division division;
     private final ElectionStallDetector elections = new ElectionStallDetector();
     private final FirstElectionDelay electionDelay;
+    private final ElectionTimeout electionTimeout;
     private final PreVoteDelay preVoteDelay = new PreVoteDelay();
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private final CountDownLatch closeSignal = new CountDownLatch(1);
@@ -80,10 +81,11 @@ final class RatisSession implements Closeable {
                     .setProperties(RatisSettings.createProperties(
                             options, context.logFiles().getStorageDirectory()))
                     .setParameters(
-                            new RatisTransport(context, elections, electionDelay, preVoteDelay, this::recordFailure)
+                            new RatisTransport(context, elections, electionDelay, preVoteDelay, this::recordVote, this::recordFailure)
                                     .toParameters())
                     .build();
             division = server.getDivision(group.getGroupId());
+            electionTimeout = new ElectionTimeout(server.getProperties(), division.properties());
         } catch (IOException | RuntimeException e) {
             driver.closeMachine();
             throw e;
@@ -202,6 +204,9 @@ final class RatisSession implements Closeable {
         if (!getInfo().isAlive() || !division.getRaftLog().isOpened()) {
             throw new IOException("the Ratis server has stopped after an error");
         }
+        if (getInfo().isLeaderReady()) {
+            electionTimeout.recordLeader();
+        }
         elections.checkProgress(getInfo().isCandidate(), System.nanoTime());
     }
 
@@ -222,9 +227,14 @@ final class RatisSession implements Closeable {
                 server.requestVote(request).toBuilder().clearLastEntry().build();
         if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
             preVoteDelay.recordGrantedVote(candidate, startNanos, System.nanoTime());
+            recordVote(System.nanoTime() - startNanos);
         }
         connection.beginReply();
         connection.writeMessage(reply);
+    }
+
+    private void recordVote(long durationNanos) {
+        electionTimeout.recordVote(durationNanos);
     }
 
     /** An accepted loss lowers the lineage's bound, since the most complete replica may then need this one's vote. */
@@ -302,6 +312,7 @@ final class RatisSession implements Closeable {
         AppendEntriesRequestProto request = connection.readMessage(AppendEntriesRequestProto.parser());
         electionDelay.recordLeaderRequest();
         preVoteDelay.recordLeaderRequest();
+        electionTimeout.recordLeader();
         if (request.getEntriesCount() > 0) {
             driver.getProgress().setLastIndex(request.getEntriesList().getLast().getIndex());
         }

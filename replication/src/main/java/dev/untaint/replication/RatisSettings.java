@@ -18,8 +18,8 @@ final class RatisSettings {
     static final SizeInBytes MAX_ENTRY_SIZE = SizeInBytes.valueOf(2L * EntryEncoder.MAX_PAYLOAD_BYTES + 4096);
 
     // A follower checks for a silent leader once per timeout, so it detects a failure within two of them.
-    private static final int MIN_ELECTION_TIMEOUT_MILLIS = 420;
-    private static final int MAX_ELECTION_TIMEOUT_MILLIS = 520;
+    static final int MIN_ELECTION_TIMEOUT_MILLIS = 420;
+    static final int MAX_ELECTION_TIMEOUT_MILLIS = 520;
     private static final int PREFERRED_FIRST_TIMEOUT_MILLIS = 100;
     private static final long MAX_SEGMENT_BYTES = 8L << 20;
     private static final long PREALLOCATED_BYTES = 1L << 20;
@@ -61,7 +61,7 @@ final class RatisSettings {
         RaftServerConfigKeys.Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_ENTRY_SIZE.getSize() + 8));
     }
 
-    private static TimeDuration toDuration(int millis) {
+    static TimeDuration toDuration(long millis) {
         return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
     }
 }

@@ -1,5 +1,6 @@
 package dev.untaint.replication;
 
+import java.util.function.LongConsumer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
@@ -43,6 +44,10 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     private final FirstElectionDelay electionDelay;
     private final PreVoteDelay preVoteDelay;
     private final LineageGuard lineage;
+
+    /** Gets the duration of each vote in nanoseconds. */
+    private final LongConsumer voteListener;
+
     private final Consumer<Throwable> failureListener;
 
     /** Ratis instantiates this class by name. */
@@ -63,7 +68,9 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
             ElectionStallDetector elections,
             FirstElectionDelay electionDelay,
             PreVoteDelay preVoteDelay,
+            LongConsumer voteListener,
             Consumer<Throwable> failureListener) {
+        this.voteListener = voteListener;
         this.elections = elections;
         this.electionDelay = electionDelay;
         this.preVoteDelay = preVoteDelay;
@@ -111,11 +118,14 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
             preVoteDelay.checkElapsed(options.replica(), System.nanoTime());
         }
         guard.checkCandidate(request);
-        return callPeer(
+        long startNanos = System.nanoTime();
+        RequestVoteReplyProto reply = callPeer(
                 request.getServerRequest(),
                 PeerConnection.RequestType.REQUEST_VOTE,
                 request,
                 RequestVoteReplyProto.parser());
+        voteListener.accept(System.nanoTime() - startNanos);
+        return reply;
     }
 
     private <T> T callPeer(

@@ -1,5 +1,8 @@
 package dev.untaint.replication;
 
+import dev.untaint.model.lineage.LossAcceptance;
+import java.util.HashSet;
+import java.util.Set;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  *       it, itself included.
  * </ul>
  *
+ * <p>One peer suffices if it is the {@link StopWitness} of this replica's last stop, since nothing is then forgotten.
+ *
  * <p>This holds while one replica at a time has lost data, which the {@link LineageGuard} checks first. The bounds are
  * not stored. The supervisor thread updates the guard, and any thread reads it.
  */
@@ -30,6 +35,10 @@ final class RejoinGuard {
     private final PeerNetwork network;
     private final LineageGuard lineage;
     private final Map<Integer, PeerStatus> statuses = new HashMap<>();
+    private final StopWitness witness;
+    private final Set<Integer> redeemedReplicas = new HashSet<>();
+    private StopWitness.@Nullable StopRecord witnessedStop;
+    private boolean hasLostEntries;
     private long minTerm;
     private volatile @Nullable TermIndex voteFloor;
     private volatile String queryFailure = "";
@@ -39,6 +48,11 @@ final class RejoinGuard {
         this.lineage = lineage;
         this.options = options;
         this.network = network;
+        witness = new StopWitness(options, network);
+    }
+
+    StopWitness getWitness() {
+        return witness;
     }
 
     /** Queries both peers, updates the bounds, and returns the statuses that this call received. */
@@ -50,6 +64,7 @@ final class RejoinGuard {
                 continue;
             }
             try {
+                redeemStopToken(replica);
                 PeerStatus status = PeerStatus.query(network, replica);
                 statuses.put(replica, status);
                 received.add(status);
@@ -73,13 +88,48 @@ final class RejoinGuard {
             } else if (lineage.hasDiverged()) {
                 resetVoteFloor();
             }
+        } else if (!hasVoteFloor() && !hasLostEntries) {
+            resumeWitnessedStop(own);
         }
         return received;
+    }
+
+    private void redeemStopToken(int replica) throws IOException {
+        if (!redeemedReplicas.contains(replica)) {
+            StopWitness.StopRecord stop = witness.redeemToken(replica);
+            witnessedStop = stop == null ? witnessedStop : stop;
+            redeemedReplicas.add(replica);
+        }
+    }
+
+    /** Continues as after a pause, if the files are complete and the witness still has the same history. */
+    private void resumeWitnessedStop(PeerStatus own) {
+        StopWitness.StopRecord stop = witnessedStop;
+        PeerStatus peer = stop == null ? null : statuses.get(stop.deposit().witness());
+        if (stop != null
+                && peer != null
+                && peer.health() == PeerStatus.Health.CAUGHT_UP
+                && own.health() == PeerStatus.Health.RECOVERING
+                && own.lastEntry().compareTo(stop.lastEntry()) >= 0
+                && own.lineage() != null
+                && !own.hasDivergedFrom(peer)
+                && getAcceptance(own).equals(getAcceptance(peer))) {
+            raiseMinTerm(stop.term());
+            voteFloor = stop.lastEntry();
+            if (peer.hasBeenCurrent()) {
+                markCurrent();
+            }
+        }
+    }
+
+    private static LossAcceptance getAcceptance(PeerStatus status) {
+        return status.getLineageOrEmpty().progress().acceptance();
     }
 
     /** Discards the vote floor, after this replica lost entries while the process was running. */
     void resetVoteFloor() {
         statuses.clear();
+        hasLostEntries = true;
         voteFloor = null;
         hasBeenCurrent = false;
     }

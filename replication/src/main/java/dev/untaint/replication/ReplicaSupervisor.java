@@ -263,10 +263,16 @@ final class ReplicaSupervisor implements RaftReplica {
 
     @Override
     public void close() {
-        closeSignal.countDown();
+        StopWitness.Deposit deposit =
+                session == null ? null : guard.getWitness().depositToken(Math.max(0, getLeaderReplica()));
+        // In this order, the replica acknowledges no entry after expectedLastEntry.
         context.network().close();
+        closeSignal.countDown();
         Threads.joinThread(thread);
         fetcher.cancelFetch();
+        if (deposit != null && guard.isAtVoteFloor(expectedLastEntry) && !lineage.isObsolete()) {
+            guard.getWitness().writeRecord(new StopWitness.StopRecord(deposit, guard.getMinTerm(), expectedLastEntry));
+        }
         stopReason = "closed";
         IOUtils.cleanup(LOG, directoryLock);
     }
@@ -510,6 +516,7 @@ final class ReplicaSupervisor implements RaftReplica {
             case CHECK_READINESS ->
                 LeadershipBalancer.handleReadinessCheck(
                         requireSession(), connection, verdict.unfitReplicas().contains(options.replica()));
+            case EXCHANGE_STOP_TOKEN -> guard.getWitness().handleExchange(connection);
             case START_ELECTION -> requireSession().handleStartElection(connection);
         }
     }

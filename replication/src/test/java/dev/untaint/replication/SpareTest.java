@@ -1,5 +1,6 @@
 package dev.untaint.replication;
 
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -99,13 +100,47 @@ class SpareTest {
     }
 
     @Test
+    void peersRestartInTurnBeforeTheReplacement() throws IOException {
+        replaced.stop();
+        group.commitCommands(1);
+
+        for (TestReplica peer : peers) {
+            peer.stop();
+            group.start(peer);
+            group.commitCommands(2);
+        }
+
+        group.start(replaced);
+        group.assertConverges();
+    }
+
+    @Test
+    void peerWithTheDiskOfAnEarlierStopWaitsForBothReplicas() throws IOException {
+        replaced.stop();
+        TestReplica peer = peers.getFirst();
+        peer.stop();
+        peer.backUpDisk();
+        group.start(peer);
+        group.commitCommands(2);
+        peer.stop();
+        peer.rollBackDisk();
+
+        group.start(peer);
+
+        TestGroup.waitUntil("the wait", () -> peer.getLog().getError().contains("waiting for both other replicas"));
+        group.start(replaced);
+        group.assertConverges();
+    }
+
+    @Test
     @ExpectedFailure(message = "(?s).*the restarted replica joins.*")
-    void peerThatRestartsBeforeTheReplacementJoinsAgain() throws IOException {
+    void peerThatCrashesBeforeTheReplacementJoinsAgain() throws IOException {
         group.getReplicas().getLast().stop();
         group.commitCommands(1);
         TestReplica peer = group.getReplicas().getFirst();
 
         peer.stop();
+        Files.delete(peer.getDirectory().resolve(StopWitness.FILE_NAME));
         group.start(peer);
 
         TestGroup.waitUntil("the first query", () -> !peer.getLog().getError().equals("starting"));

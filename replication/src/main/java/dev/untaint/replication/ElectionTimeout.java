@@ -1,0 +1,80 @@
+package dev.untaint.replication;
+
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.util.TimeDuration;
+import org.apache.ratis.server.DivisionProperties;
+import java.util.concurrent.TimeUnit;
+import java.lang.reflect.Field;
+
+/**
+ * Extends the election timeout while votes take too long for it, as on slow disks, and restores it once there is a
+ * leader. A peer that does not respond extends nothing. Thread-safe.
+ *
+ * <p>Ratis reads the timeout anew for each wait, but has no setter. So this class writes the fields that hold it.
+ */
+final class ElectionTimeout {
+    /** An election that waits longer would count as stalled: see {@link ElectionStallDetector}. */
+    private static final long MAX_EXTENSION_MILLIS = 1_600;
+
+    /** The voter may fsync a new term and then its vote, and each varies. */
+    private static final int VOTE_DURATION_FACTOR = 2;
+
+    private final RaftProperties settings;
+    private final DivisionProperties properties;
+    private long minExtensionMillis;
+    private volatile long maxExtensionMillis;
+
+    /** Ratis takes the timeout of its first election from {@code settings}, and later ones from {@code properties}. */
+    ElectionTimeout(RaftProperties settings, DivisionProperties properties) {
+        this.settings = settings;
+        this.properties = properties;
+    }
+
+    /** Records how long a vote took, as its candidate or its voter saw it. */
+    synchronized void recordVote(long durationNanos) {
+        long requiredMillis = VOTE_DURATION_FACTOR * TimeUnit.NANOSECONDS.toMillis(durationNanos);
+        long millis = Math.min(requiredMillis - RatisSettings.MIN_ELECTION_TIMEOUT_MILLIS, MAX_EXTENSION_MILLIS);
+        if (millis > minExtensionMillis) {
+            extendMaximum(Math.max(millis, maxExtensionMillis));
+            extendMinimum(millis);
+        }
+    }
+
+    /** Call it at each sign of a leader. It restores one bound per call, since Ratis reads them one after the other. */
+    void recordLeader() {
+        if (maxExtensionMillis > 0) {
+            synchronized (this) {
+                if (minExtensionMillis > 0) {
+                    extendMinimum(0);
+                } else {
+                    extendMaximum(0);
+                }
+            }
+        }
+    }
+
+    private void extendMinimum(long millis) {
+        minExtensionMillis = millis;
+        TimeDuration timeout = RatisSettings.toDuration(RatisSettings.MIN_ELECTION_TIMEOUT_MILLIS + millis);
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(settings, timeout);
+        setField("rpcTimeoutMin", timeout);
+    }
+
+    private void extendMaximum(long millis) {
+        maxExtensionMillis = millis;
+        TimeDuration timeout = RatisSettings.toDuration(RatisSettings.MAX_ELECTION_TIMEOUT_MILLIS + millis);
+        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(settings, timeout);
+        setField("rpcTimeoutMax", timeout);
+    }
+
+    private void setField(String name, TimeDuration timeout) {
+        try {
+            Field field = properties.getClass().getDeclaredField(name);
+            field.setAccessible(true);
+            field.set(properties, timeout);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("this version of Ratis has no writable field " + name, e);
+        }
+    }
+}

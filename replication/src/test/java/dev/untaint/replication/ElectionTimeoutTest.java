@@ -1,0 +1,53 @@
+package dev.untaint.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.io.TempDir;
+import org.apache.ratis.server.DivisionProperties;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import java.nio.file.Path;
+import java.io.IOException;
+
+/** Uses the class in which Ratis keeps the timeouts, so an upgrade that changes it fails here. */
+class ElectionTimeoutTest {
+    @TempDir
+    private Path directory;
+
+    @ParameterizedTest
+    @CsvSource({"5, 420", "600, 1200", "9000, 2020"})
+    void slowVoteExtendsTheTimeoutUntilThereIsALeader(long voteMillis, int expectedMinMillis) throws IOException {
+        var peers = Stream.generate(TestReplica::findFreeAddress).limit(3).toList();
+        var options = new ReplicaOptions(directory, "cluster", "group", 0, peers, 1, 1 << 20);
+        RaftProperties settings = RatisSettings.createProperties(options, directory);
+        DivisionProperties properties = createDivisionProperties(settings);
+        var timeout = new ElectionTimeout(settings, properties);
+
+        timeout.recordVote(TimeUnit.MILLISECONDS.toNanos(voteMillis));
+
+        assertThat(properties.minRpcTimeoutMs()).isEqualTo(expectedMinMillis);
+        assertThat(properties.maxRpcTimeoutMs()).isEqualTo(expectedMinMillis + 100);
+        assertThat(RaftServerConfigKeys.Rpc.firstElectionTimeoutMin(settings).toIntExact(TimeUnit.MILLISECONDS))
+                .isEqualTo(expectedMinMillis);
+
+        timeout.recordLeader();
+        timeout.recordLeader();
+
+        assertThat(properties.minRpcTimeoutMs()).isEqualTo(420);
+        assertThat(properties.maxRpcTimeoutMs()).isEqualTo(520);
+    }
+
+    private static DivisionProperties createDivisionProperties(RaftProperties settings) throws IOException {
+        try {
+            var constructor = Class.forName("org.apache.ratis.server.impl.DivisionPropertiesImpl")
+                    .getDeclaredConstructor(RaftProperties.class);
+            constructor.setAccessible(true);
+            return (DivisionProperties) constructor.newInstance(settings);
+        } catch (ReflectiveOperationException e) {
+            throw new IOException("this version of Ratis has another class for a division's properties", e);
+        }
+    }
+}
