@@ -30,6 +30,7 @@ final class MappedFile implements AutoCloseable {
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, LITTLE_ENDIAN);
     private static final ValueLayout.OfInt CHECKSUM = ValueLayout.JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
     private static final int ACCESSES_PER_CLOCK_READ = 32;
+    private static final int SCRUB_BLOCK_COUNT = 2_048;
 
     private final Path path;
     private final BlockLayout layout;
@@ -149,12 +150,38 @@ final class MappedFile implements AutoCloseable {
         return bytes;
     }
 
-    /** Verifies the blocks of a range of the body, even those of which this thread has a copy. */
+    /**
+     * Verifies the blocks of a range of the body, even those of which this thread has a copy. It reads with system
+     * calls, since pages that were read through the mapping would keep their page tables.
+     */
     void scrub(long position, long limit) {
         BlockCache cache = caches.get();
         long endBlock = layout.countBlocks(Math.min(limit, bodyBytes));
-        for (long block = position >>> layout.blockShift(); block < endBlock; block++) {
-            loadBlock(cache, 0, block);
+        RangeCache.Range previousWindow = cache.window;
+        try {
+            for (long block = position >>> layout.blockShift(); block < endBlock; ) {
+                long windowEndBlock = Math.min(endBlock, block + SCRUB_BLOCK_COUNT);
+                cache.window = readWindow(block, windowEndBlock);
+                for (; block < windowEndBlock; block++) {
+                    if (!loadFromWindow(cache, 0, block)) {
+                        loadBlock(cache, 0, block);
+                    }
+                }
+            }
+        } finally {
+            cache.window = previousWindow;
+        }
+    }
+
+    /** Returns an empty range after an error, which the read of the mapping then reports. */
+    private RangeCache.Range readWindow(long firstBlock, long endBlock) {
+        long position = layout.getBlockPosition(firstBlock);
+        long limit = Math.min(layout.getBlockPosition(endBlock), mapping.byteSize());
+        try (FileChannel channel = FileChannel.open(path)) {
+            byte[] bytes = readFully(channel, position, (int) (limit - position)).array();
+            return new RangeCache.Range(firstBlockId, position, limit, bytes, 0);
+        } catch (IOException | CorruptHistoryException _) {
+            return RangeCache.Range.EMPTY;
         }
     }
 

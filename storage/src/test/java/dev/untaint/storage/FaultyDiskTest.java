@@ -101,11 +101,11 @@ class FaultyDiskTest {
             }
             try (MappedFile file = MappedFile.open(path, failures::add)) {
                 // Compiled code gets the signal in another way than the interpreter.
-                IntStream.range(0, 200).forEach(_ -> file.scrub(0, 1 << 20));
+                IntStream.range(0, 200).forEach(_ -> file.readBytes(0, 1 << 20));
                 Files.write(path, new byte[0]);
                 disk.scheduleFault(Fault.ERROR, 0, (operation, _) -> readFails && operation == FileOperation.READ);
                 Class<?> expected = readFails ? UnreadableHistoryException.class : CorruptHistoryException.class;
-                assertThatThrownBy(() -> file.scrub(0, 1 << 20))
+                assertThatThrownBy(() -> file.readBytes(0, 1 << 20))
                         .isInstanceOf(expected)
                         .isIn(failures);
             }

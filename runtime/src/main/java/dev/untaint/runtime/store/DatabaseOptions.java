@@ -1,5 +1,6 @@
 package dev.untaint.runtime.store;
 
+import org.rocksdb.IndexType;
 import dev.untaint.rocksdb.NativeLibrary;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -9,9 +10,10 @@ import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.WriteOptions;
 
-/** RocksDB's settings for a process that shares its machine with many others: about 50 MiB and two threads. */
+/** RocksDB's settings for a process that shares its machine with many others: up to 70 MiB and two threads. */
 final class DatabaseOptions implements AutoCloseable {
-    private static final long BLOCK_CACHE_BYTES = 16 << 20;
+    private static final long BLOCK_CACHE_BYTES = 32 << 20;
+    private static final double INDEX_AND_FILTER_SHARE = 0.5;
     private static final long MEMTABLE_BYTES = 16 << 20;
     private static final long INFO_LOG_BYTES = 1 << 20;
     private static final int BLOOM_BITS_PER_KEY = 10;
@@ -20,7 +22,7 @@ final class DatabaseOptions implements AutoCloseable {
         NativeLibrary.load();
     }
 
-    private final LRUCache cache = new LRUCache(BLOCK_CACHE_BYTES, 0);
+    private final LRUCache cache = new LRUCache(BLOCK_CACHE_BYTES, 0, false, INDEX_AND_FILTER_SHARE);
     private final BloomFilter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
 
     /** The log is the write-ahead log. One column family flushes in order, so a crash loses a suffix of the writes. */
@@ -29,7 +31,10 @@ final class DatabaseOptions implements AutoCloseable {
     private final Options options = new Options()
             .setCreateIfMissing(true)
             .setTableFormatConfig(
-                    new BlockBasedTableConfig().setBlockCache(cache).setFilterPolicy(filter))
+                    // Indexes and filters are partitioned and cached, so that memory does not grow with the store.
+                    new BlockBasedTableConfig().setBlockCache(cache).setFilterPolicy(filter)
+                    .setIndexType(IndexType.kTwoLevelIndexSearch).setPartitionFilters(true)
+                    .setCacheIndexAndFilterBlocks(true).setCacheIndexAndFilterBlocksWithHighPriority(true).setPinTopLevelIndexAndFilter(true))
             .setWriteBufferSize(MEMTABLE_BYTES)
             .setMemtablePrefixBloomSizeRatio(0.02)
             .setMemtableWholeKeyFiltering(true)
