@@ -79,3 +79,29 @@ groups:
         expr: untaint_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         annotations:
           summary: 'The certificate of {{ $labels.instance }} expires within 21 days. `untaint tls create` renews it.'
+      - alert: UntaintCommitsSlow
+        expr: rate(untaint_log_commit_seconds_total[5m]) / rate(untaint_log_commits_total[5m]) > 0.1
+        for: 5m
+        annotations:
+          summary: 'The commits of {{ $labels.instance }} take over 100 ms on average.'
+      - alert: UntaintPartialFailure
+        expr: untaint_partial_failures > 0
+        for: 5m
+        annotations:
+          summary: 'A replica of the log that {{ $labels.instance }} leads is slow or cut off. `untaint cluster status` names it.'
+      - alert: UntaintDiskFilling
+        expr: untaint_disk_free_bytes / untaint_disk_size_bytes < 0.15
+        for: 5m
+        annotations:
+          summary: 'The disk of {{ $labels.instance }} has under 15% free space.'
+      - alert: UntaintCollectionsLong
+        expr: sum by (instance) (rate(untaint_gc_seconds_total[5m])) > 0.2
+        for: 5m
+        annotations:
+          summary: '{{ $labels.instance }} spends over 20% of its time in garbage collections. It may need a larger heap.'
+      - alert: UntaintMemoryHigh
+        # Use 90% of your memory limit. The resident set of a log node includes its mapped history.
+        expr: untaint_resident_memory_bytes > 4e9 unless on (instance) untaint_history_bytes
+        for: 5m
+        annotations:
+          summary: 'The service process {{ $labels.instance }} has over 4 GB resident.'

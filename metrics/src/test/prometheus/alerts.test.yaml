@@ -200,3 +200,62 @@ tests:
           - exp_labels: {instance: a}
             exp_annotations:
               summary: 'A restored cluster runs no effect until `untaint backup release-effects`.'
+  - interval: 1m
+    input_series:
+      - {series: 'untaint_log_commit_seconds_total{instance="a"}', values: '0+12x20'}
+      - {series: 'untaint_log_commit_seconds_total{instance="b"}', values: '0+1x20'}
+      - {series: 'untaint_log_commits_total{instance="a"}', values: '0+60x20'}
+      - {series: 'untaint_log_commits_total{instance="b"}', values: '0+60x20'}
+    alert_rule_test:
+      - eval_time: 12m
+        alertname: UntaintCommitsSlow
+        exp_alerts:
+          - exp_labels: {instance: a}
+            exp_annotations:
+              summary: 'The commits of a take over 100 ms on average.'
+  - interval: 1m
+    input_series:
+      - {series: 'untaint_partial_failures{instance="a"}', values: '1x20'}
+      - {series: 'untaint_partial_failures{instance="b"}', values: '1x2 0x17'}
+    alert_rule_test:
+      - eval_time: 12m
+        alertname: UntaintPartialFailure
+        exp_alerts:
+          - exp_labels: {instance: a}
+            exp_annotations:
+              summary: 'A replica of the log that a leads is slow or cut off. `untaint cluster status` names it.'
+  - interval: 1m
+    input_series:
+      - {series: 'untaint_disk_free_bytes{instance="a"}', values: '10x20'}
+      - {series: 'untaint_disk_free_bytes{instance="b"}', values: '20x20'}
+      - {series: 'untaint_disk_size_bytes{instance="a"}', values: '100x20'}
+      - {series: 'untaint_disk_size_bytes{instance="b"}', values: '100x20'}
+    alert_rule_test:
+      - eval_time: 12m
+        alertname: UntaintDiskFilling
+        exp_alerts:
+          - exp_labels: {instance: a}
+            exp_annotations:
+              summary: 'The disk of a has under 15% free space.'
+  - interval: 1m
+    input_series:
+      - {series: 'untaint_gc_seconds_total{instance="a"}', values: '0+18x20'}
+      - {series: 'untaint_gc_seconds_total{instance="b"}', values: '0+3x20'}
+    alert_rule_test:
+      - eval_time: 12m
+        alertname: UntaintCollectionsLong
+        exp_alerts:
+          - exp_labels: {instance: a}
+            exp_annotations:
+              summary: 'a spends over 20% of its time in garbage collections. It may need a larger heap.'
+  - interval: 1m
+    input_series:
+      - {series: 'untaint_resident_memory_bytes{instance="a"}', values: '5e9x20'}
+      - {series: 'untaint_resident_memory_bytes{instance="b"}', values: '1e9x20'}
+    alert_rule_test:
+      - eval_time: 12m
+        alertname: UntaintMemoryHigh
+        exp_alerts:
+          - exp_labels: {instance: a}
+            exp_annotations:
+              summary: 'The service process a has over 4 GB resident.'

@@ -1,5 +1,6 @@
 package dev.untaint.runtime;
 
+import java.nio.file.Path;
 import dev.untaint.api.ErrorCode;
 import dev.untaint.api.HandlerRef;
 import dev.untaint.api.InvalidRequestException;
@@ -42,6 +43,7 @@ import org.jspecify.annotations.Nullable;
 /** Connects the ingress and the transport to the {@link ShardHost}, once that exists. Confined to the event loop. */
 final class ShardAdapter implements IngressBackend, TransportListener {
     private final String service;
+    private final Path dataDirectory;
     private final boolean httpCallsEnabled;
     private final Limits limits;
     private final ContextTickets tickets;
@@ -62,6 +64,7 @@ final class ShardAdapter implements IngressBackend, TransportListener {
         this.limits = limits;
         this.registration = registration;
         this.service = node.service();
+        this.dataDirectory = node.dataDirectory();
         this.httpCallsEnabled = httpCallsEnabled;
         this.certificates = host.getCertificates();
         this.causeTokens = CauseTokens.create(host.getClusterFile());
@@ -194,6 +197,7 @@ final class ShardAdapter implements IngressBackend, TransportListener {
     @Override
     public MetricsPage createMetricsPage() {
         MetricsPage page = ShardMetricsPage.create(isReady(), shards);
+        page.addDisk(dataDirectory);
         certificates.findExpiry().ifPresent(page::addCertificateExpiry);
         if (code != null) {
             code.addMetrics(page);

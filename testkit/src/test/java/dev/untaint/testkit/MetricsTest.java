@@ -30,6 +30,8 @@ class MetricsTest {
                 String page =
                         http.send(request, HttpResponse.BodyHandlers.ofString()).body();
                 assertThat(page).as(node.name()).contains("# TYPE untaint_ready gauge");
+                assertThat(page.lines().filter(line -> line.startsWith("# TYPE ")))
+                        .allSatisfy(line -> assertThat(page).contains("# HELP " + line.split(" ", -1)[2] + " "));
                 pages.append(page);
             }
         }

@@ -429,7 +429,10 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
         host.getCertificates().findExpiry().ifPresent(page::addCertificateExpiry);
         page.addGauge("log_stopped", losses.getEvidence().isEmpty() ? 0 : 1);
         page.addGauge("history_bytes", (double) getHistoryBytes());
+        page.addDisk(config.dataDirectory());
         host.getLoop().run(() -> {
+            int findingCount = health.listFindings(config.group()).size() + health.listFindings(LogIds.METADATA).size();
+            page.addGauge("partial_failures", findingCount);
             replicas.forEach(replica -> LogNodeMetrics.addReplica(page, replica.name, replica.log));
             Coordinator coordinator = findCoordinator();
             if (coordinator != null && coordinator.isLeader()) {
