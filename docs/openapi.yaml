@@ -908,6 +908,17 @@ paths:
             application/json: {schema: {$ref: '#/components/schemas/Status'}}
         default: {$ref: '#/components/responses/Error'}
 
+  /v1/health:
+    get:
+      tags: [Cluster]
+      description: The partial failures and the zones. It responds also while a log has no leader.
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/Health'}}
+        default: {$ref: '#/components/responses/Error'}
+
   /v1/log-nodes:
     get:
       tags: [Cluster]
@@ -2033,6 +2044,34 @@ components:
         pending_effects: {type: integer}
         history_bytes: {type: integer}
         down_shards: {type: array, items: {type: string}}
+
+    Health:
+      type: object
+      required: [unavailable_logs, failures, zones]
+      properties:
+        unavailable_logs: {type: array, items: {type: string}, description: An error for each log whose leader did not respond.}
+        failures:
+          type: array
+          items:
+            type: object
+            required: [kind, node, peer, delay_millis]
+            properties:
+              kind: {enum: [broken_link, lagging_log, starved_cpu, not_ready, down]}
+              node: {type: string}
+              peer: {type: [string, 'null'], description: The other end of a broken link.}
+              delay_millis: {type: [integer, 'null']}
+        zones:
+          description: Empty without host_zones. Processes are counted only while the coordinator responds.
+          type: array
+          items:
+            type: object
+            required: [name, log_nodes, ready_log_nodes, processes, live_processes]
+            properties:
+              name: {type: string}
+              log_nodes: {type: integer}
+              ready_log_nodes: {type: integer}
+              processes: {type: integer}
+              live_processes: {type: integer}
 
     LogNode:
       type: object

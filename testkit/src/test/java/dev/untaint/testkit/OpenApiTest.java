@@ -111,7 +111,7 @@ class OpenApiTest {
         checkGet("/v1/history", "", "details=true");
         checkGet("/v1/history/offsets", "", "group=0");
         for (String name :
-                ("requests repairs time-range children identity tokens audit audit-sequence status log-nodes "
+                ("requests repairs time-range children identity tokens audit audit-sequence status health log-nodes "
                                 + "throughput history layout placement")
                         .split(" ", -1)) {
             checkGet("/v1/" + name, "", "");

@@ -84,7 +84,7 @@ public final class ClusterCommand extends GrowthCommands {
                         name, directory.openCluster().startNode(name));
     }
 
-    @Command(name = "status", description = "Lists the nodes, the process that serves each shard, and the last moves.")
+    @Command(name = "status", description = "Lists the nodes, their failures, each shard's process, and the last moves.")
     void printStatus(@Mixin DirectoryOption directory) throws InterruptedException {
         LocalCluster cluster = directory.openCluster();
         Map<String, ProcessHandle> processes = cluster.findProcesses();
@@ -96,6 +96,7 @@ public final class ClusterCommand extends GrowthCommands {
         table.print(getOut());
         ClusterFile file = cluster.getClusterFile();
         try (AdminClient admin = new AdminClient(file, file.readAdminToken(), STATUS_TIMEOUT)) {
+            HealthPrinter.printHealth(admin.get("/v1/health"), getOut());
             PlacementPrinter.printPlacement(admin.getPlacement(), getOut());
         } catch (ApiException | InvalidConfigException e) {
             getOut().println(TerminalText.escape("The placement of the shards is unknown: " + e.getMessage()));

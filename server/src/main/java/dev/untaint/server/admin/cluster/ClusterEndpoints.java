@@ -48,6 +48,7 @@ public final class ClusterEndpoints {
     private final Routing routing;
     private final LeaderClient leaders;
     private final GroupCalls groups;
+    private final HealthEndpoint health;
 
     public ClusterEndpoints(AdminServices services) {
         replicas = services.replicas();
@@ -55,9 +56,11 @@ public final class ClusterEndpoints {
         routing = services.routing();
         leaders = services.leaders();
         groups = services.groups();
+        health = new HealthEndpoint(services);
     }
 
     public void register(RoutesConfig routes) {
+        health.register(routes);
         routes.get(
                 "/v1/status",
                 routing.byGroup(LeaderClient.SHORT_TIMEOUT, this::getGroupStatus, this::getClusterStatus),

@@ -18,12 +18,12 @@ import tools.jackson.databind.JsonNode;
 
 /** What the endpoints of one node share. Every part is thread-safe. */
 public record AdminServices(
-        NodeReplicas replicas, LocalReplicas local, LeaderClient leaders, Routing routing, GroupCalls groups) {
+        NodeReplicas replicas, LocalReplicas local, LeaderClient leaders, Routing routing, GroupCalls groups, Supplier<ClusterFile> cluster) {
     public static AdminServices create(NodeReplicas replicas, Supplier<ClusterFile> cluster) {
         LocalReplicas local = new LocalReplicas(replicas);
         LeaderClient leaders = new LeaderClient(cluster, replicas.getNodeName());
         Routing routing = new Routing(replicas.getContext(), local, leaders);
-        return new AdminServices(replicas, local, leaders, routing, new GroupCalls(routing, leaders));
+        return new AdminServices(replicas, local, leaders, routing, new GroupCalls(routing, leaders), cluster);
     }
 
     public ReportMemory createReportMemory() {
