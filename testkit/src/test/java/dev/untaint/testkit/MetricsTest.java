@@ -49,6 +49,8 @@ class MetricsTest {
                 .map(MatchResult::group)
                 // It needs TLS, so CertificateRenewalTest checks it.
                 .filter(name -> !name.equals("untaint_certificate_expiry_timestamp_seconds"))
+                // It is absent before the first backup.
+                .filter(name -> !name.equals("untaint_backup_lag_seconds"))
                 .toList();
         assertThat(alertMetrics)
                 .isNotEmpty()
