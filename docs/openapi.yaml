@@ -916,7 +916,7 @@ paths:
         '200':
           description: OK
           content:
-            application/json: {schema: {$ref: '#/components/schemas/Health'}}
+            application/json: {schema: {$ref: '#/components/schemas/ClusterHealth'}}
         default: {$ref: '#/components/responses/Error'}
 
   /v1/log-nodes:
@@ -2045,7 +2045,7 @@ components:
         history_bytes: {type: integer}
         down_shards: {type: array, items: {type: string}}
 
-    Health:
+    ClusterHealth:
       type: object
       required: [unavailable_logs, failures, zones]
       properties:

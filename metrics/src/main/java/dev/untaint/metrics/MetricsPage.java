@@ -1,14 +1,5 @@
 package dev.untaint.metrics;
 
-import java.lang.management.ManagementFactory;
-import java.lang.management.GarbageCollectorMXBean;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.io.InputStream;
-import java.util.OptionalLong;
-import java.util.Objects;
-import java.util.Properties;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
@@ -20,9 +11,18 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Properties;
 import java.util.TreeMap;
 
 /**
@@ -87,7 +87,8 @@ public final class MetricsPage {
 
     /** {@code labels} are pairs of name and value. The page adds the suffix {@code _total}. */
     public void addCounter(String name, double value, String... labels) {
-        counters.computeIfAbsent(name, _ -> CounterSnapshot.builder().name(PREFIX + name).help(HELP_TEXTS.getProperty(name)))
+        counters.computeIfAbsent(
+                        name, _ -> CounterSnapshot.builder().name(PREFIX + name).help(HELP_TEXTS.getProperty(name)))
                 .dataPoint(CounterDataPointSnapshot.builder()
                         .value(value)
                         .labels(Labels.of(labels))
@@ -96,7 +97,8 @@ public final class MetricsPage {
 
     /** {@code labels} are pairs of name and value. */
     public void addGauge(String name, double value, String... labels) {
-        gauges.computeIfAbsent(name, _ -> GaugeSnapshot.builder().name(PREFIX + name).help(HELP_TEXTS.getProperty(name)))
+        gauges.computeIfAbsent(
+                        name, _ -> GaugeSnapshot.builder().name(PREFIX + name).help(HELP_TEXTS.getProperty(name)))
                 .dataPoint(GaugeDataPointSnapshot.builder()
                         .value(value)
                         .labels(Labels.of(labels))
@@ -106,7 +108,9 @@ public final class MetricsPage {
     /** {@code counts} has the observations of each bucket alone. The last upper bound is infinite. */
     public void addHistogram(String name, double[] upperBounds, long[] counts, double sum, String... labels) {
         histograms
-                .computeIfAbsent(name, _ -> HistogramSnapshot.builder().name(PREFIX + name).help(HELP_TEXTS.getProperty(name)))
+                .computeIfAbsent(
+                        name,
+                        _ -> HistogramSnapshot.builder().name(PREFIX + name).help(HELP_TEXTS.getProperty(name)))
                 .dataPoint(HistogramSnapshot.HistogramDataPointSnapshot.builder()
                         .classicHistogramBuckets(ClassicHistogramBuckets.of(upperBounds, counts))
                         .sum(sum)

@@ -1,11 +1,11 @@
 package dev.untaint.replication;
 
-import org.apache.ratis.server.RaftServerConfigKeys;
-import org.apache.ratis.conf.RaftProperties;
-import org.apache.ratis.util.TimeDuration;
-import org.apache.ratis.server.DivisionProperties;
-import java.util.concurrent.TimeUnit;
 import java.lang.reflect.Field;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.DivisionProperties;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.util.TimeDuration;
 
 /**
  * Extends the election timeout while votes take too long for it, as on slow disks, and restores it once there is a

@@ -80,9 +80,14 @@ final class RatisSession implements Closeable {
                     .setStateMachine(driver)
                     .setProperties(RatisSettings.createProperties(
                             options, context.logFiles().getStorageDirectory()))
-                    .setParameters(
-                            new RatisTransport(context, elections, electionDelay, preVoteDelay, this::recordVote, this::recordFailure)
-                                    .toParameters())
+                    .setParameters(new RatisTransport(
+                                    context,
+                                    elections,
+                                    electionDelay,
+                                    preVoteDelay,
+                                    this::recordVote,
+                                    this::recordFailure)
+                            .toParameters())
                     .build();
             division = server.getDivision(group.getGroupId());
             electionTimeout = new ElectionTimeout(server.getProperties(), division.properties());

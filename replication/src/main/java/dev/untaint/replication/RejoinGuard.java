@@ -1,13 +1,13 @@
 package dev.untaint.replication;
 
 import dev.untaint.model.lineage.LossAcceptance;
-import java.util.HashSet;
-import java.util.Set;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;

@@ -1,17 +1,17 @@
 package dev.untaint.replication;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import org.apache.ratis.server.protocol.TermIndex;
-import java.util.concurrent.atomic.AtomicLongArray;
-import java.security.SecureRandom;
-import java.nio.file.Path;
-import java.nio.file.Files;
 import java.io.BufferedOutputStream;
-import java.io.DataOutputStream;
 import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Proves that a replica's disk is unchanged since its graceful stop, so that one peer suffices for its start.

@@ -1,16 +1,17 @@
 package dev.untaint.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.io.TempDir;
-import org.apache.ratis.server.DivisionProperties;
-import org.apache.ratis.server.RaftServerConfigKeys;
-import org.apache.ratis.conf.RaftProperties;
+
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import java.nio.file.Path;
-import java.io.IOException;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.DivisionProperties;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Uses the class in which Ratis keeps the timeouts, so an upgrade that changes it fails here. */
 class ElectionTimeoutTest {

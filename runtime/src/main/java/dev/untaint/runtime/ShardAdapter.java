@@ -1,6 +1,5 @@
 package dev.untaint.runtime;
 
-import java.nio.file.Path;
 import dev.untaint.api.ErrorCode;
 import dev.untaint.api.HandlerRef;
 import dev.untaint.api.InvalidRequestException;
@@ -35,6 +34,7 @@ import dev.untaint.shard.stream.Counter;
 import dev.untaint.transport.NodeHost;
 import dev.untaint.transport.TransportListener;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;

@@ -178,7 +178,8 @@ final class MappedFile implements AutoCloseable {
         long position = layout.getBlockPosition(firstBlock);
         long limit = Math.min(layout.getBlockPosition(endBlock), mapping.byteSize());
         try (FileChannel channel = FileChannel.open(path)) {
-            byte[] bytes = readFully(channel, position, (int) (limit - position)).array();
+            byte[] bytes =
+                    readFully(channel, position, (int) (limit - position)).array();
             return new RangeCache.Range(firstBlockId, position, limit, bytes, 0);
         } catch (IOException | CorruptHistoryException _) {
             return RangeCache.Range.EMPTY;

@@ -1,18 +1,19 @@
 package dev.untaint.storage;
 
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.Collections;
-import java.util.ArrayList;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Verifies all checksums at about 16 MiB/s, so that damage to bytes that nobody reads is found while the peers still
- * have a copy. A pass starts when the history is opened, and an hour after the last one ended. It starts at a random file,
- * so that a node which restarts more often than a pass takes still verifies each file in time. One thread runs it.
+ * have a copy. A pass starts when the history is opened, and an hour after the last one ended. It starts at a random
+ * file, so that a node which restarts more often than a pass takes still verifies each file in time. One thread runs
+ * it.
  */
 final class Scrubber {
     private static final int SLICE_BYTES = 4 << 20;

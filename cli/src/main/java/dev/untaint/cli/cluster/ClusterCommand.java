@@ -84,7 +84,9 @@ public final class ClusterCommand extends GrowthCommands {
                         name, directory.openCluster().startNode(name));
     }
 
-    @Command(name = "status", description = "Lists the nodes, their failures, each shard's process, and the last moves.")
+    @Command(
+            name = "status",
+            description = "Lists the nodes, their failures, each shard's process, and the last moves.")
     void printStatus(@Mixin DirectoryOption directory) throws InterruptedException {
         LocalCluster cluster = directory.openCluster();
         Map<String, ProcessHandle> processes = cluster.findProcesses();

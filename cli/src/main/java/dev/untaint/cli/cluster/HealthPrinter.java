@@ -1,9 +1,9 @@
 package dev.untaint.cli.cluster;
 
-import dev.untaint.cli.terminal.TerminalText;
 import dev.untaint.cli.terminal.Table;
-import tools.jackson.databind.JsonNode;
+import dev.untaint.cli.terminal.TerminalText;
 import java.io.PrintWriter;
+import tools.jackson.databind.JsonNode;
 
 /** Prints the response of {@code GET /v1/health}. It prints nothing for a healthy cluster without zones. */
 final class HealthPrinter {
@@ -15,8 +15,10 @@ final class HealthPrinter {
             for (JsonNode zone : health.path("zones")) {
                 zones.addRow(
                         zone.path("name").asString(),
-                        zone.path("ready_log_nodes").asLong() + " of " + zone.path("log_nodes").asLong(),
-                        zone.path("live_processes").asLong() + " of " + zone.path("processes").asLong());
+                        zone.path("ready_log_nodes").asLong() + " of "
+                                + zone.path("log_nodes").asLong(),
+                        zone.path("live_processes").asLong() + " of "
+                                + zone.path("processes").asLong());
             }
             out.println();
             zones.print(out);
@@ -24,7 +26,8 @@ final class HealthPrinter {
         if (!health.path("failures").isEmpty()) {
             Table failures = new Table("FAILURE", "NODE", "DETAILS");
             for (JsonNode failure : health.path("failures")) {
-                failures.addRow(failure.path("kind").asString(), failure.path("node").asString(), describeFailure(failure));
+                failures.addRow(
+                        failure.path("kind").asString(), failure.path("node").asString(), describeFailure(failure));
             }
             out.println();
             failures.print(out);

@@ -1,10 +1,11 @@
 package dev.untaint.protocol.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
 import dev.untaint.protocol.environment.Clock;
-import java.util.SplittableRandom;
 import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 
 /** The holder is candidate 0 of three. */
 class HealthJudgeTest implements Clock {
@@ -21,7 +22,8 @@ class HealthJudgeTest implements Clock {
             int weight = random.nextBoolean() ? HealthJudge.ESSENTIAL : 1;
             long[] delaysMillis = random.longs(3, minMillis, 4 * minMillis).toArray();
 
-            assertThat(findVerdictMillis(() -> addObservation(1, weight, delaysMillis))).isEmpty();
+            assertThat(findVerdictMillis(() -> addObservation(1, weight, delaysMillis)))
+                    .isEmpty();
         }
     }
 
@@ -56,7 +58,8 @@ class HealthJudgeTest implements Clock {
     }
 
     private void addObservation(int observerId, int weight, long... delaysMillis) {
-        judge.addObservation(observerId, new HealthJudge.Observation(observerId, weight, delaysMillis, nowMillis + 100));
+        judge.addObservation(
+                observerId, new HealthJudge.Observation(observerId, weight, delaysMillis, nowMillis + 100));
     }
 
     /** Repeats {@code observations} at each tick, for at most 20 s. */

@@ -1,10 +1,10 @@
 package dev.untaint.runtime.store;
 
-import org.rocksdb.IndexType;
 import dev.untaint.rocksdb.NativeLibrary;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.CompressionType;
+import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
@@ -32,9 +32,14 @@ final class DatabaseOptions implements AutoCloseable {
             .setCreateIfMissing(true)
             .setTableFormatConfig(
                     // Indexes and filters are partitioned and cached, so that memory does not grow with the store.
-                    new BlockBasedTableConfig().setBlockCache(cache).setFilterPolicy(filter)
-                    .setIndexType(IndexType.kTwoLevelIndexSearch).setPartitionFilters(true)
-                    .setCacheIndexAndFilterBlocks(true).setCacheIndexAndFilterBlocksWithHighPriority(true).setPinTopLevelIndexAndFilter(true))
+                    new BlockBasedTableConfig()
+                            .setBlockCache(cache)
+                            .setFilterPolicy(filter)
+                            .setIndexType(IndexType.kTwoLevelIndexSearch)
+                            .setPartitionFilters(true)
+                            .setCacheIndexAndFilterBlocks(true)
+                            .setCacheIndexAndFilterBlocksWithHighPriority(true)
+                            .setPinTopLevelIndexAndFilter(true))
             .setWriteBufferSize(MEMTABLE_BYTES)
             .setMemtablePrefixBloomSizeRatio(0.02)
             .setMemtableWholeKeyFiltering(true)

@@ -431,7 +431,8 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
         page.addGauge("history_bytes", (double) getHistoryBytes());
         page.addDisk(config.dataDirectory());
         host.getLoop().run(() -> {
-            int findingCount = health.listFindings(config.group()).size() + health.listFindings(LogIds.METADATA).size();
+            int findingCount = health.listFindings(config.group()).size()
+                    + health.listFindings(LogIds.METADATA).size();
             page.addGauge("partial_failures", findingCount);
             replicas.forEach(replica -> LogNodeMetrics.addReplica(page, replica.name, replica.log));
             Coordinator coordinator = findCoordinator();

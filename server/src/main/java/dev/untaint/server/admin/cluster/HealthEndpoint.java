@@ -1,40 +1,40 @@
 package dev.untaint.server.admin.cluster;
 
-import dev.untaint.config.SpareNodeConfig;
 import dev.untaint.config.ClusterFile;
-import dev.untaint.server.admin.format.ApiException;
-import dev.untaint.server.admin.format.Json;
-import dev.untaint.model.placement.Member;
-import dev.untaint.model.placement.MemberReport;
+import dev.untaint.config.SpareNodeConfig;
 import dev.untaint.control.coordinator.PlacementStatus;
-import dev.untaint.control.lineage.LogIds;
-import dev.untaint.protocol.health.HealthJudge;
 import dev.untaint.control.health.HealthFinding;
 import dev.untaint.control.health.LogNodeHealth;
+import dev.untaint.control.lineage.LogIds;
+import dev.untaint.model.placement.Member;
+import dev.untaint.model.placement.MemberReport;
+import dev.untaint.protocol.health.HealthJudge;
+import dev.untaint.server.admin.format.ApiException;
+import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.routing.AccessControl;
+import dev.untaint.server.admin.routing.AdminServices;
 import dev.untaint.server.admin.routing.LeaderClient;
 import dev.untaint.server.admin.routing.LocalReplicas;
-import dev.untaint.server.admin.routing.AdminServices;
-import dev.untaint.server.admin.routing.AccessControl;
-import tools.jackson.core.JacksonException;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
-import java.io.InputStream;
 import java.io.IOException;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import java.util.Objects;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.HashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import java.util.List;
+import tools.jackson.core.JacksonException;
 
 /** Lists the partial failures and the zones. Any node responds with what the leaders that it reaches know. */
 final class HealthEndpoint {
@@ -46,7 +46,11 @@ final class HealthEndpoint {
     /** What the leader of one log knows. Only the coordinator has {@code processes}. */
     private record Part(List<HealthFinding> findings, List<ProcessHealth> processes, String error) {}
 
-    private record Failure(String kind, String node, @Nullable String peer, @Nullable Long delayMillis) {}
+    private record Failure(
+            String kind,
+            String node,
+            @Nullable String peer,
+            @Nullable Long delayMillis) {}
 
     private record Zone(String name, long logNodes, long readyLogNodes, long processes, long liveProcesses) {}
 
@@ -95,7 +99,8 @@ final class HealthEndpoint {
         List<Part> parts;
         Map<String, Boolean> readinessByName;
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            List<CompletableFuture<Part>> calls = IntStream.range(LogIds.METADATA, services.routing().getGroupCount())
+            List<CompletableFuture<Part>> calls = IntStream.range(
+                            LogIds.METADATA, services.routing().getGroupCount())
                     .mapToObj(logId -> CompletableFuture.supplyAsync(() -> fetchPart(logId), executor))
                     .toList();
             readinessByName = services.leaders().probeLogNodes();
@@ -105,7 +110,10 @@ final class HealthEndpoint {
         Json.respond(
                 context,
                 new ClusterHealth(
-                        parts.stream().map(Part::error).filter(error -> !error.isEmpty()).toList(),
+                        parts.stream()
+                                .map(Part::error)
+                                .filter(error -> !error.isEmpty())
+                                .toList(),
                         listFailures(parts, processes, readinessByName),
                         listZones(processes, readinessByName)));
     }

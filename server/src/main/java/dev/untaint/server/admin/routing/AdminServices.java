@@ -18,7 +18,12 @@ import tools.jackson.databind.JsonNode;
 
 /** What the endpoints of one node share. Every part is thread-safe. */
 public record AdminServices(
-        NodeReplicas replicas, LocalReplicas local, LeaderClient leaders, Routing routing, GroupCalls groups, Supplier<ClusterFile> cluster) {
+        NodeReplicas replicas,
+        LocalReplicas local,
+        LeaderClient leaders,
+        Routing routing,
+        GroupCalls groups,
+        Supplier<ClusterFile> cluster) {
     public static AdminServices create(NodeReplicas replicas, Supplier<ClusterFile> cluster) {
         LocalReplicas local = new LocalReplicas(replicas);
         LeaderClient leaders = new LeaderClient(cluster, replicas.getNodeName());
