@@ -1,5 +1,9 @@
 package dev.untaint.storage;
 
+import dev.untaint.model.codec.ByteReader;
+import dev.untaint.model.codec.ByteWriter;
+import dev.untaint.model.codec.Codec;
+import dev.untaint.model.codec.Codecs;
 import dev.untaint.model.record.StepColumn;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -11,6 +15,26 @@ import org.jspecify.annotations.Nullable;
 final class Columns {
     /** A part of the run's header. */
     record Header(List<TimelinePartition> timelines, List<List<WritePartition>> steps) {}
+
+    /**
+     * What a run's header has about its columns.
+     *
+     * @param revisitCounts one for each timeline partition, or none in a run of an earlier release
+     */
+    record Layout(Header header, List<Integer> revisitCounts) {
+        private static final Codec<Header> HEADER_CODEC = Codecs.get(Header.class);
+        private static final Codec<List<Integer>> COUNTS_CODEC = Codecs.createListCodec(Codecs.get(Integer.class));
+
+        /** An earlier release has written nothing after the header, or padding, which reads as an empty list. */
+        static Layout readFrom(ByteReader reader) {
+            return new Layout(HEADER_CODEC.read(reader), reader.hasRemaining() ? COUNTS_CODEC.read(reader) : List.of());
+        }
+
+        void writeTo(ByteWriter writer) {
+            HEADER_CODEC.write(writer, header);
+            COUNTS_CODEC.write(writer, revisitCounts);
+        }
+    }
 
     /** One {@link StepColumn}. {@code lastIds} has the last request id of each partition. */
     record Steps(MappedFile file, WritePartition[] partitions, long[] lastIds) {
@@ -35,9 +59,13 @@ final class Columns {
     final TimelinePartition[] timelines;
 
     private final long[] lastTerms;
+    private final int[] revisitCounts;
     private final List<Steps> steps;
 
-    Columns(MappedFile file, Header header) {
+    Columns(MappedFile file, Layout layout) {
+        Header header = layout.header;
+        revisitCounts =
+                layout.revisitCounts.stream().mapToInt(Integer::intValue).toArray();
         this.file = file;
         timelines = header.timelines.toArray(TimelinePartition[]::new);
         steps = header.steps.stream()
@@ -46,7 +74,7 @@ final class Columns {
         lastTerms = Stream.of(timelines).mapToLong(TimelinePartition::lastTerm).toArray();
     }
 
-    static Header write(FileOutput.Section output, Input input) throws IOException {
+    static Layout write(FileOutput.Section output, Input input) throws IOException {
         TimelineWriter timelines = new TimelineWriter(output);
         input.writeEvents(timelines);
         List<TimelinePartition> timelinePartitions = timelines.finish();
@@ -56,7 +84,7 @@ final class Columns {
             input.writeRows(column, rows);
             stepPartitions.add(rows.finish());
         }
-        return new Header(timelinePartitions, stepPartitions);
+        return new Layout(new Header(timelinePartitions, stepPartitions), timelines.getRevisitCounts());
     }
 
     /** Returns the index of the first of the {@code sorted} values that is at least {@code value}, or their count. */
@@ -77,6 +105,14 @@ final class Columns {
     @Nullable TimelinePartition findTimelinePartition(long term) {
         int index = findLowerBound(lastTerms, term);
         return index < timelines.length && timelines[index].firstTerm() <= term ? timelines[index] : null;
+    }
+
+    /** Returns false only if {@code term} has no timeline, or one that ends with its only write, a creation. */
+    boolean mayHaveRevisit(long term) {
+        int index = findLowerBound(lastTerms, term);
+        return index < timelines.length
+                && timelines[index].firstTerm() <= term
+                && (revisitCounts.length == 0 || timelines[index].mayHaveRevisit(file, term, revisitCounts[index]));
     }
 
     Steps getSteps(StepColumn column) {

@@ -172,7 +172,9 @@ final class FrameColumns implements Columns.Input {
             if (!column.contains(record)) {
                 continue;
             }
-            WriteProjection.projectStep(record, column, projection);
+            if (WriteProjection.projectStep(record, column, projection)) {
+                projection.getValues().writeUnsigned(event.position);
+            }
             rows.get(column.ordinal()).add(event.requestId, base, payloads.size());
             boolean fits =
                     projection.getTemplate().size() + projection.getValues().size() <= MAX_ROW_BYTES;

@@ -27,7 +27,6 @@ final class IndexRun extends HistoryFile implements PostingSource {
     private record Header(long startOffset, long endOffset, List<SectionHeader> sections) {}
 
     private static final Codec<Header> HEADER_CODEC = Codecs.get(Header.class);
-    private static final Codec<Columns.Header> COLUMNS_CODEC = Codecs.get(Columns.Header.class);
 
     private final IndexSection[] sections;
     private final @Nullable Columns columns;
@@ -37,7 +36,7 @@ final class IndexRun extends HistoryFile implements PostingSource {
         long limit = file.getBodyBytes() - Long.BYTES;
         ByteReader reader = new ByteReader(file.readBytes(file.getLong(limit), limit));
         Header header = HEADER_CODEC.read(reader);
-        columns = isVersion1() ? null : new Columns(file, COLUMNS_CODEC.read(reader));
+        columns = isVersion1() ? null : new Columns(file, Columns.Layout.readFrom(reader));
         if (header.startOffset != startOffset || header.endOffset != endOffset) {
             throw new CorruptHistoryException(
                     file.getPath() + " has offsets " + header.startOffset + " to " + header.endOffset);
@@ -66,11 +65,11 @@ final class IndexRun extends HistoryFile implements PostingSource {
             position = writer.getEndPosition();
         }
         FileOutput.Section rest = output.createSection(position);
-        Columns.Header columnsHeader = columns == null ? null : Columns.write(rest, columns);
+        Columns.Layout layout = columns == null ? null : Columns.write(rest, columns);
         long headerPosition = rest.getPosition();
         HEADER_CODEC.write(rest.getWriter(), new Header(startOffset, endOffset, headers));
-        if (columnsHeader != null) {
-            COLUMNS_CODEC.write(rest.getWriter(), columnsHeader);
+        if (layout != null) {
+            layout.writeTo(rest.getWriter());
         }
         rest.padToLong();
         rest.writeLong(headerPosition);

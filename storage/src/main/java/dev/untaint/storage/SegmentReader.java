@@ -10,9 +10,11 @@ import dev.untaint.model.codec.ByteWriter;
 import dev.untaint.model.record.FieldEvent;
 import dev.untaint.model.record.RecordView;
 import dev.untaint.model.record.StepColumn;
+import dev.untaint.model.record.Terms;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,7 @@ final class SegmentReader implements HistoryReader {
 
     private final Catalog catalog;
     private final Lookup lookup = new Lookup();
+    private final LongArrayList firstOffsets = new LongArrayList(1);
     /** By offset, least recently read first. */
     private final LinkedHashMap<Long, byte[]> largeFrames = new LinkedHashMap<>();
 
@@ -77,6 +80,35 @@ final class SegmentReader implements HistoryReader {
         lookup.setResult(offsets, maxCount, false, consumer);
         lookup.minSummaryOffset = Math.max(consumer.acceptsEarlierEvents() ? 0 : fromOffset, catalog.getStartOffset());
         runLookup(IndexType.FIELD, term, Math.max(fromOffset, catalog.getStartOffset()), toOffset);
+    }
+
+    /** A field is created again only after a delete, which is a revisit. Memtables are searched for any event. */
+    @Override
+    public boolean mayBeRevisited(long keyTerm, long fieldTerm, long offset) {
+        Version version = catalog.getVersion();
+        List<IndexRun> runs = version.getIndexRuns();
+        long sealedOffset = runs.isEmpty() ? 0 : runs.getLast().getEndOffset();
+        long scanTerm = Terms.ofKeyScans(keyTerm);
+        try {
+            for (int index = runs.size() - 1; index >= 0 && runs.get(index).getEndOffset() > offset; index--) {
+                Columns columns = runs.get(index).getColumns();
+                if (columns == null || columns.mayHaveRevisit(fieldTerm) || columns.mayHaveRevisit(scanTerm)) {
+                    return true;
+                }
+            }
+        } catch (IllegalStateException error) {
+            catalog.requireNewVersion(version, error);
+            return true;
+        }
+        return offset >= sealedOffset
+                || hasPosting(Index.FIELD, fieldTerm, sealedOffset)
+                || hasPosting(Index.KEY_SCAN, keyTerm, sealedOffset);
+    }
+
+    private boolean hasPosting(Index index, long term, long fromOffset) {
+        firstOffsets.clear();
+        findOffsets(index, term, false, fromOffset, Long.MAX_VALUE, 1, firstOffsets);
+        return !firstOffsets.isEmpty();
     }
 
     @Override

@@ -37,6 +37,7 @@ final class SegmentWriteCursor implements WriteCursor {
     private long offset;
     private int shardId;
     private long minPosition;
+    private long position;
 
     SegmentWriteCursor(
             Catalog catalog,
@@ -83,6 +84,11 @@ final class SegmentWriteCursor implements WriteCursor {
         return minPosition;
     }
 
+    @Override
+    public long findPosition() {
+        return position;
+    }
+
     /** Shortens the range to what is retained and lies in one source. */
     private void openRange() {
         join = null;
@@ -108,6 +114,7 @@ final class SegmentWriteCursor implements WriteCursor {
             offset = source.getOffset();
             shardId = source.getShardId();
             minPosition = source.getMinPosition();
+            position = source.findPosition();
         }
         return step;
     }
@@ -120,7 +127,7 @@ final class SegmentWriteCursor implements WriteCursor {
                 offset = row.offset;
                 shardId = row.streamId;
                 minPosition = row.minPosition;
-                RecordView step = row.template.getLength() == 0 ? reader.read(offset) : expandRow(row);
+                RecordView step = row.template.getLength() == 0 ? readRecord() : expandRow(row);
                 if (step != null) {
                     return step;
                 }
@@ -141,10 +148,18 @@ final class SegmentWriteCursor implements WriteCursor {
         return null;
     }
 
+    private @Nullable RecordView readRecord() {
+        RecordView step = reader.read(offset);
+        position = reader.getPosition();
+        return step;
+    }
+
+    /** The values of a row with a creation end with its position. */
     private RecordView expandRow(WriteRow row) {
         template.reset(row.template.getArray(), row.template.getOffset(), row.template.getLength());
         values.reset(row.values.getArray(), row.values.getOffset(), row.values.getLength());
         RecordTemplate.expand(template, values, row.requestId, record);
+        position = values.hasRemaining() ? values.readUnsigned() : 0;
         return view.wrap(record.getArray(), 0, record.size());
     }
 }

@@ -4,13 +4,15 @@ import dev.untaint.model.record.Terms;
 import it.unimi.dsi.fastutil.HashCommon;
 
 /**
- * The timelines of a range of terms within a run. Its three parts follow each other from {@code position}, and the
+ * The timelines of a range of terms within a run. Its four parts follow each other from {@code position}, and the
  * chunks and nodes of its long timelines precede them.
  *
  * <pre>
  * entries  in term order: | term (7) | length of the rest * 2, plus 1 for a tree | a chunk, or: key, field, root node |
  * filter   64-bit words of a Bloom filter, aligned. It is much smaller than the slots, and excludes most later runs.
  * slots    a hash table with linear probing: | fingerprint (10 bits) | position within the entries + 1 (22 bits) |
+ * revisits a Bloom filter of all timelines but those whose only write is a creation, and is their last event.
+ *          It is aligned. Earlier releases wrote none.
  * </pre>
  */
 record TimelinePartition(long firstTerm, long lastTerm, long position, int entryBytes, int entryCount) {
@@ -18,6 +20,7 @@ record TimelinePartition(long firstTerm, long lastTerm, long position, int entry
     static final int POSITION_MASK = (1 << 22) - 1;
 
     private static final int FILTER_BITS_PER_ENTRY = 12;
+    private static final int REVISIT_BITS_PER_ENTRY = 16;
 
     static long computeHash(long term) {
         return HashCommon.murmurHash3(term);
@@ -72,6 +75,26 @@ record TimelinePartition(long firstTerm, long lastTerm, long position, int entry
                 return slot;
             }
         }
+    }
+
+    static int getRevisitWordCount(int revisitCount) {
+        return Math.ceilDiv(revisitCount * REVISIT_BITS_PER_ENTRY, Long.SIZE);
+    }
+
+    static int getRevisitWord(long hash, int revisitCount) {
+        return (int) Math.unsignedMultiplyHigh(hash, getRevisitWordCount(revisitCount));
+    }
+
+    /** Returns false only if {@code term} is not among the partition's revisits. */
+    boolean mayHaveRevisit(MappedFile file, long term, int revisitCount) {
+        if (revisitCount == 0) {
+            return false;
+        }
+        long hash = computeHash(term);
+        long mask = SectionHeader.getFilterMask(hash);
+        long position = SectionHeader.alignToLong(getSlotPosition(getSlotCount()))
+                + (long) getRevisitWord(hash, revisitCount) * Long.BYTES;
+        return (file.getLong(position) & mask) == mask;
     }
 
     long getEntryPosition(MappedFile file, int slot) {

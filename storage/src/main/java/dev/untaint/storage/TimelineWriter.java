@@ -5,6 +5,7 @@ import dev.untaint.analysis.history.HistoryReader;
 import dev.untaint.model.codec.ByteWriter;
 import dev.untaint.model.record.ByteSlice;
 import dev.untaint.model.record.FieldEvent;
+import dev.untaint.model.record.RecordView;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
@@ -31,6 +32,12 @@ final class TimelineWriter {
     private final ByteWriter entries = new ByteWriter();
     private final LongArrayList terms = new LongArrayList();
     private final IntArrayList entryPositions = new IntArrayList();
+
+    /** The terms of the present partition that may revisit a creation: see {@link #endsWithCreation}. */
+    private final LongArrayList revisitedTerms = new LongArrayList();
+
+    private final IntArrayList revisitCounts = new IntArrayList();
+    private final RecordView view = new RecordView();
 
     /** The children of the present timeline's root. Their heights never increase. */
     private final List<NodeCursor.Child> children = new ArrayList<>();
@@ -98,6 +105,11 @@ final class TimelineWriter {
             writePartition();
         }
         return partitions;
+    }
+
+    /** Returns the number of revisited timelines of each partition. Requires {@link #finish}. */
+    List<Integer> getRevisitCounts() {
+        return revisitCounts;
     }
 
     private void startEntry(long newTerm) throws IOException {
@@ -204,6 +216,9 @@ final class TimelineWriter {
 
     private void addEntry(byte[] body, int length, boolean isTree) throws IOException {
         terms.add(term);
+        if (isTree || !endsWithCreation(body, length)) {
+            revisitedTerms.add(term);
+        }
         entryPositions.add(entries.size());
         entries.writeFixed(term, TimelinePartition.TERM_BYTES);
         entries.writeUnsigned(2L * length + (isTree ? 1 : 0));
@@ -211,6 +226,32 @@ final class TimelineWriter {
         if (entries.size() >= FULL_PARTITION_BYTES) {
             writePartition();
         }
+    }
+
+    /** Returns whether the last event is a creation, and the only one that writes. */
+    private boolean endsWithCreation(byte[] events, int length) {
+        chunkCursor.reset(events, length);
+        while (chunkCursor.next()) {
+            if (chunkCursor.event.writesField) {
+                return chunkCursor.event.isCreation(view) && !chunkCursor.next();
+            }
+        }
+        return false;
+    }
+
+    private void writeRevisitFilter() throws IOException {
+        int revisitCount = revisitedTerms.size();
+        long[] filter = new long[TimelinePartition.getRevisitWordCount(revisitCount)];
+        for (int index = 0; index < revisitCount; index++) {
+            long hash = TimelinePartition.computeHash(revisitedTerms.getLong(index));
+            filter[TimelinePartition.getRevisitWord(hash, revisitCount)] |= SectionHeader.getFilterMask(hash);
+        }
+        output.padToLong();
+        for (long word : filter) {
+            output.writeLong(word);
+        }
+        revisitCounts.add(revisitCount);
+        revisitedTerms.clear();
     }
 
     private void clearChunk() {
@@ -240,6 +281,7 @@ final class TimelineWriter {
         for (int slot : slots) {
             output.writeInt(slot);
         }
+        writeRevisitFilter();
         partitions.add(partition);
         entries.clear();
         terms.clear();

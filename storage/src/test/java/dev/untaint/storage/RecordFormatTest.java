@@ -97,7 +97,7 @@ class RecordFormatTest {
         }
         Files.delete(checkpoint.resolve("history-snapshots-manifest"));
         assertThat(digestFiles(checkpoint))
-                .isEqualTo("921a22290d7e496bae0682ab5bac863e72e1937675714d440ef37e51bd710568");
+                .isEqualTo("f1287d3ed63744d4564a3dcf43daae4c88dfa63c4652cef7fa37b1f32bbecf1e");
         Version1Runs.convertCheckpoint(checkpoint);
         assertThat(digestFiles(checkpoint))
                 .isEqualTo("2760f3721b082203841c62834df33810dc405715092c20eca4c865b9c01420e7");

@@ -15,6 +15,7 @@ import dev.untaint.model.id.NodeIds;
 import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.ByteSlice;
 import dev.untaint.model.record.Op;
+import dev.untaint.model.record.OpCursor;
 import dev.untaint.model.record.RecordView;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.StepColumn;
@@ -350,6 +351,69 @@ class TimelineTest {
         } catch (IOException error) {
             throw new UncheckedIOException(error);
         }
+    }
+
+    @Test
+    void onlyALaterUseRevisitsACreationAcrossMerges() throws Exception {
+        Value value = new Value.Int(1);
+        List<List<Op>> laterOps = List.of(
+                List.of(new Op.Get("other", 0)),
+                List.of(new Op.Get("created", 1)),
+                List.of(new Op.GetAll()),
+                List.of(new Op.AtLeast("created", 1, true)),
+                List.of(new Op.Add("created", value, 1)),
+                List.of(new Op.Put("created", value, Value.ABSENT)),
+                List.of(new Op.Put("created", value, Value.ABSENT), new Op.Put("created", Value.ABSENT, value)));
+        int keyCount = 700;
+        long[] offsets = new long[keyCount];
+        // Key i is used again after i % 5 seals: in its own run, in later ones, and last in a memtable.
+        for (int round = 0; round < 5; round++) {
+            sealAll();
+            for (int index = 0; index < keyCount; index++) {
+                if (round == 0) {
+                    appendStep(0, "key-" + index, new Op.Get("created", 0));
+                    offsets[index] = history.getEndOffset();
+                    appendStep(0, "key-" + index, new Op.Get("created", 0), new Op.Put("created", Value.ABSENT, value));
+                }
+                if (index % 5 == round) {
+                    appendStep(
+                            0,
+                            "key-" + index,
+                            laterOps.get(index % laterOps.size()).toArray(Op[]::new));
+                }
+            }
+        }
+
+        HistoryReader reader = history.createReader();
+        int falsePositiveCount = 0;
+        for (int index = 0; index < keyCount; index++) {
+            long keyTerm = Terms.ofKey("ledger", "key-" + index);
+            boolean mayBeRevisited = reader.mayBeRevisited(keyTerm, Terms.ofField(keyTerm, "created"), offsets[index]);
+            boolean isRevisited = index % laterOps.size() != 0;
+            assertThat(mayBeRevisited || !isRevisited).as("key %d", index).isTrue();
+            falsePositiveCount += mayBeRevisited && !isRevisited ? 1 : 0;
+        }
+        assertThat(falsePositiveCount).as("of 100 keys without a later use").isLessThan(15);
+    }
+
+    @Test
+    void rowOfACreationHasItsPosition() throws Exception {
+        for (int index = 0; index < 3_000; index++) {
+            appendStep(0, "key-" + index, new Op.Put("created", Value.ABSENT, new Value.Int(index)));
+        }
+        sealAll();
+
+        WriteCursor steps = findAllWrites(history);
+        HistoryReader reader = history.createReader();
+        int rowCount = 0;
+        for (RecordView step; (step = steps.readNext()) != null; rowCount++) {
+            OpCursor op = step.rewindOps();
+            assertThat(op.next() && op.isCreation()).isTrue();
+            assertThat(steps.findPosition())
+                    .isEqualTo(Objects.requireNonNull(reader.readRecord(steps.getOffset()))
+                            .position());
+        }
+        assertThat(rowCount).isEqualTo(3_000);
     }
 
     private void sealAll() throws IOException, InterruptedException {

@@ -95,4 +95,9 @@ public abstract class ForwardingReader implements HistoryReader {
     public long getPosition() {
         return delegate.getPosition();
     }
+
+    @Override
+    public boolean mayBeRevisited(long keyTerm, long fieldTerm, long offset) {
+        return delegate.mayBeRevisited(keyTerm, fieldTerm, offset);
+    }
 }

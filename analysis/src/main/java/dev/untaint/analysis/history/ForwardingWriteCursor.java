@@ -22,4 +22,9 @@ abstract class ForwardingWriteCursor implements WriteCursor {
     public long getMinPosition() {
         return source.getMinPosition();
     }
+
+    @Override
+    public long findPosition() {
+        return source.findPosition();
+    }
 }

@@ -1,5 +1,6 @@
 package dev.untaint.analysis.history;
 
+import dev.untaint.model.record.FieldEvent;
 import dev.untaint.model.record.RecordView;
 import dev.untaint.model.record.StepColumn;
 import dev.untaint.model.record.StoredRecord;
@@ -83,6 +84,14 @@ public interface HistoryReader {
     default void summarizeField(
             long term, long fromOffset, long toOffset, int maxCount, LongArrayList offsets, SummaryConsumer consumer) {
         findOffsets(Index.FIELD, term, false, fromOffset, toOffset, maxCount, offsets);
+    }
+
+    /**
+     * Returns false only if the {@linkplain FieldEvent#isCreation creation} of a field at {@code offset} is the last
+     * use of that field, and no later step has a get_all on its key. It reads no timeline.
+     */
+    default boolean mayBeRevisited(long keyTerm, long fieldTerm, long offset) {
+        return true;
     }
 
     /**

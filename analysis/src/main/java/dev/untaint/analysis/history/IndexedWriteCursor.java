@@ -72,4 +72,9 @@ public final class IndexedWriteCursor implements WriteCursor {
         }
         return !offsets.isEmpty();
     }
+
+    @Override
+    public long findPosition() {
+        return reader.getPosition();
+    }
 }

@@ -79,6 +79,20 @@ final class ProjectingReader extends ForwardingReader {
         });
     }
 
+    /** Answers as if each record were a run of its own, whose filter has no false positives. */
+    @Override
+    public boolean mayBeRevisited(long keyTerm, long fieldTerm, long offset) {
+        LongArrayList scanOffsets = new LongArrayList();
+        findOffsets(Index.KEY_SCAN, keyTerm, false, offset, Long.MAX_VALUE, 1, scanOffsets);
+        boolean[] isRevisited = {!scanOffsets.isEmpty()};
+        visitOffsets(Index.FIELD, fieldTerm, false, offset, Long.MAX_VALUE, eventOffset -> {
+            RecordView record = read(eventOffset);
+            isRevisited[0] |= record == null || !findEvent(record, fieldTerm) || !event.isCreation(view);
+            return !isRevisited[0];
+        });
+        return isRevisited[0];
+    }
+
     private boolean offerSummary(long term, long offset, SummaryConsumer consumer) {
         RecordView record = read(offset);
         if (record == null || !findEvent(record, term)) {

@@ -23,4 +23,7 @@ public interface WriteCursor {
 
     /** Returns a lower bound of the position. */
     long getMinPosition();
+
+    /** Returns the position, or 0 if that is unknown. Only rows of earlier releases lack it despite a creation. */
+    long findPosition();
 }

@@ -26,4 +26,21 @@ public final class FieldEvent {
     public boolean writesField;
     /** Whether the record changes the store, in this field or elsewhere. */
     public boolean recordWrites;
+
+    /**
+     * Returns whether the event is a step's, and its only write is a {@linkplain OpCursor#isCreation creation}. It
+     * reads the operations with {@code view}.
+     */
+    public boolean isCreation(RecordView view) {
+        if (compensated || !writesField || opCount == 0) {
+            return false;
+        }
+        int writeCount = 0;
+        for (OpCursor op = view.wrapEvent(this).rewindOps(); op.next(); ) {
+            if (!op.getKind().isRead() && (writeCount++ > 0 || !op.isCreation())) {
+                return false;
+            }
+        }
+        return true;
+    }
 }

@@ -48,6 +48,10 @@ public final class OpCursor {
 
     private static final Kind[] KINDS = Kind.values();
     private static final int KIND_MASK = 7;
+
+    /** A row expands the value of a creation to as many zeros, and a timeline has no larger one. */
+    private static final int MAX_CREATION_BYTES = 512;
+
     private static final int BEFORE_SHIFT = 4;
     private static final int AFTER_SHIFT = 6;
     private static final int TYPE_MASK = 3;
@@ -262,6 +266,24 @@ public final class OpCursor {
     /** Returns the result of an at_least. */
     public boolean getResult() {
         return getBeforeType() != 0;
+    }
+
+    /** Returns whether the op is a creation: a put that gives an absent field an integer or a short byte string. */
+    public boolean isCreation() {
+        return getKind() == Kind.PUT
+                && getBeforeType() == ValueView.ABSENT
+                && header >>> AFTER_SHIFT != ValueView.ABSENT
+                && after.getContentLength() <= MAX_CREATION_BYTES;
+    }
+
+    /** Returns the length of the value after a put or an apply if that is a byte string, else 0. */
+    public int getAfterLength() {
+        return after.getContentLength();
+    }
+
+    /** Returns the header of a creation with a byte string. */
+    static int getCreationHeader() {
+        return Kind.PUT.ordinal() | ValueView.BYTES << AFTER_SHIFT;
     }
 
     /** Returns the value before a write. */

@@ -21,6 +21,7 @@ public final class RecordTemplate {
     private static final int FIXED_LONG = 3;
     private static final int BYTES = 4;
     private static final int TEXT = 5;
+    private static final int ZEROS = 6;
 
     /** A longer text, or one with more numbers, such as a UUID, would have a template of its own. */
     private static final int MAX_TEXT_BYTES = 127;
@@ -52,6 +53,7 @@ public final class RecordTemplate {
                     values.skipBytes();
                     record.writeRaw(values.getArray(), start, values.getPosition() - start);
                 }
+                case ZEROS -> record.writeBytes(new byte[(int) values.readUnsigned()]);
                 case TEXT -> expandText(template, values, record);
                 default -> throw new MalformedDataException("unknown placeholder " + placeholder);
             }
@@ -83,6 +85,12 @@ public final class RecordTemplate {
     void addSigned(long value) {
         addPlaceholder(VARINT);
         values.writeSigned(value);
+    }
+
+    /** Adds a byte string of {@code length} zeros, of which only the length is stored. */
+    void addZeros(int length) {
+        addPlaceholder(ZEROS);
+        values.writeUnsigned(length);
     }
 
     void addFixedLong(long value) {

@@ -47,4 +47,9 @@ final class ValueView {
             default -> new Value.Bytes(bytes.toByteArray());
         };
     }
+
+    /** Returns the length of a byte string, else 0. */
+    int getContentLength() {
+        return type == BYTES ? bytes.getLength() : 0;
+    }
 }

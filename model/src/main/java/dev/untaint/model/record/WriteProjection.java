@@ -16,7 +16,8 @@ import dev.untaint.model.id.Ids;
  * <ul>
  *   <li>It keeps the request id, the key, the handler and the outcome.
  *   <li>In {@link StepColumn#WRITES}, a write keeps its kind, its field and its delta, a send its child id, and an emit
- *       everything. Reads are omitted. A step with a send keeps its {@link RequestInfo}.
+ *       everything. A {@linkplain OpCursor#isCreation creation} stays one, with its value's length. Reads are
+ *       omitted. A step with a send keeps its {@link RequestInfo}.
  *   <li>In {@link StepColumn#STARTS}, a step keeps its {@link RequestInfo}, an empty input and no operations. That of a
  *       child request keeps its time and its due time.
  * </ul>
@@ -24,14 +25,16 @@ import dev.untaint.model.id.Ids;
 public final class WriteProjection {
     private WriteProjection() {}
 
-    /** Replaces the content of {@code output}, and moves the step's cursor. */
-    public static void projectStep(RecordView step, StepColumn column, RecordTemplate output) {
+    /** Replaces the content of {@code output}, and moves the step's cursor. Returns whether it has a creation. */
+    public static boolean projectStep(RecordView step, StepColumn column, RecordTemplate output) {
         boolean isStart = column == StepColumn.STARTS;
         int writeCount = 0;
         boolean sends = false;
+        boolean creates = false;
         for (OpCursor op = step.rewindOps(); !isStart && op.next(); ) {
             writeCount += op.getKind().isRead() ? 0 : 1;
             sends |= op.getKind() == OpCursor.Kind.SEND;
+            creates |= op.isCreation();
         }
         output.clear();
         addHeader(step, isStart, isStart || sends, output);
@@ -42,6 +45,7 @@ public final class WriteProjection {
             }
         }
         output.finish();
+        return creates;
     }
 
     private static void addHeader(RecordView step, boolean isStart, boolean keepsRequest, RecordTemplate output) {
@@ -92,7 +96,11 @@ public final class WriteProjection {
     }
 
     private static void addOp(OpCursor op, long requestId, RecordTemplate output) {
-        output.getLiterals().writeByte(op.getKind().ordinal());
+        output.getLiterals()
+                .writeByte(
+                        op.isCreation()
+                                ? OpCursor.getCreationHeader()
+                                : op.getKind().ordinal());
         if (op.getKind().hasField()) {
             output.addName(op.getField());
         } else {
@@ -109,7 +117,12 @@ public final class WriteProjection {
                 output.addText(op.getPayload());
                 output.getLiterals().writeUnsigned(op.getNumber());
             }
-            case PUT, GET, GET_ALL, AT_LEAST -> {}
+            case PUT -> {
+                if (op.isCreation()) {
+                    output.addZeros(op.getAfterLength());
+                }
+            }
+            case GET, GET_ALL, AT_LEAST -> {}
         }
     }
 

@@ -144,6 +144,13 @@ public final class Compensations {
         }
     }
 
+    /** Takes a field that a member has created, and that no later step has used. */
+    void undoCreation(int row, MemberWrites.Creation creation) {
+        markDirty(row, creation.shardId());
+        storeEncoding(row, creation.position(), Value.ABSENT, List.of(), creation.valueBytes());
+        enqueue(row);
+    }
+
     public void markApplied(int row) {
         setFlag(row, APPLIED, true);
     }

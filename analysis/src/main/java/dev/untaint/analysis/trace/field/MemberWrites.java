@@ -16,16 +16,20 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  *
  * <pre>
  * step:  | offset | service hash (8) | key | write ... | END |
- * write: | ADD or OTHER | field | delta, for ADD |
+ * write: | ADD, CREATION or OTHER | field | delta, for ADD | shard id, position and value length, for CREATION |
  * </pre>
  */
 public final class MemberWrites {
     private static final int END = 0;
     private static final int ADD = 1;
     private static final int OTHER = 2;
+    private static final int CREATION = 3;
 
     /** A buffer that has grown beyond this is not reused. */
     private static final int MAX_RETAINED_BYTES = 1 << 20;
+
+    /** Where a step has created a field, and the length of the value if that is a byte string. */
+    public record Creation(int shardId, long position, int valueBytes) {}
 
     public interface Visitor {
         /** Returns the {@code keyRow} of the step's writes. */
@@ -33,6 +37,11 @@ public final class MemberWrites {
 
         /** {@code delta} is {@link #NO_DELTA} unless a {@code Counter} can take the write. */
         void visitWrite(long offset, int keyRow, long fieldTerm, byte[] field, long delta);
+
+        /** Gets a {@linkplain OpCursor#isCreation creation} whose position is known. */
+        default void visitCreation(long offset, int keyRow, long fieldTerm, byte[] field, Creation creation) {
+            visitWrite(offset, keyRow, fieldTerm, field, NO_DELTA);
+        }
     }
 
     public static final long NO_DELTA = Long.MIN_VALUE;
@@ -45,8 +54,24 @@ public final class MemberWrites {
         return keyTerms.size();
     }
 
-    /** Leaves out the writes to {@code pinnedFields}; {@code step} must have another one. Moves its cursor. */
+    /** Adds a step whose position is not known. */
     public void addStep(long offset, long serviceHash, long keyTerm, RecordView step, PinnedFields pinnedFields) {
+        addStep(offset, 0, 0, serviceHash, keyTerm, step, pinnedFields);
+    }
+
+    /**
+     * Leaves out the writes to {@code pinnedFields}; {@code step} must have another one. Moves its cursor.
+     *
+     * @param position 0 if it is not known
+     */
+    public void addStep(
+            long offset,
+            int shardId,
+            long position,
+            long serviceHash,
+            long keyTerm,
+            RecordView step,
+            PinnedFields pinnedFields) {
         writer.writeFixedLong(offset);
         writer.writeFixedLong(serviceHash);
         keyTerms.add(keyTerm);
@@ -57,11 +82,16 @@ public final class MemberWrites {
             if (pinnedFields.isRemovableWrite(serviceHash, op)) {
                 boolean isAdd =
                         allowsCounters && op.getKind() == OpCursor.Kind.ADD && CounterSummary.isSmall(op.getNumber());
-                writer.writeByte(isAdd ? ADD : OTHER);
+                boolean isCreation = position != 0 && op.isCreation();
+                writer.writeByte(isAdd ? ADD : isCreation ? CREATION : OTHER);
                 fieldTerms.add(Terms.ofField(keyTerm, op.getField()));
                 op.getField().writeTo(writer);
                 if (isAdd) {
                     writer.writeSigned(op.getNumber());
+                } else if (isCreation) {
+                    writer.writeUnsigned(shardId);
+                    writer.writeUnsigned(position);
+                    writer.writeUnsigned(op.getAfterLength());
                 }
             }
         }
@@ -79,12 +109,15 @@ public final class MemberWrites {
             long offset = reader.readFixedLong();
             int keyRow = visitor.visitKey(reader.readFixedLong(), keyTerms.getLong(step), reader.readBytes());
             for (int tag = reader.readByte(); tag != END; tag = reader.readByte()) {
-                visitor.visitWrite(
-                        offset,
-                        keyRow,
-                        fieldTerms.getLong(fieldIndex++),
-                        reader.readBytes(),
-                        tag == ADD ? reader.readSigned() : NO_DELTA);
+                long fieldTerm = fieldTerms.getLong(fieldIndex++);
+                byte[] field = reader.readBytes();
+                if (tag == CREATION) {
+                    var creation = new Creation(
+                            (int) reader.readUnsigned(), reader.readUnsigned(), (int) reader.readUnsigned());
+                    visitor.visitCreation(offset, keyRow, fieldTerm, field, creation);
+                } else {
+                    visitor.visitWrite(offset, keyRow, fieldTerm, field, tag == ADD ? reader.readSigned() : NO_DELTA);
+                }
             }
         }
         if (writer.size() + (long) fieldTerms.size() * Long.BYTES > MAX_RETAINED_BYTES) {

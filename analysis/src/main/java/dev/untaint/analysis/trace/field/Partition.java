@@ -22,7 +22,8 @@ import java.util.List;
  * The tainted fields of the keys with one range of hashes. Partitions share nothing that changes during a phase, so
  * they run in parallel, each on one thread at a time.
  *
- * <p>A field is one of the {@link Counters} for as long as it can be, and else is folded. Most such fields have a few
+ * <p>A field that a member has created, and that nothing has used since, gets its compensation without a timeline.
+ * Any other is one of the {@link Counters} for as long as it can be, and else is folded. Most such fields have a few
  * records, so their timelines are transient, and are loaded again for each fold. A timeline is retained once the reads
  * for its field exceed {@link #MAX_TRANSIENT_RECORDS}. A field is either in the queue, or its compensation is current
  * and no surviving step observes a difference in it.
@@ -113,7 +114,9 @@ public final class Partition implements MemberWrites.Visitor {
     void foldNewFields(long maxWork) {
         fold.startPhase(Fold.NO_HORIZON, Integer.MAX_VALUE, maxWork);
         for (int row = firstNewRow; row < table.getFieldCount(); row++) {
-            if (fold.hasBudget()) {
+            if (compensations.isDirty(row)) {
+                continue; // It is a creation that needs no fold.
+            } else if (fold.hasBudget()) {
                 foldField(row);
             } else {
                 queue.add(row, table.get(row, Column.START_OFFSET));
@@ -125,6 +128,21 @@ public final class Partition implements MemberWrites.Visitor {
     @Override
     public int visitKey(long serviceHash, long keyTerm, byte[] key) {
         return table.findOrAddKey(keyTerm, serviceHash, key);
+    }
+
+    /** If no later step has used the field, nothing has observed it, and its clean value is absent. */
+    @Override
+    public void visitCreation(long offset, int keyRow, long fieldTerm, byte[] field, MemberWrites.Creation creation) {
+        int fieldCount = table.getFieldCount();
+        if (offset < context.earlierClosures.getEndOffset()
+                || fold.loader.reader.mayBeRevisited(table.getKeyTerm(keyRow), fieldTerm, offset)
+                || table.findOrAddField(keyRow, fieldTerm, field) != fieldCount) {
+            visitWrite(offset, keyRow, fieldTerm, field, MemberWrites.NO_DELTA);
+            return;
+        }
+        table.set(fieldCount, Column.START_OFFSET, offset);
+        table.set(fieldCount, Column.LAST_TAINT_OFFSET, offset);
+        compensations.undoCreation(fieldCount, creation);
     }
 
     @Override
@@ -145,7 +163,7 @@ public final class Partition implements MemberWrites.Visitor {
         table.set(row, Column.LAST_TAINT_OFFSET, Math.max(offset, table.get(row, Column.LAST_TAINT_OFFSET)));
         if (row == fieldCount) {
             counters.addField(row, offset, delta);
-        } else if (!counters.addWrite(row, offset, delta) && row < firstNewRow) {
+        } else if (!counters.addWrite(row, offset, delta) && (row < firstNewRow || compensations.isDirty(row))) {
             Timeline timeline = timelines.get(row);
             if (timeline != null) {
                 timelineBytes -= timeline.getAllocatedBytes();

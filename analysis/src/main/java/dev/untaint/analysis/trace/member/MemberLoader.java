@@ -142,7 +142,7 @@ public final class MemberLoader {
             RecordView step = task.reader.read(offsets.getLong(index));
             if (step != null) {
                 retention.collectStartTime(step, task.startTimes);
-                task.loadStep(offsets.getLong(index), task.reader.getShardId(), step);
+                task.loadStep(offsets.getLong(index), task.reader.getShardId(), 0, step);
             }
         }
         task.reader.clearCache();
@@ -230,7 +230,7 @@ public final class MemberLoader {
             }
             WriteCursor steps = reader.findWrites(ids, fromOffset, context.endOffset);
             for (RecordView step; (step = steps.readNext()) != null; ) {
-                loadStep(steps.getOffset(), steps.getShardId(), step);
+                loadStep(steps.getOffset(), steps.getShardId(), steps.findPosition(), step);
             }
             new Consequences(reader)
                     .visitAll(
@@ -241,7 +241,8 @@ public final class MemberLoader {
             reader.clearCache();
         }
 
-        void loadStep(long offset, int shardId, RecordView step) {
+        /** With the {@code position} 0, the fields that the step creates are folded like any other. */
+        void loadStep(long offset, int shardId, long position, RecordView step) {
             opCount += step.getOpCount();
             boolean writes = false;
             boolean emits = false;
@@ -267,7 +268,7 @@ public final class MemberLoader {
                 firstWriteOffset = Math.min(firstWriteOffset, offset);
                 long keyTerm = Terms.ofKey(serviceHash, step.getKey());
                 writesByPartition[Partitions.getIndex(keyTerm)].addStep(
-                        offset, serviceHash, keyTerm, step, context.pinnedFields);
+                        offset, shardId, position, serviceHash, keyTerm, step, context.pinnedFields);
             }
         }
 
