@@ -74,6 +74,70 @@ paths:
                 properties: {items: {type: array, items: {oneOf: [{$ref: '#/components/schemas/Step'}, {$ref: '#/components/schemas/Compensation'}]}}}
         default: {$ref: '#/components/responses/Error'}
 
+  /v1/services/{service}/state:
+    get:
+      tags: [State]
+      description: "A service's keys with their fields, for operators. See state.md."
+      parameters:
+        - {name: service, in: path, required: true, schema: {type: string}}
+        - {name: prefix, in: query, schema: {type: string}}
+        - $ref: '#/components/parameters/limit'
+        - $ref: '#/components/parameters/cursor'
+      responses:
+        '200':
+          description: A stream of rows, or with `limit` a page
+          content:
+            application/jsonl: {schema: {$ref: '#/components/schemas/KeyValues'}}
+            application/json:
+              schema:
+                $ref: '#/components/schemas/Page'
+                properties: {items: {type: array, items: {$ref: '#/components/schemas/KeyValues'}}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      tags: [State]
+      description: Sets the fields of up to 16 MiB of lines. After an error, some may be set. The call can be repeated.
+      parameters:
+        - {name: service, in: path, required: true, schema: {type: string}}
+        - {name: first_line, in: query, schema: {type: integer}, description: The number of the first line in errors.}
+      requestBody:
+        required: true
+        content:
+          application/jsonl: {schema: {$ref: '#/components/schemas/KeyValues'}}
+      responses:
+        '200':
+          description: All keys are durable
+          content:
+            application/json: {schema: {type: object, properties: {keys: {type: integer}}}}
+        default: {$ref: '#/components/responses/Error'}
+
+  /v1/services/{service}/changes:
+    get:
+      tags: [State]
+      description: "A page of a service's change feed, for operators. 410 if changes after the cursor have expired."
+      parameters:
+        - {name: service, in: path, required: true, schema: {type: string}}
+        - {name: cursor, in: query, schema: {type: string, default: start}, description: '`start`, `now` or a `next_cursor`.'}
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [items, next_cursor, has_more]
+                properties:
+                  items:
+                    type: array
+                    items:
+                      $ref: '#/components/schemas/KeyValues'
+                      properties:
+                        position: {type: integer, description: It rises for each key.}
+                        request_id: {type: [string, 'null']}
+                        repair_epoch: {type: [integer, 'null']}
+                  next_cursor: {type: string}
+                  has_more: {type: boolean}
+        default: {$ref: '#/components/responses/Error'}
+
   /v1/selections:
     post:
       tags: [Select]
@@ -1298,6 +1362,13 @@ components:
         as_of: {type: string, format: date-time, description: When the report was computed.}
         default_max_tainted_requests: {type: integer}
 
+    KeyValues:
+      type: object
+      required: [key, fields]
+      properties:
+        key: {type: string}
+        fields: {type: object, additionalProperties: {type: ['null', integer, string, object]}, description: Each is a Value.}
+
     Cause:
       description: 'The effect that the request has named in `Untaint-Cause`, and its emitter. Only the first step of a consequence has it.'
       type: object
@@ -1623,6 +1694,7 @@ components:
         uses_replay_engine: {type: boolean, description: Also true for a removal that reaches into a replayed history.}
         starts_at_retention: {type: boolean}
         swept_fields: {type: [integer, 'null']}
+        sweeping: {type: boolean, description: "From `done` on. Present while shards still write the repaired values."}
         moved_requests: {type: integer}
         marked_pinned_writes: {type: integer}
         findings: {type: array, items: {$ref: '#/components/schemas/Finding'}}

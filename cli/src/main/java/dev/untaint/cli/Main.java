@@ -1,5 +1,6 @@
 package dev.untaint.cli;
 
+import dev.untaint.cli.incident.StateCommand;
 import dev.untaint.cli.backup.BackupCommand;
 import dev.untaint.cli.cluster.ClusterCommand;
 import dev.untaint.cli.cluster.RunNodeCommand;
@@ -37,7 +38,8 @@ import picocli.CommandLine.ScopeType;
             ContainCommand.class,
             FindCommand.class,
             RepairCommand.class,
-            ChildrenCommand.class,
+            StateCommand.class,
+ChildrenCommand.class,
             AbortCommand.class,
             TokenCommand.class,
             AuditCommand.class,

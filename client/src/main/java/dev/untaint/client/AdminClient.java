@@ -62,6 +62,8 @@ public final class AdminClient implements AutoCloseable {
     /** A body that is sent as it is, and not as JSON. */
     private record GzipBody(byte[] bytes) {}
 
+ private record LinesBody(byte[] bytes) {}
+
     private final HttpClient http;
     private final AtomicInteger urlIndex = new AtomicInteger();
     private final List<URI> urls;
@@ -305,6 +307,21 @@ public final class AdminClient implements AutoCloseable {
         return Json.MAPPER.treeToValue(json, Layout.class);
     }
 
+    /** Returns the path of a service. Its lists are below it: state and changes. */
+    public static String getServicePath(String service) {
+        return "/v1/services/" + UrlPaths.encodeSegment(service);
+    }
+
+    /** Sets the fields of up to 16 MiB of JSON Lines, of which the first has the number {@code firstLine} in errors. */
+    public void importState(String service, byte[] lines, long firstLine) throws InterruptedException {
+        call("POST", getServicePath(service) + "/state?first_line=" + firstLine, new LinesBody(lines), LIST_TIMEOUT);
+    }
+
+    /** Returns the page of a service's change feed after {@code cursor}, which may be {@code start} or {@code now}. */
+    public JsonNode readChanges(String service, String cursor) throws InterruptedException {
+        return get(new Query(getServicePath(service) + "/changes").add("cursor", cursor).toString());
+    }
+
     /** Returns the path of a repair. Its lists are below it: requests, changes, effects and exposed. */
     public static String getRepairPath(String id) {
         if (id.isEmpty()) {
@@ -493,7 +510,9 @@ public final class AdminClient implements AutoCloseable {
         headers.forEach(request::header);
         if (body == null) {
             request.method(method, BodyPublishers.noBody());
-        } else if (body instanceof GzipBody(byte[] bytes)) {
+        } else if (body instanceof LinesBody(byte[] bytes)) {
+ request.header("Content-Type", "application/jsonl").method(method, BodyPublishers.ofByteArray(bytes));
+} else if (body instanceof GzipBody(byte[] bytes)) {
             request.header("Content-Encoding", "gzip").method(method, BodyPublishers.ofByteArray(bytes));
         } else {
             request.header("Content-Type", "application/json")

@@ -1,5 +1,6 @@
 package dev.untaint.shard;
 
+import dev.untaint.shard.call.KeyImport;
 import dev.untaint.protocol.environment.Leases;
 import dev.untaint.protocol.message.CallMessage;
 import dev.untaint.protocol.message.InspectionMessage;
@@ -45,6 +46,7 @@ final class Session extends SessionScope {
     final CallComponents calls;
     final Ingress ingress;
     final Inspector inspector;
+ private final KeyScanner scanner;
     final TaskRunner tasks;
     private long notBeforeMillis;
     private long lastServingMillis;
@@ -70,6 +72,7 @@ final class Session extends SessionScope {
         calls = new CallComponents(this, context, cache, outbox, effects, repair);
         ingress = new Ingress(this, context);
         inspector = new Inspector(this, context);
+ scanner = new KeyScanner(this, context);
         var executor = new ReplayExecutor(
                 context.code,
                 context.options.limits(),
@@ -221,7 +224,9 @@ final class Session extends SessionScope {
             case InspectionMessage.DismissChildren request ->
                 outbox.interruptedChildren.onDismissChildren(senderNodeId, request);
             case InspectionMessage.AbortCommand request -> calls.aborts.onAbortCommand(senderNodeId, request);
-            case InspectionMessage.Response _ -> {}
+            case InspectionMessage.ScanKeys request -> scanner.onScan(senderNodeId, request);
+ case InspectionMessage.ImportKeys request -> new KeyImport(calls, senderNodeId, request).start();
+ case InspectionMessage.Response _ -> {}
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.untaint.testkit;
 
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -60,6 +62,8 @@ class GrowthTest {
         forgeOnEveryKey("first-attacker");
         forgeOnEveryKey("second-attacker");
         writeBulkHistory();
+        Map<String, ObjectNode> followed = new TreeMap<>();
+        String cursor = followChanges("start", followed);
         CounterLoad load = new CounterLoad(cluster.getNodes().getClusterFile());
         try (load) {
             cluster.applyRepair("second-attacker");
@@ -67,13 +71,18 @@ class GrowthTest {
             measureChange("move s0-0", load, () -> growth.moveStream("s0-0", 1));
             measureChange("split s0-0", load, () -> growth.addShard("s0", 0, null));
             forgeOnEveryKey("first-attacker");
-            measureChange("split s1-0", load, () -> growth.addShard("s1", 0, null));
+            cursor = followChanges(cursor, followed);
+measureChange("split s1-0", load, () -> growth.addShard("s1", 0, null));
             measureChange("move s0-0 back", load, () -> growth.moveStream("s0-0", 0));
             measureChange("move s1-1", load, () -> growth.moveStream("s1-1", 1));
             cluster.applyRepair("first-attacker");
         }
 
         assertThat(load.getFailures()).isEmpty();
+        followChanges(cursor, followed);
+        assertThat(admin.getList(AdminClient.getServicePath("s0") + "/state"))
+                .hasSize(followed.size())
+                .allSatisfy(row -> assertThat(row.path("fields")).isEqualTo(followed.get(row.path("key").asString())));
         assertThat(admin.getLayout().shards())
                 .extracting(shard -> shard.node() + " in " + shard.logGroup())
                 .containsExactly("s0-0 in 0", "s1-0 in 0", "s0-1 in 0", "s1-1 in 1");
@@ -131,6 +140,8 @@ class GrowthTest {
         growth.moveStream("s0-0", 1);
         growth.addShard("s0", 0, null);
         assertThat(readAllKeys()).isEqualTo(expected);
+        assertThat(admin.getList(AdminClient.getServicePath("s0") + "/state")).hasSize(expected.size());
+        assertThatThrownBy(() -> admin.readChanges("s0", "start")).hasMessageContaining("have expired");
 
         cluster.killAndWipeNode("s0-0");
         cluster.getNodes().up();
@@ -143,6 +154,14 @@ class GrowthTest {
             keys.put(CounterLoad.getKey(index), cluster.readFields("s0", CounterLoad.getKey(index)));
         }
         return keys;
+    }
+
+    /** Applies the changes of s0 after {@code cursor} to {@code fieldsByKey}, and returns the next cursor. */
+    private String followChanges(String cursor, Map<String, ObjectNode> fieldsByKey) throws InterruptedException {
+        JsonNode page = admin.readChanges("s0", cursor);
+        page.path("items").forEach(item -> fieldsByKey.merge(item.path("key").asString(), (ObjectNode) item.path("fields"), (fields, changed) -> fields.setAll(changed).removeNulls()));
+        String next = page.path("next_cursor").asString();
+        return page.path("has_more").asBoolean() ? followChanges(next, fieldsByKey) : next;
     }
 
     private void awaitLayout(Predicate<Layout> condition) throws InterruptedException {

@@ -1,5 +1,6 @@
 package dev.untaint.control.group;
 
+import dev.untaint.analysis.history.ChangeSource;
 import dev.untaint.analysis.history.GroupView;
 import dev.untaint.analysis.history.History;
 import dev.untaint.analysis.history.HistoryWriter;
@@ -270,6 +271,19 @@ public final class LogGroup implements ReplicatedStateMachine, GroupView {
     @Override
     public List<Closure> getSavedClosures() {
         return state.getSavedClosures();
+    }
+
+    /** Returns null unless the group holds all of the stream of {@code shardId}. */
+    public @Nullable ChangeSource openChanges(int shardId) {
+        if (!state.getLayout().holdsStream(shardId)) {
+            return null;
+        }
+        return new ChangeSource(
+                getHistory(),
+                getTopology(),
+                state.getLayout().getStoredStream(shardId).basePosition(),
+                state.getStream(shardId).endPosition(),
+                state.getStreamLineages().getLossMillis(shardId));
     }
 
     public List<StreamState> getStreams() {

@@ -1,5 +1,7 @@
 package dev.untaint.protocol.message;
 
+import dev.untaint.model.record.Outcome;
+import dev.untaint.model.store.KeyValues;
 import dev.untaint.model.codec.Tag;
 import dev.untaint.model.record.ChildSummary;
 import dev.untaint.model.record.EffectPairing;
@@ -120,6 +122,22 @@ public sealed interface InspectionMessage extends ShardMessage {
     /** {@code nextAfterId} is 0 in the last page. */
     @Tag(191)
     record ExpiredWorkPage(long inspectionId, List<ExpiredWork> work, long nextAfterId) implements Response {}
+
+    /** Requests up to {@code maxKeyCount} keys with {@code prefix}, from the store's entry {@code cursor} on. */
+    @Tag(220)
+    record ScanKeys(long inspectionId, String prefix, byte @Nullable [] cursor, int maxKeyCount) implements InspectionMessage {}
+
+    /** {@code nextCursor} is null in the last page. The keys are those that the shard owns in {@code layoutVersion}. */
+    @Tag(221)
+    record KeysScanned(long inspectionId, List<KeyValues> keys, byte @Nullable [] nextCursor, int layoutVersion) implements Response {}
+
+    /** Sets the fields of each of the distinct {@code keys} in a command of its own. */
+    @Tag(222)
+    record ImportKeys(long inspectionId, List<KeyValues> keys) implements InspectionMessage {}
+
+    /** With {@link Outcome#OK}, all keys are durable. Otherwise that at {@code failedIndex} is the first that is not. */
+    @Tag(223)
+    record KeysImported(long inspectionId, Outcome outcome, int failedIndex, String message) implements Response {}
 
     /** {@code name} is an effect's type, or without an {@code effectId} a child's handler. */
     record ExpiredWork(RequestOrigin origin, long effectId, String service, String key, String name, long dueMillis) {}

@@ -1,5 +1,8 @@
 package dev.untaint.server.admin;
 
+import dev.untaint.server.admin.state.ChangeEndpoint;
+import dev.untaint.server.admin.state.ImportEndpoint;
+import dev.untaint.server.admin.state.ScanEndpoint;
 import dev.untaint.analysis.report.scan.MemoryBudgetException;
 import dev.untaint.analysis.report.scan.ReportException;
 import dev.untaint.analysis.selection.SelectionException;
@@ -162,7 +165,10 @@ public final class AdminServer implements AutoCloseable {
         new BackupEndpoints(services).register(routes);
         new ClusterEndpoints(services).register(routes);
         new HistoryEndpoints(services).register(routes);
-        new ThroughputEndpoint(services).register(routes);
+        new ScanEndpoint(services, cluster.get().clusterId()).register(routes);
+ new ImportEndpoint(services).register(routes);
+ new ChangeEndpoint(services, cluster.get().clusterId()).register(routes);
+new ThroughputEndpoint(services).register(routes);
         new PlacementEndpoints(services.local(), services.routing()).register(routes);
         new LayoutEndpoints(services.local(), services.routing(), cluster).register(routes);
         routes.exception(HttpResponseException.class, this::respondWithError);

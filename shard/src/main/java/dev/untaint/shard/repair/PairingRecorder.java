@@ -54,7 +54,7 @@ public final class PairingRecorder {
     }
 
     /** Runs {@code action} once the store has all records so far. */
-    void awaitStore(Runnable action) {
+    public void awaitStore(Runnable action) {
         session.stream.awaitDurable(
                 session.stream.getLastPosition(),
                 () -> session.storeWriter.submit(() -> action, session.guard(Runnable::run)));

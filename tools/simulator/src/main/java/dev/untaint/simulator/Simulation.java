@@ -1,5 +1,6 @@
 package dev.untaint.simulator;
 
+import dev.untaint.simulator.invariant.ChangeFollower;
 import dev.untaint.control.coordinator.Repair;
 import dev.untaint.protocol.message.StreamSummary;
 import dev.untaint.shard.ShardMetrics;
@@ -55,6 +56,7 @@ public final class Simulation {
     private final Clients clients;
     private final Administrator administrator;
     private final Responder responder;
+ private final ChangeFollower changeFollower;
     private final Deployment deployment = new Deployment();
     private final HeapShortage heapShortage = new HeapShortage();
     private Map<String, Long> coverage = Map.of();
@@ -71,6 +73,7 @@ public final class Simulation {
         clients = new Clients(events, calls);
         administrator = new Administrator(cluster);
         responder = new Responder(cluster, administrator);
+ changeFollower = new ChangeFollower(cluster.getDurableState());
     }
 
     public HeapShortage getHeapShortage() {
@@ -102,7 +105,10 @@ public final class Simulation {
         return responder;
     }
 
-    public EffectSink getSink() {
+    public ChangeFollower getChangeFollower() {
+ return changeFollower; }
+
+public EffectSink getSink() {
         return sink;
     }
 
@@ -150,8 +156,7 @@ public final class Simulation {
                 finalReads,
                 sink.getDeliveries(),
                 administrator,
-                responder,
-                heapShortage);
+                responder, heapShortage, changeFollower);
         List<Violation> violations = new ArrayList<>();
         for (Invariant invariant : Invariant.ALL) {
             invariant.check(run, description -> violations.add(new Violation(invariant.getPromise(), description)));

@@ -31,7 +31,7 @@ public final class AuditEndpoints {
     private static final List<String> COLUMNS =
             List.of("sequence", "time", "actor", "action", "target", "details", "outcome");
 
-    private record Export(String actor, String target, String list) {}
+    private record Export(String actor, String action, String target, String list) {}
 
     private final LocalReplicas local;
     private final Routing routing;
@@ -90,14 +90,19 @@ public final class AuditEndpoints {
 
     private static void recordExport(LeaderClient leaders, Context context, String target, String list)
             throws IOException {
-        Export export = new Export(AccessControl.getIdentity(context).name(), target, list);
+        recordAction(leaders, context, AuditEntry.EXPORT, target, list);
+    }
+
+    /** Records what the caller of {@code context} is about to do on a node that need not be the coordinator. */
+    public static void recordAction(LeaderClient leaders, Context context, String action, String target, String details) throws IOException {
+        Export export = new Export(AccessControl.getIdentity(context).name(), action, target, details);
         leaders.call(LeaderClient.COORDINATOR, "POST", EXPORTS_PATH, export, LeaderClient.LONG_TIMEOUT)
                 .close();
     }
 
     private void appendExport(Context context) {
         Export export = Json.readBody(context, Export.class);
-        local.submitAs(export.actor, AuditEntry.EXPORT, export.target, export.list, new MetadataCommand.Barrier());
+        local.submitAs(export.actor, export.action, export.target, export.list, new MetadataCommand.Barrier());
         Json.respond(context, Map.of());
     }
 

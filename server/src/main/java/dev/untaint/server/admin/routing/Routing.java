@@ -224,7 +224,7 @@ public final class Routing {
     }
 
     /** Returns {@code target} with the parameter that makes it a call on one group. */
-    static String addGroup(String target, int group) {
+    public static String addGroup(String target, int group) {
         return target + (target.contains("?") ? "&" : "?") + GROUP_PARAMETER + "=" + group;
     }
 

@@ -1,5 +1,7 @@
 package dev.untaint.simulator.cluster;
 
+import org.jspecify.annotations.Nullable;
+import dev.untaint.analysis.history.ChangeSource;
 import dev.untaint.analysis.history.History;
 import dev.untaint.analysis.history.MemoryHistory;
 import dev.untaint.analysis.history.StreamState;
@@ -261,6 +263,16 @@ public final class DurableState {
                 .mapToLong(group -> group.createSnapshot().expiredBeforeMillis())
                 .max()
                 .orElse(0);
+    }
+
+    public @Nullable ChangeSource openChanges(ShardInfo shard) {
+        return groups.get(shard.group()).openChanges(shard.id());
+    }
+
+    /** Returns the layout that all log groups have, or null if they differ. */
+    public @Nullable Topology findCommonTopology() {
+        Topology topology = groups.getFirst().getTopology();
+        return groups.stream().limit(topology.getGroupCount()).allMatch(group -> group.getTopology().getVersion() == topology.getVersion()) ? topology : null;
     }
 
     public History getHistory(int group) {

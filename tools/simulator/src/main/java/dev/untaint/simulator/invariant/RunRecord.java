@@ -33,7 +33,7 @@ public record RunRecord(
         List<EffectSink.Delivery> deliveries,
         Administrator administrator,
         Responder responder,
-        HeapShortage heapShortage) {
+        HeapShortage heapShortage, ChangeFollower changeFollower) {
 
     DurableState getDurableState() {
         return cluster.getDurableState();

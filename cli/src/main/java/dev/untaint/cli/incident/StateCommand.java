@@ -1,0 +1,123 @@
+package dev.untaint.cli.incident;
+
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Command;
+import tools.jackson.databind.JsonNode;
+import java.time.Duration;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.UncheckedIOException;
+import java.io.InputStream;
+import java.io.IOException;
+import dev.untaint.client.ApiException;
+import dev.untaint.client.Query;
+import dev.untaint.client.AdminClient;
+import org.jspecify.annotations.Nullable;
+
+/** {@code untaint state}. */
+@Command(name = "state", description = "Lists, exports, imports and follows the state of a service, in JSON Lines.")
+public final class StateCommand {
+    private static final int FULL_BATCH_BYTES = 4 << 20;
+    private static final int MAX_LINE_BYTES = 12 << 20;
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+    @Command(name = "scan", description = "Prints one page of keys with their fields.")
+    void scanKeys(
+            @Mixin ConnectionOptions options,
+            @Parameters(paramLabel = "SERVICE") String service,
+            @Option(names = "--prefix", paramLabel = "TEXT", description = "Only keys that start so.") @Nullable String prefix,
+            @Option(names = "--limit", paramLabel = "N", defaultValue = "100", description = "Default: 100.") int limit,
+            @Option(names = "--cursor", paramLabel = "CURSOR", description = "From the previous page.") @Nullable String cursor)
+            throws InterruptedException {
+        try (AdminClient admin = options.createAdminClient()) {
+            String next = cursor;
+            int remainingCount = limit;
+            do {
+                JsonNode page = admin.get(createQuery(service, prefix).add("limit", remainingCount).add("cursor", next).toString());
+                page.path("items").forEach(options::printJson);
+                remainingCount -= page.path("items").size();
+                next = page.path("next_cursor").stringValue(null);
+            } while (next != null && remainingCount > 0);
+            if (next != null) {
+                options.printNote("More keys may follow: --cursor " + next);
+            }
+        }
+    }
+
+    @Command(name = "export", description = "Writes all keys, and then prints the cursor of the changes that follow.")
+    void exportKeys(
+            @Mixin ConnectionOptions options,
+            @Parameters(paramLabel = "SERVICE") String service,
+            @Option(names = "--prefix", paramLabel = "TEXT", description = "Only keys that start so.") @Nullable String prefix,
+            @Option(names = "--output", paramLabel = "FILE", description = "Default: standard output.") @Nullable Path output)
+            throws InterruptedException {
+        try (AdminClient admin = options.createAdminClient()) {
+            String cursor = admin.readChanges(service, "now").path("next_cursor").asString();
+            String path = createQuery(service, prefix).toString();
+            if (output == null) {
+                ListExport.printLines(options, admin, path, line -> line);
+            } else {
+                ListExport.writeFile(options, admin, path, output);
+            }
+            options.printNote("Changes since: --cursor " + cursor);
+        }
+    }
+
+    @Command(name = "changes", description = "Prints the changes after a cursor, and then the next cursor.")
+    void printChanges(
+            @Mixin ConnectionOptions options,
+            @Parameters(paramLabel = "SERVICE") String service,
+            @Option(names = "--cursor", paramLabel = "CURSOR", defaultValue = "start", description = "Or start, the default, or now.") String cursor,
+            @Option(names = "--follow", description = "Keeps printing new changes.") boolean follows)
+            throws InterruptedException {
+        try (AdminClient admin = options.createAdminClient()) {
+            String next = cursor;
+            for (boolean hasMore = true; (hasMore || follows) && !options.getOut().checkError() && !System.out.checkError(); ) {
+                Thread.sleep(hasMore ? Duration.ZERO : POLL_INTERVAL);
+                JsonNode page = admin.readChanges(service, next);
+                page.path("items").forEach(options::printJson);
+                next = page.path("next_cursor").asString();
+                hasMore = page.path("has_more").asBoolean();
+                if (!hasMore && (!follows || !page.path("items").isEmpty())) {
+                    options.printNote("Changes since: --cursor " + next);
+                }
+            }
+        }
+    }
+
+    @Command(name = "import", description = "Sets the fields that FILE names. Other fields and keys stay.")
+    void importKeys(
+            @Mixin ConnectionOptions options,
+            @Parameters(paramLabel = "SERVICE") String service,
+            @Parameters(paramLabel = "FILE", description = "JSON Lines in UTF-8, or - for standard input.") Path file,
+            @Option(names = "--from-line", paramLabel = "N", defaultValue = "1", description = "Resumes an import.") long fromLine)
+            throws InterruptedException {
+        long nextLine = Math.max(1, fromLine);
+        try (AdminClient admin = options.createAdminClient();
+                InputStream input = file.toString().equals("-") ? System.in : Files.newInputStream(file)) {
+            var batches = new LineBatches(input, nextLine, FULL_BATCH_BYTES, MAX_LINE_BYTES);
+            for (byte[] batch; (batch = batches.readBatch()).length > 0; ) {
+                admin.importState(service, batch, nextLine);
+                nextLine = batches.getNextLine();
+                options.printNote("Imported up to line " + (nextLine - 1) + ".");
+            }
+            if (nextLine == Math.max(1, fromLine)) {
+                options.printNote(file + " has no line " + nextLine + ", so nothing was imported.");
+            }
+        } catch (IOException error) {
+            throw new UncheckedIOException("cannot read " + file + ": " + error + describeResumption(nextLine), error);
+        } catch (ApiException error) {
+            throw new IllegalArgumentException(error.getMessage() + describeResumption(nextLine), error);
+        }
+    }
+
+    private static String describeResumption(long line) {
+        return "\nTo resume, repeat the command with --from-line " + line;
+    }
+
+    private static Query createQuery(String service, @Nullable String prefix) {
+        return new Query(AdminClient.getServicePath(service) + "/state").add("prefix", prefix);
+    }
+}

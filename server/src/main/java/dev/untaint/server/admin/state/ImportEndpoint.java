@@ -1,0 +1,118 @@
+package dev.untaint.server.admin.state;
+
+import dev.untaint.protocol.message.InspectionMessage.KeysImported;
+import dev.untaint.protocol.message.InspectionMessage.ImportKeys;
+import dev.untaint.server.admin.state.StateLines.Line;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import java.util.Collection;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.Optional;
+import java.time.Duration;
+import java.io.IOException;
+import dev.untaint.model.store.KeyValues;
+import dev.untaint.server.admin.format.Parameters;
+import dev.untaint.server.admin.format.Json;
+import java.util.Objects;
+import io.javalin.http.Context;
+import io.javalin.config.RoutesConfig;
+import dev.untaint.model.topology.Topology;
+import dev.untaint.model.topology.ShardInfo;
+import dev.untaint.server.admin.format.QueryCheck;
+import dev.untaint.server.admin.access.AuditEndpoints;
+import dev.untaint.server.admin.routing.AccessControl;
+import dev.untaint.server.admin.routing.AdminServices;
+import dev.untaint.server.admin.format.ApiException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Sets fields from JSON Lines. A call checks the form of all its lines first, and can be repeated. */
+public final class ImportEndpoint {
+    /** A shard runs the commands of one request in one task, which delays its live calls. */
+    private static final int MAX_REQUEST_KEYS = 256;
+
+    private static final long FULL_REQUEST_BYTES = 256 << 10;
+    private static final int MAX_REQUESTS_PER_SHARD = 8;
+
+    /** Longer than a shard waits for its backlog and its log together. */
+    private static final Duration SHARD_TIMEOUT = Duration.ofSeconds(25);
+
+    private final AdminServices services;
+
+    public ImportEndpoint(AdminServices services) {
+        this.services = services;
+    }
+
+    public void register(RoutesConfig routes) {
+        routes.post(ScanEndpoint.PATH, this::importLines, QueryCheck.accept("first_line"));
+    }
+
+    private void importLines(Context context) throws IOException {
+        String service = context.pathParam("service");
+        services.checkService(service);
+        long firstLine = Parameters.parseCount("first_line", Objects.requireNonNullElse(context.queryParam("first_line"), "1"));
+        Collection<Line> lines = StateLines.parseLines(context.bodyAsBytes(), firstLine);
+        AuditEndpoints.recordAction(services.leaders(), context, "state.import", "service " + service, lines.size() + " keys from line " + firstLine);
+        Topology topology = services.getTopology();
+        Map<ShardInfo, List<Line>> linesByShard = lines.stream()
+                .collect(Collectors.groupingBy(line -> AdminServices.getOwner(topology, service, line.values().key())));
+        // A call must not end while one of its requests may still overwrite what the next call imports.
+        List<Optional<ApiException>> failures = linesByShard.entrySet().stream()
+                .gather(Gatherers.mapConcurrent(Math.max(1, linesByShard.size()), entry -> importShard(entry.getKey(), entry.getValue())))
+                .toList();
+        Optional<ApiException> failure = failures.stream().flatMap(Optional::stream).min(Comparator.comparing(ApiException::isUnavailable));
+        if (failure.isPresent()) {
+            throw failure.get();
+        }
+        Json.respond(context, Map.of("keys", lines.size()));
+    }
+
+    /** Returns the first failure. */
+    private Optional<ApiException> importShard(ShardInfo shard, List<Line> lines) {
+        Deque<CompletableFuture<Optional<ApiException>>> running = new ArrayDeque<>();
+        Optional<ApiException> failure = Optional.empty();
+        for (int start = 0; (start < lines.size() && failure.isEmpty()) || !running.isEmpty(); ) {
+            if (start < lines.size() && failure.isEmpty() && running.size() < MAX_REQUESTS_PER_SHARD) {
+                List<Line> part = takePart(lines.subList(start, lines.size()));
+                running.add(sendPart(shard, part));
+                start += part.size();
+            } else {
+                Optional<ApiException> result = running.remove().join();
+                failure = failure.or(() -> result);
+            }
+        }
+        return failure;
+    }
+
+    private static List<Line> takePart(List<Line> lines) {
+        int count = 0;
+        for (long bytes = 0; count < Math.min(lines.size(), MAX_REQUEST_KEYS) && bytes < FULL_REQUEST_BYTES; count++) {
+            bytes += lines.get(count).values().estimateBytes();
+        }
+        return lines.subList(0, count);
+    }
+
+    private CompletableFuture<Optional<ApiException>> sendPart(ShardInfo shard, List<Line> part) {
+        List<KeyValues> keys = part.stream().map(Line::values).toList();
+        return services.replicas()
+                .getInspections()
+                .queryShard(shard.id(), id -> new ImportKeys(id, keys), KeysImported.class, SHARD_TIMEOUT)
+                .thenApply(response -> response.isEmpty()
+                        ? Optional.of(ApiException.createUnavailable(shard.getName() + " does not respond"))
+                        : findFailure(response.get(), part));
+    }
+
+    private static Optional<ApiException> findFailure(KeysImported response, List<Line> part) {
+        String message = "line " + part.get(Math.clamp(response.failedIndex(), 0, part.size() - 1)).number() + ": " + response.message();
+        return switch (response.outcome()) {
+            case OK -> Optional.empty();
+            case INVALID_REQUEST, HANDLER_FAILED -> Optional.of(ApiException.createInvalid(message));
+            case PRINCIPAL_CONTAINED, REQUEST_UNDONE -> Optional.of(ApiException.createConflict(message));
+            case OVERLOADED, UNAVAILABLE, OUTCOME_UNKNOWN -> Optional.of(ApiException.createUnavailable(message));
+        };
+    }
+}

@@ -1,0 +1,109 @@
+package dev.untaint.shard.call;
+
+import dev.untaint.protocol.message.InspectionMessage.KeysImported;
+import dev.untaint.protocol.message.InspectionMessage.ImportKeys;
+import dev.untaint.model.step.StepException;
+import dev.untaint.model.step.StepResult;
+import dev.untaint.model.step.StepContext;
+import dev.untaint.model.step.Execution;
+import dev.untaint.model.step.CallOutput;
+import dev.untaint.model.record.Outcome;
+import dev.untaint.model.record.TraceId;
+import dev.untaint.model.record.RequestInfo;
+import dev.untaint.shard.stream.ShardContext;
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.id.NodeIds;
+import dev.untaint.model.store.KeyValues;
+
+/**
+ * Runs one request of an import: for each key, a command of one step that sets its fields. They pass {@link Admission}
+ * like any other, so a repair can undo an import. Owner thread only.
+ */
+public final class KeyImport {
+    private static final String NAME = "untaint:import";
+    private static final byte[] EMPTY = {};
+    private static final long BACKLOG_POLL_MILLIS = 10;
+    private static final long BACKLOG_TIMEOUT_MILLIS = 10_000;
+
+    private final CallComponents parts;
+    private final ShardContext context;
+    private final int senderNodeId;
+    private final ImportKeys request;
+    private final long deadlineMillis;
+    private KeysImported result;
+    private int runningCount;
+
+    /** The command of the key at {@code index}. */
+    private final class Command implements Origin, Execution {
+        private final int index;
+
+        Command(int index) {
+            this.index = index;
+        }
+
+        @Override
+        public void resume(StepContext step) {
+            StepResult end = new StepResult.Return(EMPTY);
+            try {
+                KeyValues values = request.keys().get(index);
+                context.options.limits().checkName("key", values.key());
+                values.fields().forEach(field -> step.put(field.name(), field.value()));
+            } catch (StepException error) {
+                end = new StepResult.Fail(error.getOutcome(), String.valueOf(error.getMessage()));
+            }
+            step.end(end);
+        }
+
+        @Override
+        public void abort() {
+            // The step never waits.
+        }
+
+        @Override
+        public void respond(Call call, CallOutput output) {
+            if (output.outcome() != Outcome.OK && (result.outcome() == Outcome.OK || index < result.failedIndex())) {
+                result = new KeysImported(request.inspectionId(), output.outcome(), index, output.getMessage());
+            }
+            if (--runningCount == 0) {
+                context.environment.network().send(senderNodeId, result);
+            }
+        }
+
+        @Override
+        public void keepAlive() {
+            // The log node's timeout does not restart.
+        }
+
+        @Override
+        public void redirect(Call call, int ownerId) {
+            respond(call, CallOutput.createFailure(Outcome.UNAVAILABLE, "the key has moved to another shard"));
+        }
+    }
+
+    public KeyImport(CallComponents parts, int senderNodeId, ImportKeys request) {
+        this.parts = parts;
+        this.senderNodeId = senderNodeId;
+        this.request = request;
+        context = parts.context;
+        deadlineMillis = context.getMonotonicMillis() + BACKLOG_TIMEOUT_MILLIS;
+        result = new KeysImported(request.inspectionId(), Outcome.OK, 0, "");
+    }
+
+    /** It waits well below the backlog at which the ingress refuses clients' commands. */
+    public void start() {
+        if (!NodeIds.isLogNode(senderNodeId) || parts.session.isDraining() || context.getMonotonicMillis() >= deadlineMillis) {
+            context.environment.network().send(senderNodeId, new KeysImported(request.inspectionId(), Outcome.UNAVAILABLE, 0, context.info.getName() + " is stopping, or has a backlog"));
+        } else if (parts.session.storeWriter.getBacklogBytes() > context.options.getSaturatedBacklogBytes() / 2) {
+            parts.session.schedule(BACKLOG_POLL_MILLIS, this::start);
+        } else {
+            runningCount = request.keys().size();
+            for (int index = 0; index < request.keys().size(); index++) {
+                var command = new Command(index);
+                var info = new RequestInfo(Ids.NONE, Ids.NONE, NAME, TraceId.NONE);
+                var call = new Call(command, info, Call.NO_EPOCH, "", request.keys().get(index).key(), NAME, EMPTY, false);
+                call.execution = command;
+                parts.runner.startRoot(call);
+            }
+        }
+    }
+}
