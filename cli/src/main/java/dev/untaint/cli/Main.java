@@ -1,6 +1,5 @@
 package dev.untaint.cli;
 
-import dev.untaint.cli.incident.StateCommand;
 import dev.untaint.cli.backup.BackupCommand;
 import dev.untaint.cli.cluster.ClusterCommand;
 import dev.untaint.cli.cluster.RunNodeCommand;
@@ -11,6 +10,7 @@ import dev.untaint.cli.incident.ChildrenCommand;
 import dev.untaint.cli.incident.ContainCommand;
 import dev.untaint.cli.incident.FindCommand;
 import dev.untaint.cli.incident.RepairCommand;
+import dev.untaint.cli.incident.StateCommand;
 import dev.untaint.cli.incident.TokenCommand;
 import dev.untaint.cli.terminal.TerminalText;
 import dev.untaint.client.ApiException;
@@ -39,7 +39,7 @@ import picocli.CommandLine.ScopeType;
             FindCommand.class,
             RepairCommand.class,
             StateCommand.class,
-ChildrenCommand.class,
+            ChildrenCommand.class,
             AbortCommand.class,
             TokenCommand.class,
             AuditCommand.class,

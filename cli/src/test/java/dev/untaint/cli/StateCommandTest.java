@@ -2,23 +2,24 @@ package dev.untaint.cli;
 
 import static dev.untaint.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
+
 import dev.untaint.client.Selector;
-import dev.untaint.launcher.ClusterSpec;
 import dev.untaint.examples.script.ScriptApplication;
+import dev.untaint.launcher.ClusterSpec;
 import dev.untaint.testkit.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.Arrays;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class StateCommandTest {
     private static final String ROW = "{\"key\":\"%s\",\"fields\":{\"a\":1}}\n";
@@ -30,7 +31,13 @@ class StateCommandTest {
 
     @BeforeEach
     void startCluster() throws InterruptedException {
-        cluster = TestCluster.start(directory.resolve("cluster"), new ScriptApplication(), ClusterSpec.builder(ScriptApplication.NAME).service("s0", 2).service("s1", 1).logGroupCount(2));
+        cluster = TestCluster.start(
+                directory.resolve("cluster"),
+                new ScriptApplication(),
+                ClusterSpec.builder(ScriptApplication.NAME)
+                        .service("s0", 2)
+                        .service("s1", 1)
+                        .logGroupCount(2));
     }
 
     @AfterEach
@@ -40,18 +47,23 @@ class StateCommandTest {
 
     @Test
     void exportReturnsWhatWasImportedAndARepairUndoesIt() throws Exception {
-        List<String> rows = new ArrayList<>(IntStream.range(0, 2_500).mapToObj(index -> ROW.formatted("k" + index).strip()).toList());
-        rows.add("{\"key\":\"ü/ %\",\"fields\":{\"a\":-9223372036854775808,\"b\":\"é\\n\",\"c\":{\"base64\":\"/w==\"},\"d\":\"\"}}");
+        List<String> rows = new ArrayList<>(IntStream.range(0, 2_500)
+                .mapToObj(index -> ROW.formatted("k" + index).strip())
+                .toList());
+        rows.add("{\"key\":\"ü/ %\",\"fields\":{\"a\":-9223372036854775808,"
+                + "\"b\":\"é\\n\",\"c\":{\"base64\":\"/w==\"},\"d\":\"\"}}");
         importText("s0", "\uFEFF" + String.join("\r\n", rows)).requireSuccess();
 
         String exported = runState("export", "s0").requireSuccess();
         importText("s1", exported).requireSuccess();
 
         assertThat(exported.lines()).containsExactlyInAnyOrderElementsOf(rows);
-        assertThat(runState("export", "s1").requireSuccess().lines().sorted()).isEqualTo(rows.stream().sorted().toList());
+        assertThat(runState("export", "s1").requireSuccess().lines().sorted())
+                .isEqualTo(rows.stream().sorted().toList());
         assertThat(runState("changes", "s0").requireSuccess().lines()).hasSameSizeAs(rows);
         CommandResult page = runState("scan", "s0", "--prefix", "k24", "--limit", 100);
-        String rest = runState("scan", "s0", "--prefix", "k24", "--cursor", getCursor(page)).requireSuccess();
+        String rest = runState("scan", "s0", "--prefix", "k24", "--cursor", getCursor(page))
+                .requireSuccess();
         assertThat((page.out() + rest).lines()).hasSize(111).doesNotHaveDuplicates();
         assertThat(runCommand("audit", "--dir", directory.resolve("cluster")).requireSuccess())
                 .contains("state.import", "2501 keys from line 1", "services/s0/state", "services/s0/changes");
@@ -60,11 +72,16 @@ class StateCommandTest {
         cluster.repair(Selector.ofPrincipal("untaint:import"));
 
         assertThat(runState("export", "s0").requireSuccess()).isEmpty();
-        assertThat(runState("changes", "s0", "--cursor", cursor).requireSuccess().lines())
+        assertThat(runState("changes", "s0", "--cursor", cursor)
+                        .requireSuccess()
+                        .lines())
                 .hasSameSizeAs(rows)
                 .allSatisfy(line -> assertThat(line).contains("\"a\":null", "\"repair_epoch\":1"));
-        assertThat(runState("changes", "s1", "--cursor", cursor).requireFailure()).contains("cursor is not one of");
-        assertThat(runState("changes", "s0", "--cursor", cursor.substring(0, cursor.length() - 2)).requireFailure()).contains("cursor is not one of");
+        assertThat(runState("changes", "s1", "--cursor", cursor).requireFailure())
+                .contains("cursor is not one of");
+        assertThat(runState("changes", "s0", "--cursor", cursor.substring(0, cursor.length() - 2))
+                        .requireFailure())
+                .contains("cursor is not one of");
     }
 
     @Test
@@ -81,21 +98,37 @@ class StateCommandTest {
                 "{\"key\":\"k\",\"fields\":{\"a\":1,\"a\":2}}",
                 "{\"key\":\"k\",\"fields\":{\"a\":\"\\ud800\"}}",
                 "{\"key\":\"k\",\"fields\":{\"a\":{\"base64\":\"!\"}}}")) {
-            assertThat(importText("s0", twoLines + line).requireFailure()).as(line).contains("line 3", "--from-line 1");
+            assertThat(importText("s0", twoLines + line).requireFailure())
+                    .as(line)
+                    .contains("line 3", "--from-line 1");
         }
         assertThat(runState("export", "s0").requireSuccess()).isEmpty();
-        assertThat(importText("s1", twoLines + ROW.formatted("k".repeat(100_000))).requireFailure()).contains("line 3");
+        assertThat(importText("s1", twoLines + ROW.formatted("k".repeat(100_000)))
+                        .requireFailure())
+                .contains("line 3");
 
-        importText("s0", "bad\n\n{\"key\":\"k\",\"fields\":{\"a\":{\"json\":[1.10]},\"b\":2}}\n{\"key\":\"k\",\"fields\":{\"b\":null}}", "--from-line", 2).requireSuccess();
+        importText(
+                        "s0",
+                        "bad\n\n{\"key\":\"k\",\"fields\":{\"a\":{\"json\":[1.10]},\"b\":2}}\n"
+                                + "{\"key\":\"k\",\"fields\":{\"b\":null}}",
+                        "--from-line",
+                        2)
+                .requireSuccess();
 
-        assertThat(runState("export", "s0").requireSuccess().strip()).isEqualTo("{\"key\":\"k\",\"fields\":{\"a\":\"[1.10]\"}}");
+        assertThat(runState("export", "s0").requireSuccess().strip())
+                .isEqualTo("{\"key\":\"k\",\"fields\":{\"a\":\"[1.10]\"}}");
         assertThat(runState("export", "s7").requireFailure()).contains("s7");
-        String token = cluster.getAdminClient().post("/v1/tokens", Map.of("name", "eve", "role", "viewer")).path("token").asString();
+        String token = cluster.getAdminClient()
+                .post("/v1/tokens", Map.of("name", "eve", "role", "viewer"))
+                .path("token")
+                .asString();
         Path tokenFile = Files.writeString(directory.resolve("token"), token);
         for (String command : List.of("scan", "changes")) {
-            assertThat(runState(command, "s0", "--token-file", tokenFile).requireFailure()).contains("operator");
+            assertThat(runState(command, "s0", "--token-file", tokenFile).requireFailure())
+                    .contains("operator");
         }
-        assertThat(importText("s0", twoLines, "--token-file", tokenFile).requireFailure()).contains("operator");
+        assertThat(importText("s0", twoLines, "--token-file", tokenFile).requireFailure())
+                .contains("operator");
     }
 
     private static String getCursor(CommandResult result) {
@@ -105,10 +138,16 @@ class StateCommandTest {
 
     private CommandResult importText(String service, String text, Object... options) throws IOException {
         Path file = Files.writeString(directory.resolve("state.jsonl"), text);
-        return runState("import", service, Stream.concat(Stream.of(file), Arrays.stream(options)).toArray());
+        return runState(
+                "import",
+                service,
+                Stream.concat(Stream.of(file), Arrays.stream(options)).toArray());
     }
 
     private CommandResult runState(String command, String service, Object... options) {
-        return runCommand(Stream.concat(Stream.of("state", command, service, "--dir", directory.resolve("cluster")), Arrays.stream(options)).toArray());
+        return runCommand(Stream.concat(
+                        Stream.of("state", command, service, "--dir", directory.resolve("cluster")),
+                        Arrays.stream(options))
+                .toArray());
     }
 }

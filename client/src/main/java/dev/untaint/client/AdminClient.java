@@ -62,7 +62,7 @@ public final class AdminClient implements AutoCloseable {
     /** A body that is sent as it is, and not as JSON. */
     private record GzipBody(byte[] bytes) {}
 
- private record LinesBody(byte[] bytes) {}
+    private record LinesBody(byte[] bytes) {}
 
     private final HttpClient http;
     private final AtomicInteger urlIndex = new AtomicInteger();
@@ -319,7 +319,9 @@ public final class AdminClient implements AutoCloseable {
 
     /** Returns the page of a service's change feed after {@code cursor}, which may be {@code start} or {@code now}. */
     public JsonNode readChanges(String service, String cursor) throws InterruptedException {
-        return get(new Query(getServicePath(service) + "/changes").add("cursor", cursor).toString());
+        return get(new Query(getServicePath(service) + "/changes")
+                .add("cursor", cursor)
+                .toString());
     }
 
     /** Returns the path of a repair. Its lists are below it: requests, changes, effects and exposed. */
@@ -511,8 +513,8 @@ public final class AdminClient implements AutoCloseable {
         if (body == null) {
             request.method(method, BodyPublishers.noBody());
         } else if (body instanceof LinesBody(byte[] bytes)) {
- request.header("Content-Type", "application/jsonl").method(method, BodyPublishers.ofByteArray(bytes));
-} else if (body instanceof GzipBody(byte[] bytes)) {
+            request.header("Content-Type", "application/jsonl").method(method, BodyPublishers.ofByteArray(bytes));
+        } else if (body instanceof GzipBody(byte[] bytes)) {
             request.header("Content-Encoding", "gzip").method(method, BodyPublishers.ofByteArray(bytes));
         } else {
             request.header("Content-Type", "application/json")

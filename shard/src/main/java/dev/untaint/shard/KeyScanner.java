@@ -1,17 +1,17 @@
 package dev.untaint.shard;
 
+import dev.untaint.model.id.NodeIds;
+import dev.untaint.model.store.KeyValues;
+import dev.untaint.model.store.StoreLayout;
+import dev.untaint.model.store.Table;
+import dev.untaint.model.topology.Topology;
 import dev.untaint.protocol.message.InspectionMessage.KeysScanned;
 import dev.untaint.protocol.message.InspectionMessage.ScanKeys;
-import java.util.function.Predicate;
-import java.util.Objects;
 import dev.untaint.shard.stream.ShardContext;
-import dev.untaint.model.id.NodeIds;
-import dev.untaint.model.topology.Topology;
-import dev.untaint.model.store.Table;
-import dev.untaint.model.store.StoreLayout;
-import dev.untaint.model.store.KeyValues;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +51,10 @@ final class KeyScanner {
             boolean isNewKey = keys.isEmpty() || !keys.getLast().key().equals(key);
             keyBytes = isNewKey ? 0 : keyBytes;
             if (keyBytes >= FULL_PAGE_BYTES
-                    || (isNewKey && (keys.size() >= request.maxKeyCount() || pageBytes >= FULL_PAGE_BYTES || skippedCount >= MAX_SKIPPED_ENTRIES))) {
+                    || (isNewKey
+                            && (keys.size() >= request.maxKeyCount()
+                                    || pageBytes >= FULL_PAGE_BYTES
+                                    || skippedCount >= MAX_SKIPPED_ENTRIES))) {
                 nextCursor = entryKey;
                 return false;
             }
@@ -89,7 +92,10 @@ final class KeyScanner {
         byte[] cursor = request.cursor();
         session.submit(
                 () -> {
-                    context.store.scanFrom(prefix, cursor != null && StoreLayout.hasPrefix(cursor, prefix) ? cursor : prefix, page::addEntry);
+                    context.store.scanFrom(
+                            prefix,
+                            cursor != null && StoreLayout.hasPrefix(cursor, prefix) ? cursor : prefix,
+                            page::addEntry);
                     return new KeysScanned(request.inspectionId(), page.keys, page.nextCursor, topology.getVersion());
                 },
                 response -> {

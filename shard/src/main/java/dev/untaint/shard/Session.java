@@ -1,12 +1,12 @@
 package dev.untaint.shard;
 
-import dev.untaint.shard.call.KeyImport;
 import dev.untaint.protocol.environment.Leases;
 import dev.untaint.protocol.message.CallMessage;
 import dev.untaint.protocol.message.InspectionMessage;
 import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.protocol.message.StreamSummary;
 import dev.untaint.shard.call.CallComponents;
+import dev.untaint.shard.call.KeyImport;
 import dev.untaint.shard.call.OutgoingCalls;
 import dev.untaint.shard.key.KeyCache;
 import dev.untaint.shard.outbox.Effects;
@@ -46,7 +46,7 @@ final class Session extends SessionScope {
     final CallComponents calls;
     final Ingress ingress;
     final Inspector inspector;
- private final KeyScanner scanner;
+    private final KeyScanner scanner;
     final TaskRunner tasks;
     private long notBeforeMillis;
     private long lastServingMillis;
@@ -72,7 +72,7 @@ final class Session extends SessionScope {
         calls = new CallComponents(this, context, cache, outbox, effects, repair);
         ingress = new Ingress(this, context);
         inspector = new Inspector(this, context);
- scanner = new KeyScanner(this, context);
+        scanner = new KeyScanner(this, context);
         var executor = new ReplayExecutor(
                 context.code,
                 context.options.limits(),
@@ -225,8 +225,8 @@ final class Session extends SessionScope {
                 outbox.interruptedChildren.onDismissChildren(senderNodeId, request);
             case InspectionMessage.AbortCommand request -> calls.aborts.onAbortCommand(senderNodeId, request);
             case InspectionMessage.ScanKeys request -> scanner.onScan(senderNodeId, request);
- case InspectionMessage.ImportKeys request -> new KeyImport(calls, senderNodeId, request).start();
- case InspectionMessage.Response _ -> {}
+            case InspectionMessage.ImportKeys request -> new KeyImport(calls, senderNodeId, request).start();
+            case InspectionMessage.Response _ -> {}
         }
     }
 

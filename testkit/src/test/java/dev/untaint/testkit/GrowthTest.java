@@ -1,7 +1,5 @@
 package dev.untaint.testkit;
 
-import tools.jackson.databind.node.ObjectNode;
-import tools.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,6 +22,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Grows a cluster of real processes under load, and has the oracle verify repairs that reach back across it. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
@@ -72,7 +72,7 @@ class GrowthTest {
             measureChange("split s0-0", load, () -> growth.addShard("s0", 0, null));
             forgeOnEveryKey("first-attacker");
             cursor = followChanges(cursor, followed);
-measureChange("split s1-0", load, () -> growth.addShard("s1", 0, null));
+            measureChange("split s1-0", load, () -> growth.addShard("s1", 0, null));
             measureChange("move s0-0 back", load, () -> growth.moveStream("s0-0", 0));
             measureChange("move s1-1", load, () -> growth.moveStream("s1-1", 1));
             cluster.applyRepair("first-attacker");
@@ -82,7 +82,8 @@ measureChange("split s1-0", load, () -> growth.addShard("s1", 0, null));
         followChanges(cursor, followed);
         assertThat(admin.getList(AdminClient.getServicePath("s0") + "/state"))
                 .hasSize(followed.size())
-                .allSatisfy(row -> assertThat(row.path("fields")).isEqualTo(followed.get(row.path("key").asString())));
+                .allSatisfy(row -> assertThat(row.path("fields"))
+                        .isEqualTo(followed.get(row.path("key").asString())));
         assertThat(admin.getLayout().shards())
                 .extracting(shard -> shard.node() + " in " + shard.logGroup())
                 .containsExactly("s0-0 in 0", "s1-0 in 0", "s0-1 in 0", "s1-1 in 1");
@@ -159,7 +160,11 @@ measureChange("split s1-0", load, () -> growth.addShard("s1", 0, null));
     /** Applies the changes of s0 after {@code cursor} to {@code fieldsByKey}, and returns the next cursor. */
     private String followChanges(String cursor, Map<String, ObjectNode> fieldsByKey) throws InterruptedException {
         JsonNode page = admin.readChanges("s0", cursor);
-        page.path("items").forEach(item -> fieldsByKey.merge(item.path("key").asString(), (ObjectNode) item.path("fields"), (fields, changed) -> fields.setAll(changed).removeNulls()));
+        page.path("items")
+                .forEach(item -> fieldsByKey.merge(
+                        item.path("key").asString(),
+                        (ObjectNode) item.path("fields"),
+                        (fields, changed) -> fields.setAll(changed).removeNulls()));
         String next = page.path("next_cursor").asString();
         return page.path("has_more").asBoolean() ? followChanges(next, fieldsByKey) : next;
     }

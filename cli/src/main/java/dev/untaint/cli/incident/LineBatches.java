@@ -1,11 +1,11 @@
 package dev.untaint.cli.incident;
 
+import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.io.ByteArrayOutputStream;
-import java.io.BufferedInputStream;
-import java.io.InputStream;
-import java.io.IOException;
 
 /** Cuts a stream into batches of whole lines without decoding it, so that the server can name a line with bad bytes. */
 final class LineBatches {
@@ -49,8 +49,12 @@ final class LineBatches {
         for (int next = 0; next != '\n' && (next = input.read()) >= 0; ) {
             lines.write(next);
             if (lines.size() > fullBytes + maxLineBytes) {
-                long lineCount = lines.toString(StandardCharsets.ISO_8859_1).chars().filter(unit -> unit == '\n').count();
-                throw new IOException("line " + (nextLine + lineCount) + " exceeds " + maxLineBytes + " bytes; put its fields on several lines");
+                long lineCount = lines.toString(StandardCharsets.ISO_8859_1)
+                        .chars()
+                        .filter(unit -> unit == '\n')
+                        .count();
+                throw new IOException("line " + (nextLine + lineCount) + " exceeds " + maxLineBytes
+                        + " bytes; put its fields on several lines");
             }
         }
         return lines.toByteArray();

@@ -1,20 +1,20 @@
 package dev.untaint.cli.incident;
 
-import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Command;
-import tools.jackson.databind.JsonNode;
-import java.time.Duration;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.UncheckedIOException;
-import java.io.InputStream;
-import java.io.IOException;
+import dev.untaint.client.AdminClient;
 import dev.untaint.client.ApiException;
 import dev.untaint.client.Query;
-import dev.untaint.client.AdminClient;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 
 /** {@code untaint state}. */
 @Command(name = "state", description = "Lists, exports, imports and follows the state of a service, in JSON Lines.")
@@ -27,15 +27,18 @@ public final class StateCommand {
     void scanKeys(
             @Mixin ConnectionOptions options,
             @Parameters(paramLabel = "SERVICE") String service,
-            @Option(names = "--prefix", paramLabel = "TEXT", description = "Only keys that start so.") @Nullable String prefix,
+            @Option(names = "--prefix", paramLabel = "TEXT", description = "Of the keys.") @Nullable String prefix,
             @Option(names = "--limit", paramLabel = "N", defaultValue = "100", description = "Default: 100.") int limit,
-            @Option(names = "--cursor", paramLabel = "CURSOR", description = "From the previous page.") @Nullable String cursor)
+            @Option(names = "--cursor", paramLabel = "CURSOR", description = "Of a page.") @Nullable String cursor)
             throws InterruptedException {
         try (AdminClient admin = options.createAdminClient()) {
             String next = cursor;
             int remainingCount = limit;
             do {
-                JsonNode page = admin.get(createQuery(service, prefix).add("limit", remainingCount).add("cursor", next).toString());
+                JsonNode page = admin.get(createQuery(service, prefix)
+                        .add("limit", remainingCount)
+                        .add("cursor", next)
+                        .toString());
                 page.path("items").forEach(options::printJson);
                 remainingCount -= page.path("items").size();
                 next = page.path("next_cursor").stringValue(null);
@@ -50,11 +53,12 @@ public final class StateCommand {
     void exportKeys(
             @Mixin ConnectionOptions options,
             @Parameters(paramLabel = "SERVICE") String service,
-            @Option(names = "--prefix", paramLabel = "TEXT", description = "Only keys that start so.") @Nullable String prefix,
-            @Option(names = "--output", paramLabel = "FILE", description = "Default: standard output.") @Nullable Path output)
+            @Option(names = "--prefix", paramLabel = "TEXT", description = "Of the keys.") @Nullable String prefix,
+            @Option(names = "--output", paramLabel = "FILE", description = "Default: stdout.") @Nullable Path output)
             throws InterruptedException {
         try (AdminClient admin = options.createAdminClient()) {
-            String cursor = admin.readChanges(service, "now").path("next_cursor").asString();
+            String cursor =
+                    admin.readChanges(service, "now").path("next_cursor").asString();
             String path = createQuery(service, prefix).toString();
             if (output == null) {
                 ListExport.printLines(options, admin, path, line -> line);
@@ -69,12 +73,18 @@ public final class StateCommand {
     void printChanges(
             @Mixin ConnectionOptions options,
             @Parameters(paramLabel = "SERVICE") String service,
-            @Option(names = "--cursor", paramLabel = "CURSOR", defaultValue = "start", description = "Or start, the default, or now.") String cursor,
+            @Option(
+                            names = "--cursor",
+                            paramLabel = "CURSOR",
+                            defaultValue = "start",
+                            description = "Or start, the default, or now.")
+                    String cursor,
             @Option(names = "--follow", description = "Keeps printing new changes.") boolean follows)
             throws InterruptedException {
         try (AdminClient admin = options.createAdminClient()) {
             String next = cursor;
-            for (boolean hasMore = true; (hasMore || follows) && !options.getOut().checkError() && !System.out.checkError(); ) {
+            for (boolean hasMore = true;
+                    (hasMore || follows) && !options.getOut().checkError() && !System.out.checkError(); ) {
                 Thread.sleep(hasMore ? Duration.ZERO : POLL_INTERVAL);
                 JsonNode page = admin.readChanges(service, next);
                 page.path("items").forEach(options::printJson);
@@ -92,7 +102,8 @@ public final class StateCommand {
             @Mixin ConnectionOptions options,
             @Parameters(paramLabel = "SERVICE") String service,
             @Parameters(paramLabel = "FILE", description = "JSON Lines in UTF-8, or - for standard input.") Path file,
-            @Option(names = "--from-line", paramLabel = "N", defaultValue = "1", description = "Resumes an import.") long fromLine)
+            @Option(names = "--from-line", paramLabel = "N", defaultValue = "1", description = "Resumes an import.")
+                    long fromLine)
             throws InterruptedException {
         long nextLine = Math.max(1, fromLine);
         try (AdminClient admin = options.createAdminClient();

@@ -1,12 +1,13 @@
 package dev.untaint.cli.incident;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class LineBatchesTest {
     private static final List<String> LINES = List.of("a\n", "\n", "bcdef\r\n", "gh\n", "i");
@@ -18,7 +19,9 @@ class LineBatchesTest {
                 LineBatches batches = openBatches(firstLine, fullBytes, 100);
                 int nextLine = firstLine;
                 for (byte[] batch; (batch = batches.readBatch()).length > 0; nextLine = (int) batches.getNextLine()) {
-                    assertThat(batch).asString(UTF_8).isEqualTo(String.join("", LINES.subList(nextLine - 1, (int) batches.getNextLine() - 1)));
+                    assertThat(batch)
+                            .asString(UTF_8)
+                            .isEqualTo(String.join("", LINES.subList(nextLine - 1, (int) batches.getNextLine() - 1)));
                 }
                 assertThat(nextLine).isEqualTo(LINES.size() + 1);
             }
@@ -31,6 +34,7 @@ class LineBatchesTest {
     }
 
     private static LineBatches openBatches(int firstLine, int fullBytes, int maxLineBytes) {
-        return new LineBatches(new ByteArrayInputStream(String.join("", LINES).getBytes(UTF_8)), firstLine, fullBytes, maxLineBytes);
+        return new LineBatches(
+                new ByteArrayInputStream(String.join("", LINES).getBytes(UTF_8)), firstLine, fullBytes, maxLineBytes);
     }
 }

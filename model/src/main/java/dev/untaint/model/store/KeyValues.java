@@ -1,9 +1,9 @@
 package dev.untaint.model.store;
 
-import java.nio.charset.StandardCharsets;
-import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.codec.ByteReader;
+import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.Value;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,8 @@ public record KeyValues(String key, List<Entry> fields) {
         if (keys.isEmpty() || !keys.getLast().key.equals(key)) {
             keys.add(new KeyValues(key, new ArrayList<>()));
         }
-        String name = new String(entryKey, reader.getPosition(), entryKey.length - reader.getPosition(), StandardCharsets.UTF_8);
+        String name = new String(
+                entryKey, reader.getPosition(), entryKey.length - reader.getPosition(), StandardCharsets.UTF_8);
         keys.getLast().fields.add(new Entry(name, StoredField.decode(value).value()));
     }
 
@@ -41,7 +42,9 @@ public record KeyValues(String key, List<Entry> fields) {
     public long estimateBytes() {
         long bytes = key.length();
         for (Entry entry : fields) {
-            bytes += ENTRY_OVERHEAD_BYTES + entry.name.length() + (entry.value instanceof Value.Bytes(byte[] content) ? content.length : 0);
+            bytes += ENTRY_OVERHEAD_BYTES
+                    + entry.name.length()
+                    + (entry.value instanceof Value.Bytes(byte[] content) ? content.length : 0);
         }
         return bytes;
     }

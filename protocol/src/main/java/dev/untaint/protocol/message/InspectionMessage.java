@@ -1,16 +1,16 @@
 package dev.untaint.protocol.message;
 
-import dev.untaint.model.record.Outcome;
-import dev.untaint.model.store.KeyValues;
 import dev.untaint.model.codec.Tag;
 import dev.untaint.model.record.ChildSummary;
 import dev.untaint.model.record.EffectPairing;
 import dev.untaint.model.record.HeldChild;
 import dev.untaint.model.record.InterruptedRequest;
+import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.FeedItem;
 import dev.untaint.model.repair.Finding;
 import dev.untaint.model.selector.RequestOrigin;
+import dev.untaint.model.store.KeyValues;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -125,17 +125,21 @@ public sealed interface InspectionMessage extends ShardMessage {
 
     /** Requests up to {@code maxKeyCount} keys with {@code prefix}, from the store's entry {@code cursor} on. */
     @Tag(220)
-    record ScanKeys(long inspectionId, String prefix, byte @Nullable [] cursor, int maxKeyCount) implements InspectionMessage {}
+    record ScanKeys(long inspectionId, String prefix, byte @Nullable [] cursor, int maxKeyCount)
+            implements InspectionMessage {}
 
     /** {@code nextCursor} is null in the last page. The keys are those that the shard owns in {@code layoutVersion}. */
     @Tag(221)
-    record KeysScanned(long inspectionId, List<KeyValues> keys, byte @Nullable [] nextCursor, int layoutVersion) implements Response {}
+    record KeysScanned(long inspectionId, List<KeyValues> keys, byte @Nullable [] nextCursor, int layoutVersion)
+            implements Response {}
 
     /** Sets the fields of each of the distinct {@code keys} in a command of its own. */
     @Tag(222)
     record ImportKeys(long inspectionId, List<KeyValues> keys) implements InspectionMessage {}
 
-    /** With {@link Outcome#OK}, all keys are durable. Otherwise that at {@code failedIndex} is the first that is not. */
+    /**
+     * With {@link Outcome#OK}, all keys are durable. Otherwise that at {@code failedIndex} is the first that is not.
+     */
     @Tag(223)
     record KeysImported(long inspectionId, Outcome outcome, int failedIndex, String message) implements Response {}
 

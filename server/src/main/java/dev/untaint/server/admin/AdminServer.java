@@ -1,8 +1,5 @@
 package dev.untaint.server.admin;
 
-import dev.untaint.server.admin.state.ChangeEndpoint;
-import dev.untaint.server.admin.state.ImportEndpoint;
-import dev.untaint.server.admin.state.ScanEndpoint;
 import dev.untaint.analysis.report.scan.MemoryBudgetException;
 import dev.untaint.analysis.report.scan.ReportException;
 import dev.untaint.analysis.selection.SelectionException;
@@ -49,6 +46,9 @@ import dev.untaint.server.admin.scan.ScanThreads;
 import dev.untaint.server.admin.search.InputEndpoints;
 import dev.untaint.server.admin.search.LookupEndpoints;
 import dev.untaint.server.admin.search.SearchEndpoints;
+import dev.untaint.server.admin.state.ChangeEndpoint;
+import dev.untaint.server.admin.state.ImportEndpoint;
+import dev.untaint.server.admin.state.ScanEndpoint;
 import dev.untaint.server.replica.NodeReplicas;
 import dev.untaint.server.replica.ReplacementMonitor;
 import dev.untaint.transport.ProcessLimits;
@@ -166,9 +166,9 @@ public final class AdminServer implements AutoCloseable {
         new ClusterEndpoints(services).register(routes);
         new HistoryEndpoints(services).register(routes);
         new ScanEndpoint(services, cluster.get().clusterId()).register(routes);
- new ImportEndpoint(services).register(routes);
- new ChangeEndpoint(services, cluster.get().clusterId()).register(routes);
-new ThroughputEndpoint(services).register(routes);
+        new ImportEndpoint(services).register(routes);
+        new ChangeEndpoint(services, cluster.get().clusterId()).register(routes);
+        new ThroughputEndpoint(services).register(routes);
         new PlacementEndpoints(services.local(), services.routing()).register(routes);
         new LayoutEndpoints(services.local(), services.routing(), cluster).register(routes);
         routes.exception(HttpResponseException.class, this::respondWithError);

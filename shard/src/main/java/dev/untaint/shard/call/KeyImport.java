@@ -1,19 +1,19 @@
 package dev.untaint.shard.call;
 
-import dev.untaint.protocol.message.InspectionMessage.KeysImported;
-import dev.untaint.protocol.message.InspectionMessage.ImportKeys;
-import dev.untaint.model.step.StepException;
-import dev.untaint.model.step.StepResult;
-import dev.untaint.model.step.StepContext;
-import dev.untaint.model.step.Execution;
-import dev.untaint.model.step.CallOutput;
-import dev.untaint.model.record.Outcome;
-import dev.untaint.model.record.TraceId;
-import dev.untaint.model.record.RequestInfo;
-import dev.untaint.shard.stream.ShardContext;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.NodeIds;
+import dev.untaint.model.record.Outcome;
+import dev.untaint.model.record.RequestInfo;
+import dev.untaint.model.record.TraceId;
+import dev.untaint.model.step.CallOutput;
+import dev.untaint.model.step.Execution;
+import dev.untaint.model.step.StepContext;
+import dev.untaint.model.step.StepException;
+import dev.untaint.model.step.StepResult;
 import dev.untaint.model.store.KeyValues;
+import dev.untaint.protocol.message.InspectionMessage.ImportKeys;
+import dev.untaint.protocol.message.InspectionMessage.KeysImported;
+import dev.untaint.shard.stream.ShardContext;
 
 /**
  * Runs one request of an import: for each key, a command of one step that sets its fields. They pass {@link Admission}
@@ -91,8 +91,18 @@ public final class KeyImport {
 
     /** It waits well below the backlog at which the ingress refuses clients' commands. */
     public void start() {
-        if (!NodeIds.isLogNode(senderNodeId) || parts.session.isDraining() || context.getMonotonicMillis() >= deadlineMillis) {
-            context.environment.network().send(senderNodeId, new KeysImported(request.inspectionId(), Outcome.UNAVAILABLE, 0, context.info.getName() + " is stopping, or has a backlog"));
+        if (!NodeIds.isLogNode(senderNodeId)
+                || parts.session.isDraining()
+                || context.getMonotonicMillis() >= deadlineMillis) {
+            context.environment
+                    .network()
+                    .send(
+                            senderNodeId,
+                            new KeysImported(
+                                    request.inspectionId(),
+                                    Outcome.UNAVAILABLE,
+                                    0,
+                                    context.info.getName() + " is stopping, or has a backlog"));
         } else if (parts.session.storeWriter.getBacklogBytes() > context.options.getSaturatedBacklogBytes() / 2) {
             parts.session.schedule(BACKLOG_POLL_MILLIS, this::start);
         } else {
@@ -100,7 +110,15 @@ public final class KeyImport {
             for (int index = 0; index < request.keys().size(); index++) {
                 var command = new Command(index);
                 var info = new RequestInfo(Ids.NONE, Ids.NONE, NAME, TraceId.NONE);
-                var call = new Call(command, info, Call.NO_EPOCH, "", request.keys().get(index).key(), NAME, EMPTY, false);
+                var call = new Call(
+                        command,
+                        info,
+                        Call.NO_EPOCH,
+                        "",
+                        request.keys().get(index).key(),
+                        NAME,
+                        EMPTY,
+                        false);
                 call.execution = command;
                 parts.runner.startRoot(call);
             }

@@ -1,6 +1,5 @@
 package dev.untaint.simulator;
 
-import dev.untaint.simulator.invariant.ChangeFollower;
 import dev.untaint.control.coordinator.Repair;
 import dev.untaint.protocol.message.StreamSummary;
 import dev.untaint.shard.ShardMetrics;
@@ -9,6 +8,7 @@ import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.cluster.DurableState;
 import dev.untaint.simulator.cluster.ShardNode;
 import dev.untaint.simulator.environment.EventQueue;
+import dev.untaint.simulator.invariant.ChangeFollower;
 import dev.untaint.simulator.invariant.ExactlyOnceInvariant;
 import dev.untaint.simulator.invariant.Invariant;
 import dev.untaint.simulator.invariant.ReferenceModel;
@@ -56,7 +56,7 @@ public final class Simulation {
     private final Clients clients;
     private final Administrator administrator;
     private final Responder responder;
- private final ChangeFollower changeFollower;
+    private final ChangeFollower changeFollower;
     private final Deployment deployment = new Deployment();
     private final HeapShortage heapShortage = new HeapShortage();
     private Map<String, Long> coverage = Map.of();
@@ -73,7 +73,7 @@ public final class Simulation {
         clients = new Clients(events, calls);
         administrator = new Administrator(cluster);
         responder = new Responder(cluster, administrator);
- changeFollower = new ChangeFollower(cluster.getDurableState());
+        changeFollower = new ChangeFollower(cluster.getDurableState());
     }
 
     public HeapShortage getHeapShortage() {
@@ -106,9 +106,10 @@ public final class Simulation {
     }
 
     public ChangeFollower getChangeFollower() {
- return changeFollower; }
+        return changeFollower;
+    }
 
-public EffectSink getSink() {
+    public EffectSink getSink() {
         return sink;
     }
 
@@ -156,7 +157,9 @@ public EffectSink getSink() {
                 finalReads,
                 sink.getDeliveries(),
                 administrator,
-                responder, heapShortage, changeFollower);
+                responder,
+                heapShortage,
+                changeFollower);
         List<Violation> violations = new ArrayList<>();
         for (Invariant invariant : Invariant.ALL) {
             invariant.check(run, description -> violations.add(new Violation(invariant.getPromise(), description)));

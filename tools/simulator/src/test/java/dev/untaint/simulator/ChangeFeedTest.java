@@ -1,13 +1,14 @@
 package dev.untaint.simulator;
 
-import static dev.untaint.simulator.Scenario.set;
+import static dev.untaint.simulator.Scenario.A;
 import static dev.untaint.simulator.Scenario.FORGER;
 import static dev.untaint.simulator.Scenario.USER;
-import static dev.untaint.simulator.Scenario.A;
+import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import dev.untaint.model.repair.RepairKind;
+
 import dev.untaint.model.record.StreamRecord;
+import dev.untaint.model.repair.RepairKind;
+import org.junit.jupiter.api.Test;
 
 /** Plants a violation that {@code ChangeFeedInvariant} must find. Every other run checks the feed itself. */
 class ChangeFeedTest {
@@ -21,6 +22,9 @@ class ChangeFeedTest {
 
         scenario.runRepair(RepairKind.REMOVE, FORGER);
 
-        assertThat(scenario.getSimulation().finish()).singleElement().asString().contains("but its changes yield", "99");
+        assertThat(scenario.getSimulation().finish())
+                .singleElement()
+                .asString()
+                .contains("but its changes yield", "99");
     }
 }

@@ -94,7 +94,8 @@ public final class AuditEndpoints {
     }
 
     /** Records what the caller of {@code context} is about to do on a node that need not be the coordinator. */
-    public static void recordAction(LeaderClient leaders, Context context, String action, String target, String details) throws IOException {
+    public static void recordAction(LeaderClient leaders, Context context, String action, String target, String details)
+            throws IOException {
         Export export = new Export(AccessControl.getIdentity(context).name(), action, target, details);
         leaders.call(LeaderClient.COORDINATOR, "POST", EXPORTS_PATH, export, LeaderClient.LONG_TIMEOUT)
                 .close();

@@ -174,7 +174,8 @@ public final class LeaderClient implements AutoCloseable {
      *
      * @throws LayoutMismatchException if the group's layout version is not {@code layoutVersion}
      */
-    public InputStream callInLayout(int layoutVersion, int group, String target, @Nullable Object request, Duration timeout)
+    public InputStream callInLayout(
+            int layoutVersion, int group, String target, @Nullable Object request, Duration timeout)
             throws IOException {
         return callWithHeaders(
                 Map.of(

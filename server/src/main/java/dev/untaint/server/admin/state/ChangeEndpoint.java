@@ -1,34 +1,33 @@
 package dev.untaint.server.admin.state;
 
+import dev.untaint.analysis.history.ChangeCursor;
 import dev.untaint.analysis.history.ChangeCursor.ShardPosition;
-import tools.jackson.databind.node.ObjectNode;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import java.time.Duration;
-import java.io.InputStream;
-import java.io.IOException;
+import dev.untaint.analysis.history.ChangeSource;
+import dev.untaint.control.coordinator.AuditEntry;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.StreamRecord;
-import dev.untaint.control.coordinator.AuditEntry;
-import dev.untaint.server.admin.routing.LeaderClient;
-import dev.untaint.server.admin.routing.Routing;
-import dev.untaint.server.admin.routing.GroupCalls;
-import dev.untaint.analysis.history.ChangeSource;
-import dev.untaint.analysis.history.ChangeCursor;
-import java.util.ArrayList;
-import dev.untaint.server.admin.format.Json;
-import java.util.Objects;
-import io.javalin.http.Context;
-import io.javalin.config.RoutesConfig;
-import dev.untaint.model.topology.Topology;
 import dev.untaint.model.topology.ShardInfo;
-import dev.untaint.server.admin.format.QueryCheck;
+import dev.untaint.model.topology.Topology;
 import dev.untaint.server.admin.access.AuditEndpoints;
+import dev.untaint.server.admin.format.ApiException;
+import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.format.QueryCheck;
 import dev.untaint.server.admin.routing.AccessControl;
 import dev.untaint.server.admin.routing.AdminServices;
-import dev.untaint.server.admin.format.ApiException;
+import dev.untaint.server.admin.routing.GroupCalls;
+import dev.untaint.server.admin.routing.LeaderClient;
+import dev.untaint.server.admin.routing.Routing;
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Serves a service's change feed from the leaders of its shards' log groups. It keeps nothing about consumers. */
 public final class ChangeEndpoint {
@@ -80,7 +79,9 @@ public final class ChangeEndpoint {
             List<Part> parts = readParts(topology, cursor.followSplits(topology).shards());
             return new Page(
                     parts.stream().flatMap(part -> part.rows.stream()).toList(),
-                    cursors.encode(new ChangeCursor(topology.getVersion(), parts.stream().flatMap(part -> part.next.stream()).toList())),
+                    cursors.encode(new ChangeCursor(
+                            topology.getVersion(),
+                            parts.stream().flatMap(part -> part.next.stream()).toList())),
                     parts.stream().anyMatch(Part::hasMore));
         }));
     }
@@ -88,7 +89,12 @@ public final class ChangeEndpoint {
     private void recordReader(Context context, Reader reader) throws IOException {
         Long lastNanos = auditNanos.get(reader);
         if (lastNanos == null || System.nanoTime() - lastNanos >= AUDIT_INTERVAL.toNanos()) {
-            AuditEndpoints.recordAction(services.leaders(), context, AuditEntry.EXPORT, "cluster", "services/" + reader.service + "/changes");
+            AuditEndpoints.recordAction(
+                    services.leaders(),
+                    context,
+                    AuditEntry.EXPORT,
+                    "cluster",
+                    "services/" + reader.service + "/changes");
             auditNanos.put(reader, System.nanoTime());
         }
     }
@@ -96,12 +102,19 @@ public final class ChangeEndpoint {
     private List<Part> readParts(Topology topology, List<ShardPosition> shards) throws InterruptedException {
         int maxBytes = Math.max(MIN_SHARD_BYTES, PAGE_BYTES / shards.size());
         return GroupCalls.callAll(topology, group -> {
-            List<ShardPosition> own = shards.stream().filter(shard -> topology.getShard(shard.shardId()).group() == group).toList();
+            List<ShardPosition> own = shards.stream()
+                    .filter(shard -> topology.getShard(shard.shardId()).group() == group)
+                    .toList();
             if (own.isEmpty()) {
                 return new Part(List.of(), List.of(), false);
             }
-            try (InputStream body = services.leaders().callInLayout(
-                    topology.getVersion(), group, Routing.addGroup(PART_PATH, group), new PartRequest(own, maxBytes), LeaderClient.LONG_TIMEOUT)) {
+            try (InputStream body = services.leaders()
+                    .callInLayout(
+                            topology.getVersion(),
+                            group,
+                            Routing.addGroup(PART_PATH, group),
+                            new PartRequest(own, maxBytes),
+                            LeaderClient.LONG_TIMEOUT)) {
                 return Json.MAPPER.readValue(body, Part.class);
             }
         });
@@ -109,7 +122,11 @@ public final class ChangeEndpoint {
 
     private void readPart(Context context) {
         PartRequest request = Json.readBody(context, PartRequest.class);
-        List<ChangeSource> sources = services.local().readGroup(group -> request.shards.stream().map(shard -> group.openChanges(shard.shardId())).filter(Objects::nonNull).toList());
+        List<ChangeSource> sources = services.local()
+                .readGroup(group -> request.shards.stream()
+                        .map(shard -> group.openChanges(shard.shardId()))
+                        .filter(Objects::nonNull)
+                        .toList());
         if (sources.size() < request.shards.size()) {
             throw ApiException.createUnavailable("a stream of the service is being moved or split");
         }
@@ -117,14 +134,19 @@ public final class ChangeEndpoint {
         List<ShardPosition> next = new ArrayList<>();
         boolean hasMore = false;
         for (int index = 0; index < sources.size(); index++) {
-            ShardInfo shard = sources.get(index).topology().getShard(request.shards.get(index).shardId());
-            
+            ShardInfo shard = sources.get(index)
+                    .topology()
+                    .getShard(request.shards.get(index).shardId());
+
             if (sources.get(index).isBehind(request.shards.get(index))) {
-                throw ApiException.createUnavailable("the log lacks changes of " + shard.getName() + " that precede the cursor");
+                throw ApiException.createUnavailable(
+                        "the log lacks changes of " + shard.getName() + " that precede the cursor");
             }
             ChangeSource.Page page = sources.get(index).readPage(request.shards.get(index), request.maxBytes);
             if (page == null) {
-                throw ApiException.createExpired("changes of " + shard.getName() + " after the cursor have expired or were lost; take the cursor `now`, and export the state again");
+                throw ApiException.createExpired(
+                        "changes of " + shard.getName() + " after the cursor have expired or were lost;"
+                                + " take the cursor `now`, and export the state again");
             }
             page.changes().forEach(change -> rows.add(createRow(change)));
             next.add(page.next());
@@ -136,7 +158,15 @@ public final class ChangeEndpoint {
     private static ObjectNode createRow(ChangeSource.Change change) {
         return StateLines.createRow(change.values())
                 .put("position", change.position())
-                .put("request_id", change.record() instanceof StreamRecord.Step step ? Ids.formatRequestId(step.request().id()) : null)
-                .put("repair_epoch", change.record() instanceof StreamRecord.RepairRecord repair ? Integer.valueOf(repair.epoch()) : null);
+                .put(
+                        "request_id",
+                        change.record() instanceof StreamRecord.Step step
+                                ? Ids.formatRequestId(step.request().id())
+                                : null)
+                .put(
+                        "repair_epoch",
+                        change.record() instanceof StreamRecord.RepairRecord repair
+                                ? Integer.valueOf(repair.epoch())
+                                : null);
     }
 }

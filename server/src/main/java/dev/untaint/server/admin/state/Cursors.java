@@ -1,20 +1,24 @@
 package dev.untaint.server.admin.state;
 
-import java.util.zip.CRC32C;
-import java.nio.charset.StandardCharsets;
+import dev.untaint.model.codec.Codecs;
+import dev.untaint.model.codec.MalformedDataException;
+import dev.untaint.server.admin.format.ApiException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Base64;
-import dev.untaint.model.codec.MalformedDataException;
-import dev.untaint.model.codec.Codecs;
-import dev.untaint.server.admin.format.ApiException;
+import java.util.zip.CRC32C;
 
 /** Encodes the cursors of one list as text. A checksum refuses a truncated one, or that of another list or cluster. */
 record Cursors<T>(Class<T> type, String clusterId, String list) {
     String encode(T cursor) {
         byte[] content = Codecs.get(type).encode(cursor);
-        return Base64.getUrlEncoder().withoutPadding().encodeToString(
-                ByteBuffer.allocate(Integer.BYTES + content.length).putInt(computeChecksum(content)).put(content).array());
+        return Base64.getUrlEncoder()
+                .withoutPadding()
+                .encodeToString(ByteBuffer.allocate(Integer.BYTES + content.length)
+                        .putInt(computeChecksum(content))
+                        .put(content)
+                        .array());
     }
 
     /** Throws 400 unless {@code text} is a result of {@link #encode}. */

@@ -1,34 +1,32 @@
 package dev.untaint.server.admin.state;
 
-import dev.untaint.protocol.message.InspectionMessage.KeysImported;
-import dev.untaint.protocol.message.InspectionMessage.ImportKeys;
-import dev.untaint.server.admin.state.StateLines.Line;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Gatherers;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import java.util.Collection;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Map;
-import java.util.Optional;
-import java.time.Duration;
-import java.io.IOException;
 import dev.untaint.model.store.KeyValues;
-import dev.untaint.server.admin.format.Parameters;
-import dev.untaint.server.admin.format.Json;
-import java.util.Objects;
-import io.javalin.http.Context;
-import io.javalin.config.RoutesConfig;
-import dev.untaint.model.topology.Topology;
 import dev.untaint.model.topology.ShardInfo;
-import dev.untaint.server.admin.format.QueryCheck;
+import dev.untaint.model.topology.Topology;
+import dev.untaint.protocol.message.InspectionMessage.ImportKeys;
+import dev.untaint.protocol.message.InspectionMessage.KeysImported;
 import dev.untaint.server.admin.access.AuditEndpoints;
-import dev.untaint.server.admin.routing.AccessControl;
-import dev.untaint.server.admin.routing.AdminServices;
 import dev.untaint.server.admin.format.ApiException;
+import dev.untaint.server.admin.format.Json;
+import dev.untaint.server.admin.format.Parameters;
+import dev.untaint.server.admin.format.QueryCheck;
+import dev.untaint.server.admin.routing.AdminServices;
+import dev.untaint.server.admin.state.StateLines.Line;
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 
 /** Sets fields from JSON Lines. A call checks the form of all its lines first, and can be repeated. */
 public final class ImportEndpoint {
@@ -54,17 +52,26 @@ public final class ImportEndpoint {
     private void importLines(Context context) throws IOException {
         String service = context.pathParam("service");
         services.checkService(service);
-        long firstLine = Parameters.parseCount("first_line", Objects.requireNonNullElse(context.queryParam("first_line"), "1"));
+        long firstLine =
+                Parameters.parseCount("first_line", Objects.requireNonNullElse(context.queryParam("first_line"), "1"));
         Collection<Line> lines = StateLines.parseLines(context.bodyAsBytes(), firstLine);
-        AuditEndpoints.recordAction(services.leaders(), context, "state.import", "service " + service, lines.size() + " keys from line " + firstLine);
+        AuditEndpoints.recordAction(
+                services.leaders(),
+                context,
+                "state.import",
+                "service " + service,
+                lines.size() + " keys from line " + firstLine);
         Topology topology = services.getTopology();
         Map<ShardInfo, List<Line>> linesByShard = lines.stream()
-                .collect(Collectors.groupingBy(line -> AdminServices.getOwner(topology, service, line.values().key())));
+                .collect(Collectors.groupingBy(line ->
+                        AdminServices.getOwner(topology, service, line.values().key())));
         // A call must not end while one of its requests may still overwrite what the next call imports.
         List<Optional<ApiException>> failures = linesByShard.entrySet().stream()
-                .gather(Gatherers.mapConcurrent(Math.max(1, linesByShard.size()), entry -> importShard(entry.getKey(), entry.getValue())))
+                .gather(Gatherers.mapConcurrent(
+                        Math.max(1, linesByShard.size()), entry -> importShard(entry.getKey(), entry.getValue())))
                 .toList();
-        Optional<ApiException> failure = failures.stream().flatMap(Optional::stream).min(Comparator.comparing(ApiException::isUnavailable));
+        Optional<ApiException> failure =
+                failures.stream().flatMap(Optional::stream).min(Comparator.comparing(ApiException::isUnavailable));
         if (failure.isPresent()) {
             throw failure.get();
         }
@@ -107,7 +114,9 @@ public final class ImportEndpoint {
     }
 
     private static Optional<ApiException> findFailure(KeysImported response, List<Line> part) {
-        String message = "line " + part.get(Math.clamp(response.failedIndex(), 0, part.size() - 1)).number() + ": " + response.message();
+        String message = "line "
+                + part.get(Math.clamp(response.failedIndex(), 0, part.size() - 1))
+                        .number() + ": " + response.message();
         return switch (response.outcome()) {
             case OK -> Optional.empty();
             case INVALID_REQUEST, HANDLER_FAILED -> Optional.of(ApiException.createInvalid(message));

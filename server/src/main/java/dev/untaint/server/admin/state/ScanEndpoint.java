@@ -1,24 +1,23 @@
 package dev.untaint.server.admin.state;
 
+import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.protocol.message.InspectionMessage.KeysScanned;
 import dev.untaint.protocol.message.InspectionMessage.ScanKeys;
-import tools.jackson.databind.node.ObjectNode;
-import java.util.Optional;
-import java.time.Duration;
-import dev.untaint.server.admin.format.Lists;
-import java.util.ArrayList;
-import java.util.Objects;
-import io.javalin.http.Context;
-import io.javalin.config.RoutesConfig;
-import dev.untaint.model.topology.Topology;
-import dev.untaint.model.topology.ShardInfo;
-import dev.untaint.server.admin.format.QueryCheck;
 import dev.untaint.server.admin.access.AuditEndpoints;
+import dev.untaint.server.admin.format.ApiException;
+import dev.untaint.server.admin.format.Lists;
+import dev.untaint.server.admin.format.QueryCheck;
 import dev.untaint.server.admin.routing.AccessControl;
 import dev.untaint.server.admin.routing.AdminServices;
-import dev.untaint.server.admin.format.ApiException;
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Lists the keys of a service, shard by shard. A split appends its new shard to that order, so a scan that it
@@ -82,12 +81,18 @@ public final class ScanEndpoint {
         for (int attempt = 0; shard != null && attempt < attemptCount; attempt++) {
             Optional<KeysScanned> page = services.replicas()
                     .getInspections()
-                    .queryShard(shard.id(), id -> new ScanKeys(id, prefix, cursor.entry, limit), KeysScanned.class, ATTEMPT_TIMEOUT)
+                    .queryShard(
+                            shard.id(),
+                            id -> new ScanKeys(id, prefix, cursor.entry, limit),
+                            KeysScanned.class,
+                            ATTEMPT_TIMEOUT)
                     .join();
-            if (page.isPresent() && page.get().layoutVersion() <= services.getTopology().getVersion()) {
+            if (page.isPresent()
+                    && page.get().layoutVersion() <= services.getTopology().getVersion()) {
                 return page.get();
             }
         }
-        throw ApiException.createUnavailable("shard " + cursor.shardIndex + " of service " + service + " does not respond, is being repaired, or is being split");
+        throw ApiException.createUnavailable("shard " + cursor.shardIndex + " of service " + service
+                + " does not respond, is being repaired, or is being split");
     }
 }

@@ -1,26 +1,27 @@
 package dev.untaint.server.admin.state;
 
-import tools.jackson.databind.node.ObjectNode;
-import tools.jackson.databind.cfg.JsonNodeFeature;
-import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.ObjectReader;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.core.StreamReadFeature;
-import tools.jackson.core.JacksonException;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.nio.charset.CharacterCodingException;
+
+import dev.untaint.model.record.Value;
+import dev.untaint.model.store.KeyValues;
+import dev.untaint.server.admin.format.ApiException;
+import dev.untaint.server.admin.format.Json;
 import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.Map;
-import dev.untaint.model.record.Value;
-import dev.untaint.model.store.KeyValues;
-import dev.untaint.server.admin.format.Json;
-import dev.untaint.server.admin.format.ApiException;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.cfg.JsonNodeFeature;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The rows of an export, an import and a change feed: {@code {"key": KEY, "fields": {NAME: VALUE}}}. */
 final class StateLines {
@@ -72,15 +73,19 @@ final class StateLines {
         } catch (CharacterCodingException _) {
             throw ApiException.createInvalid("line " + number + " is not valid UTF-8, or has an unpaired surrogate");
         } catch (JacksonException error) {
-            throw ApiException.createInvalid("line " + number + " is not one JSON object: " + error.getOriginalMessage());
+            throw ApiException.createInvalid(
+                    "line " + number + " is not one JSON object: " + error.getOriginalMessage());
         } catch (IllegalArgumentException error) {
             throw ApiException.createInvalid("line " + number + ": " + error.getMessage());
         }
     }
 
     private static KeyValues convertRow(JsonNode row) throws CharacterCodingException {
-        if (row.size() != 2 || !row.path("fields").isObject() || row.path("key").stringValue("").isEmpty()) {
-            throw new IllegalArgumentException("expected exactly the members key, a string that is not empty, and fields, an object");
+        if (row.size() != 2
+                || !row.path("fields").isObject()
+                || row.path("key").stringValue("").isEmpty()) {
+            throw new IllegalArgumentException(
+                    "expected exactly the members key, a string that is not empty, and fields, an object");
         }
         List<KeyValues.Entry> fields = new ArrayList<>(row.path("fields").size());
         for (Map.Entry<String, JsonNode> field : row.path("fields").properties()) {
@@ -99,11 +104,13 @@ final class StateLines {
         } else if (value.isString()) {
             return new Value.Bytes(encodeText(value.stringValue()));
         } else if (value.size() == 1 && value.path("base64").isString()) {
-            return new Value.Bytes(Base64.getDecoder().decode(value.path("base64").stringValue()));
+            return new Value.Bytes(
+                    Base64.getDecoder().decode(value.path("base64").stringValue()));
         } else if (value.size() == 1 && value.hasNonNull("json")) {
             return new Value.Bytes(encodeText(value.path("json").toString()));
         }
-        throw new IllegalArgumentException("the field " + name + " must be a 64-bit integer, a string, null, {\"base64\": TEXT} or {\"json\": VALUE}");
+        throw new IllegalArgumentException("the field " + name
+                + " must be a 64-bit integer, a string, null, {\"base64\": TEXT} or {\"json\": VALUE}");
     }
 
     /** Throws for an unpaired surrogate, which {@link String#getBytes} would replace. */

@@ -1,6 +1,5 @@
 package dev.untaint.simulator.cluster;
 
-import org.jspecify.annotations.Nullable;
 import dev.untaint.analysis.history.ChangeSource;
 import dev.untaint.analysis.history.History;
 import dev.untaint.analysis.history.MemoryHistory;
@@ -35,6 +34,7 @@ import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the logs have committed. It applies each entry, at the instant of its commit, to a follower that no fault
@@ -272,7 +272,11 @@ public final class DurableState {
     /** Returns the layout that all log groups have, or null if they differ. */
     public @Nullable Topology findCommonTopology() {
         Topology topology = groups.getFirst().getTopology();
-        return groups.stream().limit(topology.getGroupCount()).allMatch(group -> group.getTopology().getVersion() == topology.getVersion()) ? topology : null;
+        return groups.stream()
+                        .limit(topology.getGroupCount())
+                        .allMatch(group -> group.getTopology().getVersion() == topology.getVersion())
+                ? topology
+                : null;
     }
 
     public History getHistory(int group) {

@@ -1,9 +1,9 @@
 package dev.untaint.simulator.invariant;
 
-import java.util.Objects;
+import dev.untaint.simulator.cluster.DurableState;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.ServiceKey;
-import dev.untaint.simulator.cluster.DurableState;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /** The change feed has each key's changes once and in order, and a consumer that applies them ends with its fields. */
@@ -32,6 +32,10 @@ final class ChangeFeedInvariant implements Invariant {
     }
 
     private static boolean mayLackRecords(DurableState durableState) {
-        return durableState.getTopology().getShards().stream().map(durableState::openChanges).filter(Objects::nonNull).anyMatch(source -> source.lossMillis() > 0 || source.history().getStartOffset() > 0 || source.basePosition() > 0);
+        return durableState.getTopology().getShards().stream()
+                .map(durableState::openChanges)
+                .filter(Objects::nonNull)
+                .anyMatch(source ->
+                        source.lossMillis() > 0 || source.history().getStartOffset() > 0 || source.basePosition() > 0);
     }
 }

@@ -1,22 +1,22 @@
 package dev.untaint.simulator.invariant;
 
-import java.util.Objects;
+import dev.untaint.analysis.history.ChangeCursor;
 import dev.untaint.analysis.history.ChangeCursor.ShardPosition;
-import dev.untaint.simulator.workload.ServiceKey;
+import dev.untaint.analysis.history.ChangeSource;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.model.topology.Topology;
-import dev.untaint.analysis.history.ChangeSource;
-import dev.untaint.analysis.history.ChangeCursor;
 import dev.untaint.simulator.cluster.DurableState;
-import java.util.function.Predicate;
+import dev.untaint.simulator.workload.ServiceKey;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.function.Predicate;
 
 /** A consumer of every service's change feed. It reads small pages, so that it lags behind splits and moves. */
 public final class ChangeFollower {
@@ -50,7 +50,10 @@ public final class ChangeFollower {
         Topology topology = durableState.findCommonTopology();
         boolean hasMore = false;
         if (topology != null) {
-            for (String service : topology.getShards().stream().map(ShardInfo::service).distinct().toList()) {
+            for (String service : topology.getShards().stream()
+                    .map(ShardInfo::service)
+                    .distinct()
+                    .toList()) {
                 hasMore |= !expiredServices.contains(service) && readPage(topology, service);
             }
         }
@@ -61,11 +64,14 @@ public final class ChangeFollower {
         ChangeCursor cursor = cursors.computeIfAbsent(service, _ -> ChangeCursor.createInitial(topology, service, 0));
         List<ShardPosition> next = new ArrayList<>();
         boolean hasMore = false;
-        if (cursor.layoutVersion() > topology.getVersion() || !cursor.followSplits(topology).shards().stream().allMatch(shard -> isAvailable(topology, shard))) {
+        if (cursor.layoutVersion() > topology.getVersion()
+                || !cursor.followSplits(topology).shards().stream().allMatch(shard -> isAvailable(topology, shard))) {
             return false;
         }
         for (ShardPosition shard : cursor.followSplits(topology).shards()) {
-            ChangeSource.Page page = Objects.requireNonNull(durableState.openChanges(topology.getShard(shard.shardId()))).readPage(shard, PAGE_BYTES);
+            ChangeSource.Page page = Objects.requireNonNull(
+                            durableState.openChanges(topology.getShard(shard.shardId())))
+                    .readPage(shard, PAGE_BYTES);
             if (page == null) {
                 expiredServices.add(service);
                 return false;
@@ -90,7 +96,10 @@ public final class ChangeFollower {
             disorders.add("the feed has position " + change.position() + " of " + key + " after " + previous);
         }
         Map<String, Value> fields = fieldsByKey.computeIfAbsent(key, _ -> new TreeMap<>());
-        change.values().fields().forEach(field -> fields.compute(field.name(), (_, _) -> field.value().equals(Value.ABSENT) ? null : field.value()));
+        change.values()
+                .fields()
+                .forEach(field -> fields.compute(
+                        field.name(), (_, _) -> field.value().equals(Value.ABSENT) ? null : field.value()));
     }
 
     boolean hasExpired(String service) {

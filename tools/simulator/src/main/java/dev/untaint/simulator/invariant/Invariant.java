@@ -20,7 +20,7 @@ public interface Invariant {
             new PairingInvariant(),
             new ReplayInvariant(),
             new CauseInvariant(),
- new ChangeFeedInvariant(),
+            new ChangeFeedInvariant(),
             new ContainmentInvariant());
 
     /** Returns the promise's id, such as {@code P1}. */

@@ -33,7 +33,8 @@ public record RunRecord(
         List<EffectSink.Delivery> deliveries,
         Administrator administrator,
         Responder responder,
-        HeapShortage heapShortage, ChangeFollower changeFollower) {
+        HeapShortage heapShortage,
+        ChangeFollower changeFollower) {
 
     DurableState getDurableState() {
         return cluster.getDurableState();
