@@ -112,12 +112,32 @@ class ReplayCostTest extends ReplayEngineTestBase {
         if (resetPeriod == 0) {
             assertEquals(new Value.Int(80 + linkCount), getValue("rate"));
             assertTrue(repair.taskCount < linkCount / 5, () -> repair.taskCount + " tasks");
+            TestRepair revert = createRepair(cluster, RepairKind.REVERT);
+            revert.commit();
+            assertEquals(recorded, getValue("rate"));
+            assertTrue(revert.taskCount < linkCount / 5, () -> revert.taskCount + " tasks in the revert");
         } else {
             // The first reset ends the chain, although the guesses have passed it.
             assertEquals(recorded, getValue("rate"));
             assertEquals(2L * resetPeriod + 1, repair.getCounts().replay().rerunRequests());
         }
         assertTrue(repair.getExecutionCount() < 6L * linkCount, () -> repair.getExecutionCount() + " executions");
+    }
+
+    @Test
+    void resubmitsACounterWithSeparateCallsInFewTasks() {
+        int linkCount = 500;
+        defineSplitCounter(0);
+        for (int index = 0; index < linkCount; index++) {
+            cluster.startRequest("ada", createTarget("s1", "order" + index, "order"));
+            cluster.drain();
+        }
+        createRepair(cluster, RepairKind.REMOVE).commit();
+        TestRepair repair = createRepair(cluster, RepairKind.RESUBMIT);
+        repair.commit();
+
+        assertEquals(new Value.Int(80 + linkCount), getValue("rate"));
+        assertTrue(repair.taskCount < linkCount / 3, () -> repair.taskCount + " tasks");
     }
 
     /** Each order whose index is a positive multiple of {@code resetPeriod} sets the counter to 0, after its get. */

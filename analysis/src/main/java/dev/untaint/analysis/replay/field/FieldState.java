@@ -143,7 +143,7 @@ public final class FieldState extends FoldTask {
         }
         if (counter != null) {
             counter.countChange(node, -1);
-        } else if (scope.context.replays && access != null) {
+        } else if (scope.context.replays && node.access != null) {
             checkShift(node, access);
         }
         replaceAccess(node, access);
@@ -157,15 +157,14 @@ public final class FieldState extends FoldTask {
     }
 
     /** Compares the guess for the put of {@code node} with {@code access}, which its call has checked. */
-    private void checkShift(FieldNode node, Access access) {
-        Value shifted = node.previous == null ? null : ShiftedPuts.computeShift(node, node.previous.exit);
-        if (shifted != null && access.equals(new Access.Put(shifted)) && ShiftedPuts.followsGet(node)) {
-            shiftedPuts = shiftedPuts == null ? new ShiftedPuts(this) : shiftedPuts;
-            shiftedPuts.onHit(node);
-        } else if (shiftedPuts != null && shiftedPuts.isGuessed(node)) {
-            shiftedPuts.discardGuesses();
-        }
+    private void checkShift(FieldNode node, @Nullable Access access) {
+        Long shifted = ShiftedPuts.computeShift(node);
+        boolean isHit = shifted != null && new Access.Put(new Value.Int(shifted)).equals(access);
+        shiftedPuts = shiftedPuts == null && isHit && !pinned ? new ShiftedPuts(this) : shiftedPuts;
         node.checked = true;
+        if (shiftedPuts != null) {
+            shiftedPuts.onChecked(node, isHit);
+        }
     }
 
     /** The call of the step at {@code site} keeps that step's recorded access. */
@@ -443,7 +442,7 @@ public final class FieldState extends FoldTask {
         boolean isAsRecorded =
                 node.access == null ? node.recordedAfter == null && node.base == null : node.access == node.recorded;
         DirtyValue exit = entry == null && isAsRecorded && !node.undecided ? null : runAccess(node, entry);
-        exit = shiftedPuts == null ? exit : shiftedPuts.guessExit(node, entry, exit);
+        exit = shiftedPuts == null ? exit : shiftedPuts.guessExit(node, exit);
         boolean hasChanged = !Objects.equals(exit, node.exit);
         node.exit = exit;
         if (hasChanged) {

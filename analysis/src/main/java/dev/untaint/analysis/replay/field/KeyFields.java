@@ -168,7 +168,7 @@ public final class KeyFields {
 
     /** Notes that a bound call keeps {@code placed}, so that the folds do not guess another put for it. */
     public void confirmStep(PlacedStep placed) {
-        for (String field : scope.hasGuesses() ? placed.accesses().fields().keySet() : Set.<String>of()) {
+        for (String field : placed.accesses().fields().keySet()) {
             FieldState state = fields.get(field);
             if (state != null) {
                 state.confirmAccess(placed.site());

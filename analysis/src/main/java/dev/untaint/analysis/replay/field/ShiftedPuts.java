@@ -34,40 +34,45 @@ final class ShiftedPuts {
         this.field = field;
     }
 
-    /** Returns the recorded put of {@code node}, shifted like {@code entry}, or null unless both are integers. */
-    @SuppressWarnings("ReferenceEquality")
-    static @Nullable Value computeShift(FieldNode node, @Nullable DirtyValue entry) {
-        if (entry == null
-                || entry.uncertain()
-                || node.checked
-                || node.access != node.recorded
-                || !(node.access instanceof Access.Put(Value.Int(long written)))
-                || !(entry.recorded() instanceof Value.Int(long recorded))
-                || !(entry.corrected() instanceof Value.Int(long corrected))) {
+    /**
+     * Returns the put of {@code node}, shifted by as much as the preceding get of its request. Returns null unless the
+     * put is unchecked, follows such a get, and all values are integers.
+     */
+    static @Nullable Long computeShift(FieldNode node) {
+        boolean isRecorded = Objects.equals(node.access, node.recorded);
+        if (node.checked
+                || node.recordedAfter == null
+                || !(isRecorded || Objects.equals(node.access, node.base))
+                || !(node.access instanceof Access.Put(Value.Int(long written)))) {
             return null;
         }
-        return new Value.Int(written + corrected - recorded);
+        FieldNode reader = findPreviousStep(node);
+        if (reader == null
+                || !((node.base == null ? reader.recorded : reader.base) instanceof Access.Get(Value result))) {
+            return null;
+        }
+        Value recorded = reader.exit == null ? reader.recordedBefore : reader.exit.recorded();
+        Value corrected = reader.exit == null ? recorded : reader.exit.corrected();
+        return corrected instanceof Value.Int(long present)
+                        && (result == null ? recorded : result) instanceof Value.Int(long observed)
+                ? written + present - observed
+                : null;
     }
 
-    /** Returns whether the last step of the request of {@code node} on this field has only read it. */
-    @SuppressWarnings("ReferenceEquality")
-    static boolean followsGet(FieldNode node) {
-        FieldNode reader = node.previous;
-        for (int count = 0; reader != null && count < MAX_READER_DISTANCE; count++, reader = reader.previous) {
-            if (reader.requestId == node.requestId) {
-                return reader.base == reader.recorded && reader.recorded instanceof Access.Get;
+    private static @Nullable FieldNode findPreviousStep(FieldNode node) {
+        FieldNode other = node.previous;
+        for (int count = 0; other != null && count < MAX_READER_DISTANCE; count++, other = other.previous) {
+            if (other.requestId == node.requestId) {
+                return other;
             }
         }
-        return false;
+        return null;
     }
 
     /** Returns the state after {@code node} in the fold, which is {@code exit} unless its put is guessed. */
-    @Nullable DirtyValue guessExit(FieldNode node, @Nullable DirtyValue entry, @Nullable DirtyValue exit) {
-        Value shifted = computeShift(node, entry);
-        if (shifted == null) {
-            removeGuess(node);
-            return exit;
-        } else if (!guessed.contains(node) && !followsGet(node)) {
+    @Nullable DirtyValue guessExit(FieldNode node, @Nullable DirtyValue exit) {
+        Long shifted = computeShift(node);
+        if (shifted == null || new Access.Put(new Value.Int(shifted)).equals(node.access)) {
             return exit;
         } else if (!guessed.contains(node) && guessed.size() >= maxGuessCount) {
             excluded = node;
@@ -75,39 +80,47 @@ final class ShiftedPuts {
         }
         guessed.add(node);
         field.scope.guessingFields.add(this);
-        return new DirtyValue(
-                Objects.requireNonNull(node.recordedAfter), shifted, node.requestId, false, false, false, null);
+        Value recorded = Objects.requireNonNull(node.recordedAfter);
+        Value guess = new Value.Int(shifted);
+        return guess.equals(recorded)
+                ? null
+                : new DirtyValue(recorded, guess, node.requestId, false, false, false, null);
     }
 
-    /** A rerun has given a put the value that {@link #computeShift} predicts. */
-    void onHit(FieldNode node) {
-        removeGuess(node);
-        maxGuessCount = Math.min(MAX_GUESS_COUNT, maxGuessCount + GUESSES_PER_HIT);
-        if (excluded != null) {
-            field.markPending(excluded);
-            excluded = null;
+    /** Ends the guess for {@code node}, if it has one. {@code isHit} if its new put is the shifted one. */
+    void onChecked(FieldNode node, boolean isHit) {
+        if (isHit) {
+            maxGuessCount = Math.min(MAX_GUESS_COUNT, maxGuessCount + GUESSES_PER_HIT);
+            if (excluded != null) {
+                field.markPending(excluded);
+                excluded = null;
+            }
         }
-    }
-
-    boolean isGuessed(FieldNode node) {
-        return guessed.contains(node);
+        if (!guessed.contains(node)) {
+            return;
+        } else if (!isHit) {
+            discardGuesses();
+            return;
+        }
+        guessed.remove(node);
+        foldAgain(node);
+        if (guessed.isEmpty()) {
+            field.scope.guessingFields.remove(this);
+        }
     }
 
     /** Takes back all guesses. A put is guessed at most once. */
     void discardGuesses() {
         maxGuessCount = 0;
-        for (FieldNode node : guessed) {
-            node.checked = true;
-            field.markPending(node);
-            field.key.onValuesChanged(node);
-        }
+        guessed.forEach(this::foldAgain);
         guessed.clear();
         field.scope.guessingFields.remove(this);
     }
 
-    private void removeGuess(FieldNode node) {
-        if (guessed.remove(node) && guessed.isEmpty()) {
-            field.scope.guessingFields.remove(this);
-        }
+    /** No step has changed, but a get_all may have seen the guess. */
+    private void foldAgain(FieldNode node) {
+        node.checked = true;
+        field.markPending(node);
+        field.key.onValuesChanged(node);
     }
 }
