@@ -656,6 +656,28 @@ paths:
             text/csv: {}
         default: {$ref: '#/components/responses/Error'}
 
+  /v1/repairs/{id}/external-calls:
+    get:
+      tags: [Reports]
+      description: What the removed requests have sent to services outside Untaint. It has no pages.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - $ref: '#/components/parameters/service'
+        - $ref: '#/components/parameters/handler'
+        - $ref: '#/components/parameters/principal'
+        - $ref: '#/components/parameters/compression'
+        - $ref: '#/components/parameters/group'
+        - $ref: '#/components/parameters/limit'
+        - $ref: '#/components/parameters/cursor'
+        - $ref: '#/components/parameters/format'
+      responses:
+        '200':
+          description: One row per line
+          content:
+            application/jsonl: {schema: {$ref: '#/components/schemas/ExternalCall'}}
+            text/csv: {}
+        default: {$ref: '#/components/responses/Error'}
+
   /v1/repairs/{id}/timed-out:
     get:
       tags: [Reports]
@@ -1807,6 +1829,20 @@ components:
         input: {}
         due_at: {type: [string, 'null'], format: date-time}
         status: {enum: [ran, held]}
+
+    ExternalCall:
+      type: object
+      properties:
+        request_id: {type: string}
+        principal: {type: string}
+        time: {type: string, format: date-time}
+        service: {type: string}
+        key: {type: string}
+        handler: {type: string}
+        external_service: {type: string}
+        request: {}
+        outcome: {enum: [ok, unavailable, handler_failed, outcome_unknown]}
+        response: {description: Null unless the outcome is `ok`.}
 
     Orphan:
       $ref: '#/components/schemas/Request'

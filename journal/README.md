@@ -8,6 +8,7 @@ One entry per design decision: the problem, each option that was tried with its 
 - [The repair protocol: where it differs from the first design](repair-protocol.md)
 - [The hold](hold.md)
 - [Causes](causes.md)
+- [Calls to services outside Untaint](external-calls.md)
 - [Import, export and the change feed](state.md)
 - [The tracer](tracer.md)
 - [Timelines and the write column](timelines.md)

@@ -57,6 +57,13 @@ public interface QueryContext extends FieldReader {
      */
     <T> T callOverHttp(HttpCall<T> call);
 
+    /**
+     * Ends the step, and calls a service outside Untaint. A replay reuses the response if {@code request} is the same.
+     *
+     * @throws UntaintException if the client throws, or does not return within 30 s
+     */
+    <I, O> O callExternal(ExternalService<I, O> service, I request);
+
     /** Returns an empty group of calls that will run in parallel. */
     ParallelQueries parallel();
 

@@ -13,6 +13,7 @@ import dev.untaint.analysis.report.exposed.ExposedScan;
 import dev.untaint.analysis.report.honest.HonestScan;
 import dev.untaint.analysis.report.lost.LostReplyScan;
 import dev.untaint.analysis.report.lost.OrphanList;
+import dev.untaint.analysis.report.member.ExternalCallScan;
 import dev.untaint.analysis.report.member.MemberScan;
 import dev.untaint.analysis.report.revision.RemovalFilter;
 import dev.untaint.analysis.report.scan.ClosureScan;
@@ -53,11 +54,12 @@ public enum ReportPart {
     LOST_REPLIES,
     /** What selects among the part before it. */
     CORRUPTED_KEYS,
-    ORPHANS;
+    ORPHANS,
+    EXTERNAL_CALLS;
 
     /** Returns whether the part reads much of the log, which may take far longer than the trace. */
     public boolean readsLog() {
-        return this == UNDONE || this == EXPOSED || this == EXPOSED_COUNT || this == ORPHANS;
+        return this == UNDONE || this == EXPOSED || this == EXPOSED_COUNT || this == ORPHANS || this == EXTERNAL_CALLS;
     }
 
     /** Returns whether the part takes enough work to need threads of its own. */
@@ -99,13 +101,14 @@ public enum ReportPart {
             case MEMBER_IDS -> listMemberIds(source, output.createWriter());
             case MEMBERS, UNDONE -> {
                 new MemberScan(source.group(), scan, this == UNDONE, output).run();
-                if (!source.hasAllMemberSteps()) {
-                    output.addBlock(new ReportBlock.Gap(
-                            "records of the oldest requests have expired in log group " + source.group()));
-                }
+                reportExpiredSteps(source, output);
             }
             case LOST_REPLIES, ORPHANS -> {} // They also need the requests that the repair restores.
             case CORRUPTED_KEYS -> LostReplyScan.listCorruptedKeys(scan, output);
+            case EXTERNAL_CALLS -> {
+                ExternalCallScan.listCalls(scan, output);
+                reportExpiredSteps(source, output);
+            }
             case TIMED_OUT -> listTimedOut(source, shards, output);
             case CHANGES -> new ChangeScan(source, scan, shards, Set.of(RowBlock.Kind.CHANGE), output).run();
             case EFFECTS -> new ChangeScan(source, scan, shards, Set.of(RowBlock.Kind.EFFECT), output).run();
@@ -125,6 +128,13 @@ public enum ReportPart {
                                 output.addBlock(new ReportBlock.ResubmittableHandlers(shard.service(), names)));
             }
             case EXPOSED, EXPOSED_COUNT -> new ExposedScan(source.group(), scan, shards, output).run(this == EXPOSED);
+        }
+    }
+
+    private static void reportExpiredSteps(GroupClosure source, PartOutput output) {
+        if (!source.hasAllMemberSteps()) {
+            output.addBlock(
+                    new ReportBlock.Gap("records of the oldest requests have expired in log group " + source.group()));
         }
     }
 

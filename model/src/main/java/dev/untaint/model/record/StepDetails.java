@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     resumable call's several records; else 0. Up to schema version 8, only the latter have it.
  * @param ancestry of the request, if the step sends or emits, or starts a child request; absent up to schema version 8
  * @param cause on the first record of a consequence
+ * @param externalRequest with which the step ends
  * @param mayHaveOrphans a call below this one may still run, because its caller has stopped waiting for it
  */
 public record StepDetails(
@@ -35,7 +36,8 @@ public record StepDetails(
         List<DeferredOp> deferredOps,
         long randomSeed,
         Ancestry ancestry,
-        @Nullable Cause cause) {
+        @Nullable Cause cause,
+        @Nullable ExternalRequest externalRequest) {
     /** Creates the details of a step without an ancestry. */
     public StepDetails(
             int stepIndex,
@@ -64,6 +66,7 @@ public record StepDetails(
                 deferredOps,
                 randomSeed,
                 Ancestry.NONE,
+                null,
                 null);
     }
 
@@ -92,6 +95,7 @@ public record StepDetails(
                 List.of(),
                 0,
                 Ancestry.NONE,
+                null,
                 null);
     }
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * details:      flags, [cause], [step index], [callee's input], [count, suspension...], [outcome, unless OK], [output],
  *               [paired emits], [keyed run], [resume point], [random seed (8 bytes)], [deferred ops],
- *               [ancestry]
+ *               [ancestry], [external service, request]
  * suspension:   4 * reply count + kind, digest (4 bytes), reply...
  * reply:        2 * length + 1 if it is a failure, [outcome], body
  * keyed run:    the step's request id - the run's, the run's request id - the first one
@@ -40,7 +40,9 @@ final class StepDetailsCodec {
     private static final int HAS_DEFERRED_OPS = 1 << 13;
     private static final int HAS_ANCESTRY = 1 << 17;
     private static final int HAS_CAUSE = 1 << 22;
-    private static final long KNOWN_FLAGS = HAS_CAUSE | ((HAS_DEFERRED_OPS << 1) - 1) | HAS_ANCESTRY;
+    private static final int HAS_EXTERNAL_REQUEST = 1 << 23;
+    private static final long KNOWN_FLAGS =
+            HAS_CAUSE | HAS_EXTERNAL_REQUEST | ((HAS_DEFERRED_OPS << 1) - 1) | HAS_ANCESTRY;
 
     private static final int SENDER = 0;
     private static final int CALLER = 1;
@@ -128,6 +130,10 @@ final class StepDetailsCodec {
         if (!details.ancestry().entries().isEmpty()) {
             details.ancestry().write(writer, requestId);
         }
+        if (details.externalRequest() != null) {
+            writer.writeString(details.externalRequest().service());
+            writer.writeBytes(details.externalRequest().body());
+        }
     }
 
     static StepDetails read(ByteReader reader, long requestId) {
@@ -165,7 +171,10 @@ final class StepDetailsCodec {
                 (flags & HAS_DEFERRED_OPS) == 0 ? List.of() : DEFERRED_OPS_CODEC.read(reader),
                 randomSeed,
                 (flags & HAS_ANCESTRY) == 0 ? Ancestry.NONE : Ancestry.read(reader, requestId),
-                cause);
+                cause,
+                (flags & HAS_EXTERNAL_REQUEST) == 0
+                        ? null
+                        : new ExternalRequest(reader.readString(), reader.readBytes()));
     }
 
     private static List<StepDetails.PairedEmit> readPairedEmits(ByteReader reader, long flags) {
@@ -201,6 +210,7 @@ final class StepDetailsCodec {
                 | (details.deferredOps().isEmpty() ? 0 : HAS_DEFERRED_OPS)
                 | (details.ancestry().entries().isEmpty() ? 0 : HAS_ANCESTRY)
                 | (details.cause() == null ? 0 : HAS_CAUSE)
+                | (details.externalRequest() == null ? 0 : HAS_EXTERNAL_REQUEST)
                 | (details.keyedRun() == null ? 0 : HAS_KEYED_RUN)
                 | (details.resumePoint() == null ? 0 : HAS_RESUME_POINT)
                 | (details.randomSeed() == 0 ? 0 : HAS_RANDOM_SEED);

@@ -2,6 +2,7 @@ package dev.untaint.model.step;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.untaint.model.record.ExternalRequest;
 import dev.untaint.model.record.JsonMarker;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.Value;
@@ -142,6 +143,13 @@ public final class DefaultMembers {
     }
 
     public static StepResult mapInputs(StepResult result, UnaryOperator<byte[]> mapper) {
+        ExternalRequest request = result.findExternalRequest();
+        if (request != null && result instanceof StepResult.Await await) {
+            return new StepResult.Await(
+                    await.start(),
+                    await.opensExchange(),
+                    new ExternalRequest(request.service(), mapper.apply(request.body())));
+        }
         if (!(result instanceof StepResult.Call(List<CallTarget> targets))) {
             return result;
         }

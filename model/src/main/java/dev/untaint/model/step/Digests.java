@@ -2,6 +2,7 @@ package dev.untaint.model.step;
 
 import dev.untaint.model.record.ByteSlice;
 import dev.untaint.model.record.CallOwner;
+import dev.untaint.model.record.ExternalRequest;
 import dev.untaint.model.record.Suspension;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
@@ -30,7 +31,8 @@ public final class Digests {
                 yield (int) hash;
             }
             case StepResult.Sleep(long millis) -> (int) HashCommon.murmurHash3(~millis);
-            case StepResult.Await _ -> 2;
+            case StepResult.Await(var _, var _, ExternalRequest request) ->
+                request == null ? 2 : (int) hashTarget(2, "", request.service(), request.body());
             case StepResult.Return _, StepResult.Fail _, StepResult.Defer _, StepResult.AwaitConfirmations _ -> 0;
         };
     }

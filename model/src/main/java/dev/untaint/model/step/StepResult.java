@@ -1,11 +1,18 @@
 package dev.untaint.model.step;
 
+import dev.untaint.model.record.ExternalRequest;
 import dev.untaint.model.record.Outcome;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** How a step ends. */
 public sealed interface StepResult {
+    /** Returns what the step sends to a service outside Untaint, or null. */
+    default @Nullable ExternalRequest findExternalRequest() {
+        return this instanceof Await await ? await.request() : null;
+    }
+
     /** The call ends with {@code output}. */
     record Return(byte[] output) implements StepResult {}
 
@@ -29,8 +36,13 @@ public sealed interface StepResult {
      * recorded. A step that runs again gets the recorded one, and {@code start} does not run.
      *
      * <p>An event with {@link Outcome#UNAVAILABLE} is an outage: it is not recorded if the next step fails with that.
+     *
+     * @param request if present, is durable before {@code start} runs, and the event is its response
      */
-    record Await(Consumer<Consumer<CallOutput>> start, boolean opensExchange) implements StepResult {
+    record Await(
+            Consumer<Consumer<CallOutput>> start,
+            boolean opensExchange,
+            @Nullable ExternalRequest request) implements StepResult {
         /**
          * The event of a wait that {@code opensExchange} during a handover, in which {@code start} has not run. The
          * handler must sleep, which lasts until the handover ends, and then wait again.
@@ -43,6 +55,10 @@ public sealed interface StepResult {
 
         public Await(Consumer<Consumer<CallOutput>> start) {
             this(start, false);
+        }
+
+        public Await(Consumer<Consumer<CallOutput>> start, boolean opensExchange) {
+            this(start, opensExchange, null);
         }
     }
 

@@ -84,6 +84,10 @@ public final class ContextTickets {
         this.findService = findService;
     }
 
+    Executor getLoop() {
+        return loop;
+    }
+
     /** A child request repeats {@code call} until its server answers, as long as that has run no command for it. */
     <T> T exchange(CallSteps thread, Invocation invocation, HttpCall<T> call) {
         RequestInfo request = invocation.request();

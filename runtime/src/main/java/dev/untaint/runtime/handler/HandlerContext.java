@@ -3,6 +3,7 @@ package dev.untaint.runtime.handler;
 import dev.untaint.api.CommandContext;
 import dev.untaint.api.CommandRef;
 import dev.untaint.api.EffectType;
+import dev.untaint.api.ExternalService;
 import dev.untaint.api.Field;
 import dev.untaint.api.FieldValues;
 import dev.untaint.api.HandlerFailedException;
@@ -170,6 +171,11 @@ final class HandlerContext implements CommandContext {
     @Override
     public <T> T callOverHttp(HttpCall<T> call) {
         return tickets.exchange(thread, getInvocation(), call);
+    }
+
+    @Override
+    public <I, O> O callExternal(ExternalService<I, O> external, I request) {
+        return new ExternalCall<>(external, thread, tickets.getLoop(), getInvocation()).run(request, memory);
     }
 
     @Override

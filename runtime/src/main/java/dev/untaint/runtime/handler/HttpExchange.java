@@ -212,7 +212,7 @@ final class HttpExchange<T> {
                         : "an HTTP call failed with " + failure.getClass().getName());
     }
 
-    private static boolean isCausedByOutage(Throwable failure) {
+    static boolean isCausedByOutage(Throwable failure) {
         return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
                 .limit(MAX_CAUSE_DEPTH)
                 .anyMatch(cause -> cause instanceof IOException

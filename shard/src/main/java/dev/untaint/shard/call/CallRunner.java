@@ -214,7 +214,8 @@ public final class CallRunner {
         step.call.committed = true;
         if (step.call.attempt != null) {
             step.call.attempt.hasUnrecordedOutage = false;
-            step.call.attempt.awaitsEvent = result instanceof StepResult.Await;
+            // Another attempt can send an external request again.
+            step.call.attempt.awaitsEvent = result instanceof StepResult.Await await && await.request() == null;
         }
         recorder.commit(step, result, output);
         parts.admission.releaseStep(step);

@@ -4,6 +4,7 @@ import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.Ancestry;
 import dev.untaint.model.record.ChildSummary;
+import dev.untaint.model.record.ExternalRequest;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.QueryRead;
@@ -144,14 +145,16 @@ final class StepRecorder {
         int digest = detailed && output == null
                 ? call.transcript.beginSuspension(resumable ? DefaultMembers.removeFrom(result) : result)
                 : 0;
+        ExternalRequest external = trackingEnabled && output == null ? result.findExternalRequest() : null;
         boolean awaited = !ops.isEmpty()
+                || external != null
                 || (detailed && first)
                 || (resumable && isNeededToResume(step, result, output))
                 || (trackingEnabled && call.isRoot() && output != null && isResubmittableClientRequest(call));
         if (!awaited && !(detailed && hasDetailsToRecord(step, result, output))) {
             return;
         }
-        StepDetails details = detailed ? createDetails(step, ops, digest, output) : StepDetails.NONE;
+        StepDetails details = detailed ? createDetails(step, ops, digest, output, external) : StepDetails.NONE;
         codeVersions.recordIfChanged();
         var record = new StreamRecord.Step(
                 call.request,
@@ -240,11 +243,17 @@ final class StepRecorder {
     }
 
     /** Must run before the step's writes are applied. */
-    private StepDetails createDetails(ActiveStep step, List<Op> ops, int digest, @Nullable CallOutput output) {
+    private StepDetails createDetails(
+            ActiveStep step,
+            List<Op> ops,
+            int digest,
+            @Nullable CallOutput output,
+            @Nullable ExternalRequest external) {
         Call call = step.call;
         Attempt attempt = call.attempt;
         int recordIndex = call.transcript.recordCount;
         long capacityBytes = MIN_DETAILS_BYTES
+                - (external == null ? 0 : external.body().length)
                 + Math.clamp(
                         Limits.MAX_STEP_BYTES - step.executor.getRecordBytes(),
                         0,
@@ -290,7 +299,8 @@ final class StepRecorder {
                 hasEmits ? listDeferredOps(step) : List.of(),
                 hasSeed ? call.transcript.randomSeed : 0,
                 needsAncestry(call, ops) ? call.getAncestry(context.info.service()) : Ancestry.NONE,
-                call.stepCount == 1 && recordIndex == 0 ? call.cause : null);
+                call.stepCount == 1 && recordIndex == 0 ? call.cause : null,
+                external);
     }
 
     /** A selector may have to decide on such a step's child or effect after the ancestors' records have expired. */

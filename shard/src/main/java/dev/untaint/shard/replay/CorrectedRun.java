@@ -1,6 +1,7 @@
 package dev.untaint.shard.replay;
 
 import dev.untaint.model.id.Timestamps;
+import dev.untaint.model.record.ExternalRequest;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.RecordedOutput;
 import dev.untaint.model.record.Value;
@@ -20,6 +21,7 @@ import dev.untaint.model.step.StepResult;
 import dev.untaint.protocol.task.TaskItem;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,7 @@ final class CorrectedRun extends HandlerRun {
     private final PredictedKey key;
     private final Map<Long, TaskItem.PredictedReply> repliesByCallee = new HashMap<>();
     private final ReplyGuesser replyGuesser = new ReplyGuesser();
+    private final BitSet reusedResponses = new BitSet();
     private long timestamp;
     private long callCount;
 
@@ -145,6 +148,8 @@ final class CorrectedRun extends HandlerRun {
             long startedCount = callCount;
             targets.forEach(target -> calls.add(startCall(target, startedCount)));
             suspended = replies.size() < targets.size();
+        } else if (result instanceof StepResult.Await await && await.request() != null) {
+            reuseResponse(await.request());
         } else if (result instanceof StepResult.Await) {
             repeatExchange(result);
         }
@@ -178,6 +183,20 @@ final class CorrectedRun extends HandlerRun {
             replies.add(reply);
         }
         return new OutgoingCall(calleeId, isSame ? null : target, rejection != null);
+    }
+
+    /** Each response of the original serves one equal request, in order. A replay sends none. */
+    private void reuseResponse(ExternalRequest request) {
+        if (original != null) {
+            for (Map.Entry<Integer, ExternalRequest> sent : original.externalRequests.entrySet()) {
+                if (!reusedResponses.get(sent.getKey()) && sent.getValue().isSame(request)) {
+                    reusedResponses.set(sent.getKey());
+                    replies = original.recorded.steps().get(sent.getKey() + 1).replies();
+                    return;
+                }
+            }
+        }
+        stopReason = StopReason.HTTP_CALL;
     }
 
     /** The HTTP request is not recorded, so its response holds only for a call that has seen nothing else so far. */

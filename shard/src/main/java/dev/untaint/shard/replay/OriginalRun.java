@@ -1,6 +1,7 @@
 package dev.untaint.shard.replay;
 
 import dev.untaint.model.id.Timestamps;
+import dev.untaint.model.record.ExternalRequest;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RecordedOutput;
@@ -22,8 +23,10 @@ import dev.untaint.protocol.task.TaskItem;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +70,9 @@ final class OriginalRun extends HandlerRun {
     final List<OutgoingCall> calls = new ArrayList<>();
 
     final List<RecordedOutput> calleeReplies = new ArrayList<>();
+    /** By the index of the step that ends with each. */
+    final Map<Integer, ExternalRequest> externalRequests = new LinkedHashMap<>();
+
     final BitSet timedSteps = new BitSet();
     final RecordedEncodings encodings = new RecordedEncodings();
 
@@ -165,6 +171,10 @@ final class OriginalRun extends HandlerRun {
         List<RecordedOutput> nextReplies = output != null
                 ? List.of()
                 : recorded.steps().get(steps.size() + 1).replies();
+        ExternalRequest external = output == null ? result.findExternalRequest() : null;
+        if (external != null) {
+            externalRequests.put(steps.size(), external);
+        }
         List<OutgoingCall> stepCalls = new ArrayList<>();
         if (output == null && result instanceof StepResult.Call(List<CallTarget> targets)) {
             for (CallTarget target : targets) {

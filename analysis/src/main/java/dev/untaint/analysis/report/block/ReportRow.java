@@ -2,6 +2,7 @@ package dev.untaint.analysis.report.block;
 
 import dev.untaint.model.record.EffectPairing;
 import dev.untaint.model.record.Op;
+import dev.untaint.model.record.RecordedOutput;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.Value;
@@ -97,6 +98,12 @@ public sealed interface ReportRow {
 
     /** A child request whose send may be lost. */
     record Orphan(FoundRequest request, boolean parentUndone) implements ReportRow {}
+
+    /** {@code step} ends with the request. {@code response} is null if none is recorded. */
+    record ExternalCall(
+            String service,
+            StreamRecord.Step step,
+            @Nullable RecordedOutput response) implements ReportRow {}
 
     record TimedOut(long requestId, String service) implements ReportRow {}
 }

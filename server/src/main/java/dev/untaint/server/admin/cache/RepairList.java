@@ -36,6 +36,10 @@ public enum RepairList {
             "orphans",
             String.join(" ", RequestRows.COLUMNS) + " parent_undone input",
             "service handler principal parent_undone"),
+    EXTERNAL_CALLS(
+            "external-calls",
+            "request_id principal time service key handler external_service request outcome response",
+            "service handler principal"),
     TIMED_OUT("timed-out", "request_id service", "service");
 
     private static final String OUTPUT_COLUMNS = "outcome_before output_before outcome_after output_after";

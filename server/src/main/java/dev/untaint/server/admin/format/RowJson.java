@@ -6,6 +6,7 @@ import dev.untaint.analysis.report.lost.LostReplyList;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.EffectPairing;
 import dev.untaint.model.record.EffectStatus;
+import dev.untaint.model.record.ExternalRequest;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RecordedOutput;
 import dev.untaint.model.record.StreamRecord;
@@ -152,6 +153,7 @@ public final class RowJson {
                         .put("handler", lost.handler());
             case ReportRow.Orphan(FoundRequest request, boolean parentUndone) ->
                 RequestRows.createRow(request, true).put("parent_undone", parentUndone);
+            case ReportRow.ExternalCall call -> createExternalCallRow(call);
             case ReportRow.TimedOut(long requestId, String service) ->
                 createRequestRow(requestId).put("service", service);
         };
@@ -200,6 +202,25 @@ public final class RowJson {
                         output.outcome() == Outcome.OK
                                 ? Json.parseDocument(output.body())
                                 : Json.toNode(new Value.Bytes(output.body())));
+    }
+
+    private static ObjectNode createExternalCallRow(ReportRow.ExternalCall call) {
+        StreamRecord.Step step = call.step();
+        ExternalRequest request = Objects.requireNonNull(step.details().externalRequest());
+        RecordedOutput response = call.response();
+        Outcome outcome = response == null ? Outcome.OUTCOME_UNKNOWN : response.outcome();
+        return createRequestRow(step.request().id())
+                .put("principal", step.request().principal())
+                .put("time", Json.formatTime(step.timeMillis()))
+                .put("service", call.service())
+                .put("key", step.key())
+                .put("handler", step.handler())
+                .put("external_service", request.service())
+                .set("request", Json.parseDocument(request.body()))
+                .put("outcome", Json.formatConstant(outcome))
+                .set(
+                        "response",
+                        response != null && outcome == Outcome.OK ? Json.parseDocument(response.body()) : null);
     }
 
     private static ObjectNode createRequestRow(long requestId) {

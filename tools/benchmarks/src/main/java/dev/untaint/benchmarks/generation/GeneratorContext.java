@@ -4,6 +4,7 @@ import dev.untaint.api.CallResult;
 import dev.untaint.api.CommandContext;
 import dev.untaint.api.CommandRef;
 import dev.untaint.api.EffectType;
+import dev.untaint.api.ExternalService;
 import dev.untaint.api.Field;
 import dev.untaint.api.FieldValues;
 import dev.untaint.api.HandlerDefinition;
@@ -239,6 +240,11 @@ final class GeneratorContext implements CommandContext {
     @Override
     public <T> T callOverHttp(HttpCall<T> httpCall) {
         throw new UnsupportedOperationException("Tamberlo does not call callOverHttp");
+    }
+
+    @Override
+    public <Q, R> R callExternal(ExternalService<Q, R> external, Q externalRequest) {
+        throw new UnsupportedOperationException("Tamberlo does not call callExternal");
     }
 
     @Override

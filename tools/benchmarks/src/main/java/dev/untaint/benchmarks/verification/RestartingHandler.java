@@ -5,6 +5,7 @@ import dev.untaint.api.CommandContext;
 import dev.untaint.api.CommandRef;
 import dev.untaint.api.EffectType;
 import dev.untaint.api.ErrorCode;
+import dev.untaint.api.ExternalService;
 import dev.untaint.api.Field;
 import dev.untaint.api.FieldValues;
 import dev.untaint.api.HandlerDefinition;
@@ -205,6 +206,11 @@ final class RestartingHandler<T> implements Handler, CommandContext {
     @Override
     public <V> V callOverHttp(HttpCall<V> call) {
         throw new UnsupportedOperationException("Tamberlo does not call callOverHttp");
+    }
+
+    @Override
+    public <Q, R> R callExternal(ExternalService<Q, R> external, Q externalRequest) {
+        throw new UnsupportedOperationException("Tamberlo does not call callExternal");
     }
 
     private boolean isInPresentStep() {

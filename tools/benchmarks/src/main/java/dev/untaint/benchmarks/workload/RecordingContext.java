@@ -3,6 +3,7 @@ package dev.untaint.benchmarks.workload;
 import dev.untaint.api.CommandContext;
 import dev.untaint.api.CommandRef;
 import dev.untaint.api.EffectType;
+import dev.untaint.api.ExternalService;
 import dev.untaint.api.Field;
 import dev.untaint.api.FieldValues;
 import dev.untaint.api.HandlerDefinition;
@@ -193,6 +194,11 @@ final class RecordingContext implements CommandContext {
     @Override
     public <T> T callOverHttp(HttpCall<T> call) {
         throw new UnsupportedOperationException("Tamberlo does not call callOverHttp");
+    }
+
+    @Override
+    public <Q, R> R callExternal(ExternalService<Q, R> external, Q externalRequest) {
+        throw new UnsupportedOperationException("Tamberlo does not call callExternal");
     }
 
     @Override
