@@ -8,8 +8,9 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>untaint-spring-example</artifactId>
-  <description>Two Spring Boot services that embed their shards, and call each other over their own HTTP clients.</description>
+  <description>Spring Boot services that embed their shards, and reach each other over HTTP or Kafka.</description>
   <properties>
+    <kafka.version>4.4.0</kafka.version>
     <maven.compiler.parameters>true</maven.compiler.parameters>
     <maven.deploy.skip>true</maven.deploy.skip>
   </properties>
@@ -22,6 +23,26 @@
       <groupId>org.springframework.boot</groupId>
       <artifactId>spring-boot-starter-webmvc</artifactId>
       <version>4.2.0</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.untaint</groupId>
+      <artifactId>untaint-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-clients</artifactId>
+      <version>${kafka.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.postgresql</groupId>
+      <artifactId>postgresql</artifactId>
+      <version>42.7.15</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka_2.13</artifactId>
+      <version>${kafka.version}</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>dev.untaint</groupId>

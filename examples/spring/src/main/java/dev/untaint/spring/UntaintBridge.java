@@ -65,7 +65,8 @@ class UntaintBridge implements AutoCloseable {
                 user == null ? "" : user.getName(),
                 request.getHeader("traceparent"),
                 request.getHeader(EmbeddedShard.CONTEXT_HEADER),
-                request.getHeader("Idempotency-Key"));
+                request.getHeader("Idempotency-Key"),
+                request.getHeader(EmbeddedShard.CAUSE_HEADER));
         try {
             EmbeddedShard.Result<O> result = shard.call(caller, handler, key, input);
             return ResponseEntity.ok()
@@ -74,6 +75,10 @@ class UntaintBridge implements AutoCloseable {
         } catch (UntaintException e) {
             throw new ResponseStatusException(HttpStatusCode.valueOf(e.code().httpStatus()), e.getMessage(), e);
         }
+    }
+
+    EmbeddedShard getShard() {
+        return shard;
     }
 
     @Override

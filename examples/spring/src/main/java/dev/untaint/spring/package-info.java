@@ -1,4 +1,4 @@
-/** Two Spring Boot services that embed their shards, and call each other over their own HTTP clients. */
+/** Spring Boot services that embed their shards, and reach each other over HTTP or Kafka. */
 @NullMarked
 package dev.untaint.spring;
 

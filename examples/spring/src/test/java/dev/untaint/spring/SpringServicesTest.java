@@ -217,7 +217,7 @@ class SpringServicesTest {
     }
 
     /** Stands in for the application's own security. */
-    private static Filter createAuthentication() {
+    static Filter createAuthentication() {
         return (request, response, chain) -> {
             HttpServletRequest http = (HttpServletRequest) request;
             if (http.getHeader("Untaint-Context") != null) {
