@@ -1,5 +1,6 @@
 package dev.untaint.benchmarks.micro;
 
+import dev.untaint.analysis.history.OwnedHistory;
 import dev.untaint.analysis.history.History;
 import dev.untaint.analysis.trace.WarmUpTrace;
 import dev.untaint.analysis.trace.closure.TraceJob;
@@ -160,7 +161,9 @@ public final class TracerBenchmark {
 
     static void measureWarmUp(History history, Topology topology) {
         Duration startCpu = ProcessTimes.getCpuTime();
-        WarmUpTrace trace = new WarmUpTrace(history, topology, List.of(), Long.MAX_VALUE);
+        // Another class of reader than the trace's would make the JVM discard the compiled code.
+        History owned = new OwnedHistory(history, topology, List.of(), _ -> true);
+        WarmUpTrace trace = new WarmUpTrace(owned, topology, List.of(), Long.MAX_VALUE);
         int callCount = 1;
         while (trace.advance()) {
             callCount++;
