@@ -13,6 +13,7 @@ One entry per design decision: the problem, each option that was tried with its 
 - [The tracer](tracer.md)
 - [Timelines and the write column](timelines.md)
 - [Counters without a fold](tracer-counters.md)
+- [Created fields without their timelines](creations.md)
 - [Where a trace's time goes](tracer-phases.md)
 - [Warming up the tracer](tracer-warm-up.md)
 - [Overlapping the commits of reading steps](overlapped-reads.md)

@@ -33,3 +33,23 @@ the compile time. The gain is about the same for any closure, so it matters most
 
 The rest of the first trace's extra cost is, we assume, page faults, checksums, and branches that the warm-up did not take. Here it saw one
 group's history, and the trace four. A follower is not warmed up, so a repair that starts right after a failover is cold.
+
+## Slices from older runs
+
+A first trace still took three times the CPU of a later one. JFR showed 175 deoptimizations and 776 optimizing compilations in it. The last 64 MiB are in small runs, so the warm-up
+had met no tree of summaries, no later run and no direct read. Some of the deoptimizations were the benchmark's own: it warmed up with another class of reader than it traced with. The rows below have that fixed.
+
+`IncidentBenchmark trace DIRECTORY 4 warm-up cold` on the history of [creations](creations.md#results), two runs each, at load averages of 50 to 95. So only CPU seconds are given.
+
+| variant | warm-up | first trace |
+|---|---|---|
+| slices in the last 64 MiB | 15.6, 16.9 | 4.6, 5.2 |
+| the same, and half the rounds select by principal | 17.3, 16.7 | 4.9, 4.3 |
+| slices over 256 MiB, with principals | 21.2, 19.3 | 3.5, 3.5 |
+| slices over 1 GiB, with principals | 21.2, 23.0 | 3.0, 3.0 |
+| **slices over 1 GiB** | 25.2, 23.3 | 4.1, 2.7 |
+| the last 64 MiB, with trap limits of 0 | 15.5, 16.4 | 2.9, 2.9 |
+| a JVM's third or fourth trace, for comparison | | 1.5 to 2.1 |
+
+Principals gained nothing by themselves. Trap limits gain as much as the span, but would change all code of a log node, and [cost a shard CPU](always-on-cost.md). Their cost on a log node was not measured.
+The warm-up now also reads timelines of that gigabyte from the disk, once per process.

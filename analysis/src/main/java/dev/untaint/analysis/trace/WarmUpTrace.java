@@ -24,8 +24,11 @@ import org.jspecify.annotations.Nullable;
  * thread at a time calls it.
  */
 public final class WarmUpTrace {
-    /** The part of the history that it reads. With less history, a repair is over before compiling would pay. */
+    /** The size of the slices that it samples. With less history, a repair is over before compiling would pay. */
     public static final long HISTORY_BYTES = 64 << 20;
+
+    /** The slices are spread over this much history, because only older runs have long timelines and direct reads. */
+    private static final long MAX_SPAN_BYTES = 1 << 30;
 
     private static final int ROUND_COUNT = 8;
     private static final int MEMBERS_PER_ROUND = 8_192;
@@ -39,6 +42,7 @@ public final class WarmUpTrace {
     private final List<Integer> shardIds;
     private final long maxBytes;
     private final long endOffset;
+    private final long spanBytes;
     private final long rangeBytes;
 
     private @Nullable Tracer tracer;
@@ -54,7 +58,8 @@ public final class WarmUpTrace {
         this.maxBytes = maxBytes;
         shardIds = topology.getShards().stream().map(ShardInfo::id).toList();
         endOffset = history.getEndOffset();
-        rangeBytes = Math.min(HISTORY_BYTES, endOffset - history.getStartOffset());
+        spanBytes = Math.min(MAX_SPAN_BYTES, endOffset - history.getStartOffset());
+        rangeBytes = Math.min(HISTORY_BYTES, spanBytes);
     }
 
     /** Does a bounded amount of work, and returns whether any is left. */
@@ -75,7 +80,7 @@ public final class WarmUpTrace {
     }
 
     private Tracer createTracer() {
-        long fromOffset = endOffset - rangeBytes + rangeBytes / ROUND_COUNT * roundCount++;
+        long fromOffset = endOffset - spanBytes + spanBytes / ROUND_COUNT * roundCount++;
         long[] requestIds = sampleRequestIds(fromOffset);
         long[] markedIds = Arrays.copyOf(requestIds, Math.min(requestIds.length, MARKED_PER_ROUND));
         members = List.of(new MemberBatch(requestIds, requestIds));

@@ -1,7 +1,7 @@
 package dev.untaint.benchmarks.micro;
 
-import dev.untaint.analysis.history.OwnedHistory;
 import dev.untaint.analysis.history.History;
+import dev.untaint.analysis.history.OwnedHistory;
 import dev.untaint.analysis.trace.WarmUpTrace;
 import dev.untaint.analysis.trace.closure.TraceJob;
 import dev.untaint.benchmarks.metrics.ProcessTimes;
