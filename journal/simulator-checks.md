@@ -20,6 +20,12 @@ It cannot be exact in the other direction: the product does not know the effects
 - `StalledOwnerTest` took its limit from a constant that rose from 10 s to 60 s. It now has both as literals: a failover within 2 s after 10 s of reports, which is
   what `StallClassifier` gives a blocked or spinning loop, and after 60 s whatever is reported.
 
+## The random resubmit test
+
+It has 150 runs again. One failed on `2d33fb13`: a fault restarted a shard without the command handler during the resubmit, so the requests that it had to rerun stopped, and were listed.
+That follows the definition, and the test's expectation of all values was wrong. As in the runs with all kinds of repair, outdated processes now keep the handler.
+The earlier resubmission waited for the handler instead. A replay could too, since a resubmit during a deployment now needs a second one.
+
 ## A full heap
 
 A fifth of the runs inject up to three `OutOfMemoryError`s (`HeapShortage`). Live steps passed at once. Repairs had three bugs:
