@@ -32,6 +32,7 @@ final class RepairParticipant {
     private final Collection<ShardSession> sessions;
     private final HistoryExpiry expiry;
     private final RecentMembersCache recentMembers;
+    private final EarlyFences earlyFences;
     private final FinishProgress finishProgress = new FinishProgress();
     private final Map<Stamp, TraceRun> runs = new TreeMap<>();
     private GroupDirective directive = new GroupDirective(
@@ -62,6 +63,7 @@ final class RepairParticipant {
         this.sessions = sessions;
         this.expiry = new HistoryExpiry(term);
         this.recentMembers = new RecentMembersCache(term);
+        this.earlyFences = new EarlyFences(term, sessions);
     }
 
     /** Returns whether a repair is waiting for this group's shards. */
@@ -167,6 +169,9 @@ final class RepairParticipant {
         if (term.state.getLineage().isResuming()) {
             fence = Stamp.createResumptionFence(term.number); // No call may precede the repairs that the group lacks.
         }
+        if (fence == null) {
+            earlyFences.liftFences(staging instanceof TracerRun);
+        }
         ControlMessage.Decision commit = directive.commit();
         active = staging != null || fixed != null || (commit != null && !commit.done());
 
@@ -197,6 +202,13 @@ final class RepairParticipant {
                     sessions,
                     fixed != null,
                     fixed == null && staging != null ? staging.selectShare(getWorkShare()) : WorkShare.FULL);
+        }
+        // A replay's drain would wait for the callers of a fenced shard.
+        if (staging instanceof TracerRun
+                && staging.getDirective().phase() == ControlMessage.RunPhase.STAGE
+                && staging.isRoundStarted()
+                && staging.isSettled()) {
+            earlyFences.fenceSlowShards();
         }
         expiry.reconcile(directive, sessions, runs.values());
     }

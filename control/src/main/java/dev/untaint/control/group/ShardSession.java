@@ -33,6 +33,11 @@ final class ShardSession {
     private @Nullable ShardStatus status;
     private @Nullable ShardFeed feed;
     private @Nullable ShardDirective directive;
+    private ShardProbe probe = new ShardProbe();
+    private @Nullable Stamp earlyFence;
+    /** An attempt of the next epoch has ended before the owner reached its fence. */
+    private boolean hasMissedFence;
+
     private long directiveMillis;
     private long statusMillis;
     private long fenceMillis;
@@ -93,6 +98,7 @@ final class ShardSession {
         boolean changed = !next.equals(status);
         status = next;
         statusMillis = term.node.getMonotonicMillis();
+        probe.onResponse(next.directiveStamp(), statusMillis);
         if (feed != null) {
             feed.onStatus(next);
         }
@@ -106,6 +112,9 @@ final class ShardSession {
             status = null;
             feed = null;
             directive = null;
+            probe = new ShardProbe();
+            earlyFence = null;
+            hasMissedFence = false;
             statusMillis = term.node.getMonotonicMillis();
         }
     }
@@ -123,7 +132,7 @@ final class ShardSession {
     }
 
     void sendDirective(
-            @Nullable Stamp fence,
+            @Nullable Stamp groupFence,
             int feedEpoch,
             boolean repairActive,
             WorkShare workShare,
@@ -139,6 +148,8 @@ final class ShardSession {
                 ? null
                 : new StreamMessage.Feed(
                         feed.getId(), feedEpoch, feedEpoch <= epoch && feed.isComplete() ? feed.getChunkCount() : -1);
+        Stamp fence = earlyFence != null ? earlyFence : groupFence;
+        noteMissedFence(fence, epoch);
         boolean fenceChanged = directive == null || !Objects.equals(fence, directive.fence());
         if (fenceChanged) {
             fenceMillis = now;
@@ -161,6 +172,7 @@ final class ShardSession {
             term.node.send(shard.id(), recentMembers.get());
         }
         if (fenceChanged
+                || probe.needsDirective()
                 || directive == null
                 || directive.epoch() != epoch
                 || directive.policy().version() != term.state.getPolicy().version()
@@ -188,11 +200,49 @@ final class ShardSession {
                     term.state.getObsoleteEpoch(),
                     replay);
             directiveMillis = now;
+            probe.onDirectiveSent(directive.stamp(), now);
             term.node.send(shard.id(), directive);
         }
         if (feed != null) {
             feed.sendChunks();
         }
+    }
+
+    private void noteMissedFence(@Nullable Stamp fence, int epoch) {
+        if (directive != null) {
+            Stamp previous = directive.fence();
+            hasMissedFence |= previous != null && fence == null && !hasAcknowledged(previous);
+            hasMissedFence &= directive.epoch() == epoch;
+        }
+    }
+
+    boolean isSlow() {
+        return !isDown() && (probe.isSlow() || hasMissedFence);
+    }
+
+    /** See {@link EarlyFences}. */
+    void startEarlyFence() {
+        if (earlyFence == null) {
+            earlyFence = term.createStamp().toEarlyFence();
+            term.loop.requestRun();
+        }
+    }
+
+    void endEarlyFence() {
+        earlyFence = null;
+    }
+
+    /** Returns whether an attempt would wait neither for the shard's fence nor for its feed. */
+    boolean isFencedEarly() {
+        return earlyFence != null && hasReached(earlyFence);
+    }
+
+    /**
+     * Returns whether an attempt may start: the shard is offline or fenced, or has answered a directive since
+     * {@code timeMillis}, either quickly or slowly again. Otherwise it gets one.
+     */
+    boolean probeSince(long timeMillis) {
+        return stream.isOffline() || (earlyFence != null ? isFencedEarly() : probe.requestMeasurement(timeMillis));
     }
 
     /** Closes the stream if its owner has no lease or ignores the repair, so that the repair can proceed. */
@@ -244,32 +294,20 @@ final class ShardSession {
 
     /** Returns whether the history holds every command step that the stream can have before {@code fence} ends. */
     boolean isFenced(Stamp fence) {
-        return stream.isOffline()
-                || (status != null
-                        && hasAcknowledged(fence)
-                        && stream.getState().endPosition() >= status.fencePosition());
+        return stream.isOffline() || isFencedEarly() || hasReached(fence);
     }
 
-    /**
-     * Returns whether the shard has its whole feed, and was alive at {@code aliveSinceMillis} or later. An offline
-     * shard gets its feed after the commit, unless it {@code mustEvaluate} compensations, which could fail.
-     */
-    boolean isStaged(long aliveSinceMillis, boolean mustEvaluate) {
-        return (stream.isOffline() && !mustEvaluate)
-                || (feed != null
-                        && feed.isDelivered()
-                        && (getError().isEmpty() || !getRefusal().isEmpty())
-                        && stream.getHeardMillis() >= aliveSinceMillis);
+    private boolean hasReached(Stamp fence) {
+        return status != null && hasAcknowledged(fence) && stream.getState().endPosition() >= status.fencePosition();
+    }
+
+    boolean hasWholeFeed() {
+        return feed != null && feed.isDelivered() && (getError().isEmpty() || !getRefusal().isEmpty());
     }
 
     /** Returns the time, from {@code fromMillis} at the earliest, for which the shard has sent no status or append. */
     long getUnresponsiveMillis(long fromMillis) {
         return term.node.getMonotonicMillis() - Math.max(fromMillis, Math.max(statusMillis, stream.getHeardMillis()));
-    }
-
-    /** Returns whether a fence might have to wait for the lease of an owner that has not responded since. */
-    boolean mayHaveFailedBefore(long timeMillis) {
-        return statusMillis < timeMillis && !stream.isOffline();
     }
 
     /** Returns why the shard could never apply its whole feed, or an empty string. */

@@ -42,8 +42,6 @@ abstract class TraceRun {
     private static final Logger LOG = LoggerFactory.getLogger(TraceRun.class);
     private static final int MAX_SAVES_IN_FLIGHT = 4;
 
-    /** Before a fence, a shard must have been heard this recently, or the fence would wait for a dead process. */
-    private static final long ALIVE_MILLIS = 2 * Leases.HEARTBEAT_MILLIS;
 
     /** A handover carries a shard's bases of all closures in one log entry. */
     private static final long MAX_RETAINED_BASE_BYTES = 16 << 20;
@@ -60,7 +58,6 @@ abstract class TraceRun {
     private long startedRound;
     private long roundStartMillis;
     private long attemptStartMillis;
-    private long abortMillis = Long.MIN_VALUE;
 
     private int stagingRoundCount;
     private int savedBatchCount;
@@ -130,8 +127,6 @@ abstract class TraceRun {
         }
         if (next.attempt() != null && !next.attempt().equals(directive.attempt())) {
             attemptStartMillis = term.node.getMonotonicMillis();
-        } else if (next.attempt() == null && directive.attempt() != null) {
-            abortMillis = term.node.getMonotonicMillis();
         }
         directive = next;
     }
@@ -237,6 +232,10 @@ abstract class TraceRun {
         startedRound = directive.round();
         stagingRoundCount += directive.phase() == RunPhase.STAGE ? 1 : 0;
         roundStartMillis = term.node.getMonotonicMillis();
+        if (directive.phase() == RunPhase.STAGE) {
+            sessions.forEach(session -> session.probeSince(roundStartMillis));
+            term.loop.requestRun();
+        }
         return true;
     }
 
@@ -372,7 +371,7 @@ abstract class TraceRun {
                     < term.state.getStreamLineages().getLossMillis(session.getId())) {
                 findings.add(new Finding(Finding.Kind.HISTORY_GAPS, "", 1));
             }
-            if (isStaging() && session.getStream().isOffline()) {
+            if (isStaging() && getsFeedAfterCommit(session)) {
                 boolean hasWork = getOutput().shardsWithWork().contains(session.getId());
                 findings.add(new Finding(Finding.Kind.OFFLINE_SHARDS, "", hasWork ? 1 : 0));
             } else if (isStaging()) {
@@ -382,10 +381,15 @@ abstract class TraceRun {
         return findings;
     }
 
+    /** An attempt must not wait for a shard that has failed or is paused, so each staging round probes them. */
     private boolean isStaged(ShardSession session, boolean mustEvaluate) {
-        return directive.attempt() == null
-                ? session.isStaged(roundStartMillis - ALIVE_MILLIS, mustEvaluate)
-                        && !session.mayHaveFailedBefore(abortMillis)
-                : session.isStaged(Long.MIN_VALUE, mustEvaluate);
+        boolean isResponsive = directive.attempt() != null || session.probeSince(roundStartMillis);
+        return isResponsive && (session.hasWholeFeed() || (!mustEvaluate && getsFeedAfterCommit(session)));
+    }
+
+    /** That requires that the shard evaluates no compensation, which could fail. */
+    private boolean getsFeedAfterCommit(ShardSession session) {
+        return session.getStream().isOffline()
+                || (directive.attempt() != null && session.isFencedEarly() && !session.hasWholeFeed());
     }
 }

@@ -13,6 +13,15 @@ public record Stamp(long term, long sequence) implements Comparable<Stamp> {
         return sequence == 0;
     }
 
+    /** Returns the fence of one slow shard ahead of an attempt. No other stamp has a negative sequence. */
+    public Stamp toEarlyFence() {
+        return new Stamp(term, -sequence);
+    }
+
+    public boolean isEarlyFence() {
+        return sequence < 0;
+    }
+
     public Stamp next() {
         return new Stamp(term, sequence + 1);
     }

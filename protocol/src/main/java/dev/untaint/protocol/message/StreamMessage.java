@@ -371,6 +371,7 @@ public sealed interface StreamMessage extends ShardMessage {
      * @param error why the shard cannot go on, such as an operation that its service lacks; else empty
      * @param errorPermanent the staged chunks cannot be applied, however long the repair waits
      * @param settlement present while only the sweep of the activated repair is left
+     * @param directiveStamp that of the newest directive that the shard has
      */
     @Tag(10)
     record ShardStatus(
@@ -389,7 +390,8 @@ public sealed interface StreamMessage extends ShardMessage {
             ReplayStatus replay,
             List<String> pinnedFields,
             List<Finding> feedFindings,
-            @Nullable Settlement settlement)
+            @Nullable Settlement settlement,
+            Stamp directiveStamp)
             implements FromShard {}
 
     /** The activation of {@code epoch} is durable, and so is all that the repair does to effects and child requests. */

@@ -83,7 +83,7 @@ public final class RepairFollower {
 
     private boolean workStarted;
     /** The feed may lack compensations that another shard has already made visible. */
-    private boolean feedRestarted;
+    private boolean flagsEveryQuery;
 
     private long statusSequence;
     private boolean statusScheduled;
@@ -146,7 +146,7 @@ public final class RepairFollower {
     }
 
     public boolean isUnderRepair(String key, List<Op> reads) {
-        return feedRestarted || feed.isObserved(key, reads);
+        return flagsEveryQuery || feed.isObserved(key, reads);
     }
 
     public boolean isMemberEffect(StoredEffect effect) {
@@ -239,7 +239,8 @@ public final class RepairFollower {
         Feed nextFeed = next.feed();
         Stamp nextFeedId = nextFeed == null || nextFeed.epoch() <= loadedEpoch ? null : nextFeed.id();
         boolean feedChanged = !Objects.equals(feedId, nextFeedId);
-        feedRestarted |= directive == null || (feedChanged && feedId != null);
+        Stamp fence = next.fence();
+        flagsEveryQuery |= directive == null || (feedChanged && feedId != null) || (fence != null && fence.isEarlyFence());
         if (feedChanged) {
             feedId = nextFeedId;
             feed.close();
@@ -311,7 +312,7 @@ public final class RepairFollower {
         }
         updateFence(current.fence());
         awaitingLostRepairs &= hasResumptionFence(current) || loadedEpoch < current.epoch();
-        feedRestarted &= isHoldingCommands();
+        flagsEveryQuery &= isHoldingCommands();
         if (wasHolding && !isHoldingCommands()) {
             host.retryParkedCalls();
             effects.startAttempts();
@@ -402,6 +403,7 @@ public final class RepairFollower {
                 host.createReplayStatus(),
                 context.code.getPinnedFields(),
                 feed.findings.listFindings(),
-                work == null ? null : work.findSettlement()));
+                work == null ? null : work.findSettlement(),
+                directive == null ? Stamp.ZERO : directive.stamp()));
     }
 }
