@@ -1,13 +1,13 @@
 package dev.untaint.control.group;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import java.util.Collection;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Fences the few slow shards of a group before a removal's attempt, so that the attempt, which holds the commands of all
- * shards, need not wait for them. It lasts for one term.
+ * Fences the few slow shards of a group before a removal's attempt, so that the attempt, which holds the commands of
+ * all shards, need not wait for them. It lasts for one term.
  *
  * <p>Such a shard flags every query, and so needs no part of its feed before the commit. Its early fence stands for
  * that of any attempt, and ends only while there is none.
@@ -39,7 +39,9 @@ final class EarlyFences {
             return;
         }
         if (!holding) {
-            LOG.warn("Fencing slow shards ahead of the others: {}", slow.stream().map(ShardSession::describe).toList());
+            LOG.warn(
+                    "Fencing slow shards ahead of the others: {}",
+                    slow.stream().map(ShardSession::describe).toList());
             startMillis = nowMillis;
             holding = true;
         }

@@ -302,7 +302,9 @@ final class ShardSession {
     }
 
     boolean hasWholeFeed() {
-        return feed != null && feed.isDelivered() && (getError().isEmpty() || !getRefusal().isEmpty());
+        return feed != null
+                && feed.isDelivered()
+                && (getError().isEmpty() || !getRefusal().isEmpty());
     }
 
     /** Returns the time, from {@code fromMillis} at the earliest, for which the shard has sent no status or append. */

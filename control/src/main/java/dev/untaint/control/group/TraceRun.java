@@ -14,7 +14,6 @@ import dev.untaint.model.repair.FoldBases;
 import dev.untaint.model.repair.MemberBatch;
 import dev.untaint.model.repair.TraceCounts;
 import dev.untaint.model.repair.WorkShare;
-import dev.untaint.protocol.environment.Leases;
 import dev.untaint.protocol.message.ControlMessage;
 import dev.untaint.protocol.message.ControlMessage.BatchCount;
 import dev.untaint.protocol.message.ControlMessage.RunDirective;
@@ -41,7 +40,6 @@ import org.slf4j.LoggerFactory;
 abstract class TraceRun {
     private static final Logger LOG = LoggerFactory.getLogger(TraceRun.class);
     private static final int MAX_SAVES_IN_FLIGHT = 4;
-
 
     /** A handover carries a shard's bases of all closures in one log entry. */
     private static final long MAX_RETAINED_BASE_BYTES = 16 << 20;

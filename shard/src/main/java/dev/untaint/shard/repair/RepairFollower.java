@@ -240,7 +240,8 @@ public final class RepairFollower {
         Stamp nextFeedId = nextFeed == null || nextFeed.epoch() <= loadedEpoch ? null : nextFeed.id();
         boolean feedChanged = !Objects.equals(feedId, nextFeedId);
         Stamp fence = next.fence();
-        flagsEveryQuery |= directive == null || (feedChanged && feedId != null) || (fence != null && fence.isEarlyFence());
+        flagsEveryQuery |=
+                directive == null || (feedChanged && feedId != null) || (fence != null && fence.isEarlyFence());
         if (feedChanged) {
             feedId = nextFeedId;
             feed.close();

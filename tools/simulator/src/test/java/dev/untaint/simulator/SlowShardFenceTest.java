@@ -1,10 +1,5 @@
 package dev.untaint.simulator;
 
-import dev.untaint.simulator.environment.Envelope;
-import dev.untaint.simulator.workload.ClientRequest;
-import dev.untaint.simulator.workload.ServiceKey;
-import dev.untaint.protocol.message.StreamMessage;
-import dev.untaint.simulator.environment.EventQueue;
 import static dev.untaint.simulator.Scenario.A;
 import static dev.untaint.simulator.Scenario.B;
 import static dev.untaint.simulator.Scenario.FORGER;
@@ -14,6 +9,11 @@ import static dev.untaint.simulator.Scenario.add;
 import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.protocol.message.StreamMessage;
+import dev.untaint.simulator.environment.Envelope;
+import dev.untaint.simulator.environment.EventQueue;
+import dev.untaint.simulator.workload.ClientRequest;
+import dev.untaint.simulator.workload.ServiceKey;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Set;

@@ -85,7 +85,8 @@ public final class ChangeFollower {
     }
 
     private boolean isAvailable(Topology topology, ShardPosition shard) {
-        ChangeSource source = durableState.openChanges(topology.getShard(shard.shardId()));
+        ShardInfo info = topology.findShard(shard.shardId()); // An accepted loss can remove a shard's split.
+        ChangeSource source = info == null ? null : durableState.openChanges(info);
         return source != null && !source.isBehind(shard);
     }
 

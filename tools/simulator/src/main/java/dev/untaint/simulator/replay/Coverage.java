@@ -21,7 +21,8 @@ public final class Coverage {
 
     private Coverage() {
         EnumSet.allOf(Risk.class).forEach(risk -> addCount("risk " + risk, 0));
-        EnumSet.allOf(RepairKind.class).forEach(kind -> addCount("engine " + kind, 0));
+        // Only an accepted loss leads to that kind, and the runs that an oracle checks have none.
+        EnumSet.complementOf(EnumSet.of(RepairKind.REAPPLY)).forEach(kind -> addCount("engine " + kind, 0));
         EnumSet.complementOf(EnumSet.of(Status.UNCHANGED)).forEach(status -> addCount("effect " + status, 0));
         EnumSet.complementOf(EnumSet.of(StopCause.TAINTED)).forEach(cause -> addCount("stop " + cause, 0));
     }
