@@ -37,6 +37,8 @@ The reads fall by a quarter. The times overlap, so their gain of about a fifth i
 
 - The first rule allowed only a timeline of one event. `settle` reads its field as absent one step before it creates it, so 6,925 of about 26,000 created fields were still folded, and the reads fell by only a tenth.
 - The row first omitted the value's length. `TracerPropertyTest` noticed that the compensation's `realBytes` differed from the preview's.
+- In a profile of cold traces, 40% of the samples wait in `MappedFile.loadBlock`, and 8% for the filters of revisits. Prefetching each partition's filter words before it registers its writes
+  gained nothing: that phase took 41 to 78 ms, against 39 to 87 without. It was discarded.
 
 ## Where the rest goes
 
