@@ -55,8 +55,9 @@ public final class MessagePolicy {
             case PlacementMessage.OwnerUnreachable _ -> !NodeIds.isLogNode(nodeId) && !NodeIds.isLogNode(senderNodeId);
             case PlacementMessage _ -> isSameService(senderNodeId, nodeId);
             case HealthMessage.RelayedProbe _ -> NodeIds.isLogNode(senderNodeId);
-            case HealthMessage _ ->
-                NodeIds.isLogNode(nodeId) || NodeIds.isLogNode(senderNodeId) || isSameService(senderNodeId, nodeId);
+            // A leader counts a probe's observation only for a stream that its sender owns.
+            case HealthMessage.Probe _ -> NodeIds.isLogNode(nodeId) || isSameService(senderNodeId, nodeId);
+            case HealthMessage.ProbeReply _ -> NodeIds.isLogNode(senderNodeId) || isSameService(senderNodeId, nodeId);
             default -> isBodyPermitted(senderNodeId, nodeId, message);
         };
     }

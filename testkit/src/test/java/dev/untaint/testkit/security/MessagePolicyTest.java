@@ -8,6 +8,7 @@ import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.TraceId;
 import dev.untaint.protocol.message.CallMessage;
 import dev.untaint.protocol.message.ContextMessage;
+import dev.untaint.protocol.message.HealthMessage;
 import dev.untaint.protocol.message.InspectionMessage;
 import dev.untaint.protocol.message.Message;
 import dev.untaint.protocol.message.MessagePolicy;
@@ -34,7 +35,8 @@ class MessagePolicyTest {
         assertThat(listPermittedTypes(NodeIds.ofLogNode(0, 0)))
                 .allMatch(type -> StreamMessage.FromShard.class.isAssignableFrom(type)
                         || InspectionMessage.Response.class.isAssignableFrom(type)
-                        || type == PlacementMessage.Heartbeat.class)
+                        || type == PlacementMessage.Heartbeat.class
+                        || type == HealthMessage.Probe.class)
                 .contains(StreamMessage.Append.class, InspectionMessage.Inspected.class);
     }
 
