@@ -14,7 +14,8 @@ Each row is one run of a model-written script, with real processes in network na
 | An owner runs 3 ms of each 100. | p50 0.7-1 s. | p50 815 and 610 ms in the first two seconds, then 6 ms. No command fails. |
 | A zone with an owner and its standby is killed. | 62 s without service. | 9.0 s, by the earlier change for [zones](zones.md). |
 
-The first three scripts do not time the recovery. `PartialFailureTest` requires normal latency after 5 s for nine failures in the simulator.
+In one more run, at a load average of 80, the last slow command ended 1.9 s after a leader's disk became slow, and 2.3 s after a leader was cut off from its shards. None failed.
+`PartialFailureTest` requires normal latency after 5 s for nine failures in the simulator.
 
 ## Decisions
 
@@ -87,3 +88,5 @@ The block cache grew from 16 to 32 MiB, half of it for indexes and filters. A st
 | with system calls | 12 KB | 4 KB | 1.1 s |
 
 A pass starts at a random file, which needs no stored cursor. It still takes as long as before.
+
+**Left.** The ids of joined processes are not reused. A removed process's entry is also what makes nodes refuse its name and certificate, so reuse needs a separate list of refused names.
