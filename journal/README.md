@@ -7,13 +7,9 @@ One entry per design decision: the problem, each option that was tried with its 
 
 - [The repair protocol: where it differs from the first design](repair-protocol.md)
 - [The hold](hold.md)
-- [Causes](causes.md)
-- [Calls to services outside Untaint](external-calls.md)
-- [Import, export and the change feed](state.md)
 - [The tracer](tracer.md)
 - [Timelines and the write column](timelines.md)
 - [Counters without a fold](tracer-counters.md)
-- [Created fields without their timelines](creations.md)
 - [Where a trace's time goes](tracer-phases.md)
 - [Warming up the tracer](tracer-warm-up.md)
 - [Overlapping the commits of reading steps](overlapped-reads.md)
@@ -28,6 +24,9 @@ One entry per design decision: the problem, each option that was tried with its 
 - [Expiry under overlapping repairs](overlapping-repairs.md)
 - [Redesigns towards a repair in 5 seconds](repair-redesigns.md)
 - [The default bound of an apply](apply-bound.md)
+- [Undoing created fields without their timelines](creations.md)
+- [The sweep after `done`](sweep-after-done.md)
+- [The fence and slow shards](slow-shard-fence.md)
 
 ## Replay
 
@@ -105,7 +104,6 @@ One entry per design decision: the problem, each option that was tried with its 
 - [Returning leadership to the preferred replica](leadership-transfer.md)
 - [Detecting lost and diverged histories](lineage.md)
 - [Disks, copies and losses](disks-and-losses.md)
-- [Backups: one cut of all logs](backup.md)
 - [Rejoining after a lost disk](replica-rejoin.md)
 - [Replacing a log replica](replica-replacement.md)
 - [A blocked standard error, and DNS outages](blocked-output-and-dns.md)
@@ -113,6 +111,8 @@ One entry per design decision: the problem, each option that was tried with its 
 - [Growth without downtime](growth.md)
 - [Security](security.md)
 - [Start-up time and memory of a node](start-up.md)
+- [Backups: one cut of all logs](backup.md)
+- [Rolling upgrades](rolling-upgrades.md)
 
 ## Verification and benchmarks
 
@@ -125,7 +125,15 @@ One entry per design decision: the problem, each option that was tried with its 
 - [Benchmarking the five-hour incident](incident-benchmark.md)
 - [Repairs on many machines](many-machines.md)
 - [1,000 shards on one machine](thousand-processes.md)
+- [Measurements up to release 0.2.0](measurements-to-0.2.md)
 - [Earlier measurements](earlier-measurements.md)
+- [Exact checks in place of three allowances](simulator-checks.md)
+
+## Other systems
+
+- [Causes](causes.md)
+- [Calls to services outside Untaint](external-calls.md)
+- [Import, export and the change feed](state.md)
 
 ## The project
 
