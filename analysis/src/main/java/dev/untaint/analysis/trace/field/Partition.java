@@ -116,7 +116,8 @@ public final class Partition implements MemberWrites.Visitor {
         for (int row = firstNewRow; row < table.getFieldCount(); row++) {
             if (compensations.isDirty(row)) {
                 continue; // It is a creation that needs no fold.
-            } else if (fold.hasBudget()) {
+            }
+            if (fold.hasBudget()) {
                 foldField(row);
             } else {
                 queue.add(row, table.get(row, Column.START_OFFSET));
