@@ -64,3 +64,17 @@ One run each, except where two figures are given:
 The goal of 2 s is missed, and live latency rose from 5 ms to 40-480 ms (p50) meanwhile. In the profile the largest part is
 the store's point reads, then sorting and writing the batches. Each swept key also enters the cache as a dozen objects.
 Not tried: reading the store during staging, a multi-get, and keeping swept keys out of the cache.
+
+## An event loop for the connections
+
+With requests of four local calls, one shard keeps under 80% of its capacity at three times the load. **That goal is missed.** A request took about 125 µs of the event loop, and the goodput of 50%
+implies 25 µs for reading and refusing one. For 80%, a refusal may take 11.
+
+A prototype served the connections on a second event loop, and passed requests and responses in batches. These runs had 6 cores, at a load average of up to 80, and differed in other commits too:
+
+| version | capacity/s | goodput |
+|---|---|---|
+| one loop | 7,924 and 7,745 | 50% and 64% |
+| two loops | 5,384 and 8,600 | 84% and 66% |
+
+That is not conclusive, and it adds two wake-ups to every request. So it was not adopted, and needs runs on an idle machine.

@@ -92,3 +92,15 @@ So it would still hold at least 85% of the commands that the full fence holds. T
 Those keys are used every millisecond, so some command would wait for the whole fence, and `longest_hold_millis` would not fall. It could rise,
 because commands that keep running can add members, and so rounds. The commands that it spares are at most 4% of the clients' requests, and a
 hold of under 250 ms does not make them miss the ratios' deadline of 1 s. It helps no target on this workload, so it is not built.
+
+## Initializing all classes
+
+The goal is a command p99 during a repair of twice that before. **It is missed:** on the scaled `medium.yaml` of [turn pacing](turn-pacing.md#pacing-only-while-cpu-is-short) it is 5 to 13 times.
+In a `perf` profile of such a repair, C2 had up to 45% of the 6 cores, C1 up to 14%, and the background pools with the tracer up to 19%. The slowest queries all end shortly before `done`,
+so they probably wait for their keys' reconcilers.
+
+| attempt, one run each | result |
+|---|---|
+| `RepairWarmUp` initializes every class of three modules. Its list had missed those of replay, so each shard lost its compiled admission. | Kept. The 13 shards deoptimized 5 times during the repair instead of 23. A start takes 0.1 s more CPU. No gain in the p99 was measurable. |
+| A scheduler slice of 0.5 ms for the event loops and Raft's threads (`sched_setattr`), so that they preempt compilers | Command p99 of 508 ms, against 512 and 544. Not kept. |
+| A compiler directive that excludes C2 during a repair | Not built. We expect a method that is refused once to stay without C2 until a restart, also one of the hot path. |

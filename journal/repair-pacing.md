@@ -84,3 +84,15 @@ The changes within a row were not measured alone. The three runs above 90% had a
 
 The cost is the repair's duration on a saturated cluster, about three times as long. That is what the promise implies: the work is the same, and gets a
 fifth of the machine.
+
+## Starting at full speed
+
+The trace and the sweep each started at a quarter of their speed, and took up to 1.45 s to reach all of it. Now that share follows the shards' `CpuShortage` before the repair, weighted by their requests,
+so a cluster with idle cores starts at full speed. A loss still slows it afterwards. The log nodes' own shortage is not counted.
+
+| check, on 6 cores of a busy machine | result |
+|---|---|
+| closed-loop clients, 3 million fields, one run | kept 83% of their throughput |
+| the scaled `medium.yaml` of [turn pacing](turn-pacing.md#pacing-only-while-cpu-is-short): repair, s | 2.2, 2.5, 1.8 before, and 2.2, 2.7, 2.0 with all changes of that entry |
+
+So no gain was measured there, where compilers saturate the cores during the repair. The change was not timed alone on 32 cores.

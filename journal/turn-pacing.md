@@ -90,3 +90,24 @@ Each fix ran three times on `medium.yaml`, alternately with commit `7ebb4c7`. Bo
 The command takes 2.2 to 4.2 s with the second. The query p99 is a little higher with both, in overlapping ranges, and we did not find out why.
 
 A closed loop of more clients is still paced: with the first fix, 32 of them got 5 to 19% less throughput than without pacing.
+
+## Pacing only while CPU is short
+
+The pacer also paces beside idle cores, since sleeps overrun there too. The goal was 0.3 times the query p50 and 0.5 times the command p50, at no more CPU per call. **It is missed.**
+
+`CpuShortage` measures the idle share of the process's cores and of its quota. The pacer's interval and the spacing of Raft entries were multiplied by it.
+All runs are `medium.yaml`, verified and alternating. The second pair is scaled to 13 services and 1,000 requests/s on a busy machine, where the JVMs still compile.
+
+| cores | version | CPU per call, µs | query p50, ms | command p50, ms |
+|---|---|---|---|---|
+| 32, idle | `4a12fc92` | 110, 110, 108 | about 7 | about 28 |
+| | `8433b633`, with many other changes | 196, 199, 199 | 2-4 | 18-28 |
+| 6 | `5bd6985f` | 260, 273, 246 | 7.0, 6.2, 6.4 | 32, 26, 28 |
+| | that, with only the changes of pacing and [class initialization](hold.md#initializing-all-classes) | 313, 291, 302 | 2.2, 5.0, 1.1 | 28, 28, 14 |
+
+So it is a trade-off. The default batches as before, and `-Duntaint.preferLatency=true` selects the other design. The quota's branch was not run in a container.
+
+We expected the doorbell to be the cost of a wake-up. In a `perf` profile of the 6 cores, the event loops, Raft and the generator had about 43% of the time, and all system calls 11.5%, of which sends were 2.9 and `epoll` 1.4.
+A cheaper doorbell could thus save under a tenth, so it was not built. We infer that the rest is code on cold caches, which only batching or fewer JVMs amortize.
+
+**Not tried.** The CPU against `--no-tracking` was not measured again. The commit that a resubmittable command's outcome costs remains. Overlapping it needs a reply before the callee's write is durable.

@@ -72,7 +72,7 @@ public final class BackgroundPool implements Background, AutoCloseable {
                         / (current.sampleNanos() - previous.sampleNanos());
                 shortage = Math.max(
                         CpuShortage.convertHeadroom(1 - busyShare),
-                        CpuShortage.getInstance().measure());
+                        CpuShortage.getMeasuredInstance().measure());
             }
         }
         return shortage;

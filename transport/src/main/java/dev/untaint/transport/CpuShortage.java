@@ -24,6 +24,13 @@ public final class CpuShortage {
 
     private static final CpuShortage PROCESS = new CpuShortage(createHeadroomMeter(), System::nanoTime);
 
+    /**
+     * With this switch, queries take about a third of the time beside idle cores. It is off because a call then takes
+     * up to 80% more CPU, which a repair lacks. Turn it on for machines with spare cores: see journal/turn-pacing.md.
+     */
+    private static final CpuShortage BATCHING =
+            Boolean.getBoolean("untaint.preferLatency") ? PROCESS : new CpuShortage(() -> 0, System::nanoTime);
+
     private final DoubleSupplier headroomMeter;
     private final LongSupplier nanoClock;
     private long sampleNanos;
@@ -36,7 +43,12 @@ public final class CpuShortage {
         sampleNanos = nanoClock.getAsLong();
     }
 
+    /** Returns the shortage that batching follows. By default it is always 1. */
     public static CpuShortage getInstance() {
+        return BATCHING;
+    }
+
+    static CpuShortage getMeasuredInstance() {
         return PROCESS;
     }
 

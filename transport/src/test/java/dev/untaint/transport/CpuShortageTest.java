@@ -21,9 +21,16 @@ class CpuShortageTest {
     void followsTheHeadroomWithinASecond() {
         assertThat(shortage.measure()).isOne();
         assertThat(measureForOneSecond(0.6)).isZero();
-        assertThat(measureForOneSecond(0.2)).isCloseTo(0.5, within(0.05));
+        // Five samples leave 1/32 of the step of 0.4, which is 0.06 of the range.
+        assertThat(measureForOneSecond(0.2)).isCloseTo(0.44, within(0.01));
         assertThat(measureForOneSecond(0.05)).isOne();
         assertThat(sampleCount).isEqualTo(15);
+    }
+
+    @Test
+    void batchingAssumesAShortageByDefault() {
+        assertThat(CpuShortage.getInstance()).isNotSameAs(CpuShortage.getMeasuredInstance());
+        assertThat(CpuShortage.getInstance().measure()).isOne();
     }
 
     private double measureForOneSecond(double nextHeadroom) {
