@@ -21,10 +21,14 @@ import dev.untaint.launcher.InProcessCluster;
 import dev.untaint.launcher.Ports;
 import java.io.File;
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -227,6 +231,7 @@ class BackupTest {
     void continuousBackupOutlastsAnOutageOfItsStoreAndThePurgeOfTheLog() throws Exception {
         AdminClient admin = original.cluster().getAdminClient();
         assertThat(admin.getClusterStatus().path("backup_lag_seconds").isNull()).isTrue();
+        assertThat(readBackupLagMetrics()).isEmpty();
         List<String> log = new CopyOnWriteArrayList<>();
         try (BackupWriter writer = new BackupWriter(original.cluster().getClusterFile(), repository);
                 ExecutorService executor = Executors.newSingleThreadExecutor()) {
@@ -245,6 +250,9 @@ class BackupTest {
                                         .path("backup_lag_seconds")
                                         .asDouble()
                                 > 1);
+                ProcessCluster.waitUntil(
+                        "untaint_backup_lag_seconds above 1",
+                        () -> readBackupLagMetrics().stream().anyMatch(seconds -> seconds > 1));
                 store.isDown = false;
                 awaitBackup();
                 // The log is kept for a backup for 16 checkpoints, and is purged in segments of 8 MiB.
@@ -345,5 +353,23 @@ class BackupTest {
     private static ScriptCluster startCluster(Path target) throws InterruptedException {
         return new ScriptCluster(
                 new TestCluster(InProcessCluster.start(ClusterDirectory.open(target), new ScriptApplication())));
+    }
+
+    /** Returns the value of {@code untaint_backup_lag_seconds} of each log node that serves that metric. */
+    private List<Double> readBackupLagMetrics() throws IOException, InterruptedException {
+        String prefix = "untaint_backup_lag_seconds ";
+        List<Double> values = new ArrayList<>();
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            for (LogNodeConfig node : original.cluster().getClusterFile().getLogNodes()) {
+                var request = HttpRequest.newBuilder(node.getBaseUrl().resolve("/metrics"))
+                        .build();
+                http.send(request, HttpResponse.BodyHandlers.ofString())
+                        .body()
+                        .lines()
+                        .filter(line -> line.startsWith(prefix))
+                        .forEach(line -> values.add(Double.valueOf(line.substring(prefix.length()))));
+            }
+        }
+        return values;
     }
 }

@@ -49,7 +49,7 @@ class MetricsTest {
                 .map(MatchResult::group)
                 // It needs TLS, so CertificateRenewalTest checks it.
                 .filter(name -> !name.equals("untaint_certificate_expiry_timestamp_seconds"))
-                // It is absent before the first backup.
+                // It is absent before the first backup, so BackupTest checks it.
                 .filter(name -> !name.equals("untaint_backup_lag_seconds"))
                 .toList();
         assertThat(alertMetrics)
