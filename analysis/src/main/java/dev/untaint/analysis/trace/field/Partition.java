@@ -114,13 +114,13 @@ public final class Partition implements MemberWrites.Visitor {
     void foldNewFields(long maxWork) {
         fold.startPhase(Fold.NO_HORIZON, Integer.MAX_VALUE, maxWork);
         for (int row = firstNewRow; row < table.getFieldCount(); row++) {
-            if (compensations.isDirty(row)) {
-                continue; // It is a creation that needs no fold.
-            }
-            if (fold.hasBudget()) {
-                foldField(row);
-            } else {
-                queue.add(row, table.get(row, Column.START_OFFSET));
+            // A dirty row is a creation that needs no fold.
+            if (!compensations.isDirty(row)) {
+                if (fold.hasBudget()) {
+                    foldField(row);
+                } else {
+                    queue.add(row, table.get(row, Column.START_OFFSET));
+                }
             }
         }
         finishPhase();
