@@ -69,15 +69,14 @@ Each field that such a call or a member writes gets a revision, even if no step 
 
 These designs come from reading the code. None was run.
 
-1. **Readiness.** `LossGuard` exists only on the leader, so a follower needs the replicated `LineageState.isUnchecked`, and `RaftReplica.isServing` for the time before that command.
-   But `unchecked` also lasts through the 5 s for receipts, so the confirmation needs a state of its own. `ClusterGrowth.addGroup` waits for readiness before the layout has the
-   group, which the metadata group has then not checked: reverse that order. `ReplacementMonitor` uses the same `NodeReplicas.getProblem`. The second probe in
-   `LocalCluster.startAndAwait` can go.
+1. **Readiness of a follower.** A restarted group's leader adds a header to `/health/ready` until the metadata group has checked it, and `cluster up` waits up to 10 s for that.
+   It is no 503, since a group that is being added, or whose witnesses are on a later host, would never become ready. A follower would need the confirmation in the log.
 2. **Authenticated receipts.** An HMAC over shard id, branch, position and sequence, with a key that only log nodes read. It must not be in the cluster file, which joined processes fetch.
    `StreamLineages.checkReceipt` gives `LOG_LOSS` only for a valid one. Open: receipts of earlier releases have none, and a shard chooses `StreamReceipt.timeMillis` itself.
    Tests: `LossWitnessTest.falseClaimOfALossStopsNoGroupAfterAnElection` and `falseClaimOfALossStopsNoGroupAfterARestart`.
 3. **Gap records** in place of `StreamLineages.getLossMillis`.
-4. **Adopting a store that is ahead of the log** needs the gap record, since the store's position becomes the gap's end.
+4. **Adopting a store that is ahead of the log** needs the gap record, since the store's position becomes the gap's end. The adopted writes would have no history,
+   so no repair could undo a forged one, and a fold would meet versions that no record has. Today the group stops, and the store is set aside only after `accept-loss`.
 5. The simulator's check of the invariant, and the shorter `docs/data-loss.md`, whose caveats hold until the above exist.
 6. **Two failover tests of `RaftReplicaTest`.** `assertBoundedFailover` waits for a higher term, so its limit covers the detection, and also the pre-vote's thread starts.
    [Earlier runs](bugs/slow-failover-after-restart.md) found the excess there. Also, votes must arrive within a fixed 420-520 ms, which [slow disks prevent](bugs/no-leader-on-slow-disks.md).

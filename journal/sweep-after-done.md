@@ -24,6 +24,26 @@ Its own state machine still waits for the sweeps, so the next repair, a move, ex
 - A large sweep starts after its shard's settlement, so that its records do not delay the statuses. The ramp-up and the work share begin there.
 - The work used to start as long after the activation as the hold had taken, and only at a tick of 50 ms. Now only a large sweep waits for that.
 
+## Result
+
+```sh
+bin/untaint bench --profile profiles/small.yaml --set history.generated=true --set history.commands=150000 --set population.sellers=100 \
+  --set population.buyers=20000 --set cluster.log_groups=2 --set traffic.requests_per_second=200 --set timing.warmup_seconds=5 --set repair.reconcile_payouts=false
+```
+
+That removes about 29,200 requests and changes 18,800 fields. The two commits alternated on 4 cores of a machine with a load average near 80, so the times are noisy.
+All six runs were verified, with a worst window of 1.0. The changes were not timed one by one, but the second row isolates the sweep.
+
+| runs 1, 2, 3 | ff410d87 | ab27f509 |
+|---|---|---|
+| from the plan to `done`, s | 1.18, 1.25, 1.90 | 0.96, 0.68, 0.80 |
+| from the plan to the end of the sweep, s | the same | 1.36, 1.25, 1.31 |
+| longest hold, ms | 57, 54, 149 | 104, 41, 47 |
+
+In the first new run, two staging rounds took 265 ms, the fenced round 49, the commit about 30, and the settlement 280. The shard with the emails worked for 145 ms of that, while the
+others swept on the same cores. The roofline after the fence is five log commits, or about 50 ms here. Not tried: starting all sweeps only after `done`, and fencing after a round of 100 ms
+instead of 50. The 0.25 s that a removal of `medium.yaml` had [lost since 4a12fc92](replay-benchmark.md) was not bisected.
+
 ## What it costs
 
 - The check of each field's version, which guards against a wrong feed, now follows `done`. The key stays inaccessible, and `blocked_on` names the shard.

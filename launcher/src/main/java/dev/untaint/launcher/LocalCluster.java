@@ -29,6 +29,9 @@ public final class LocalCluster {
     /** A shard still reports that its group has stopped while that resumes. */
     private static final Duration STOPPED_GROUP_TIMEOUT = Duration.ofSeconds(15);
 
+    /** The nodes that check a restarted log may be on hosts that have yet to start. */
+    private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(10);
+
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
 
     /** Bounds the shards that start at once, so that each of a thousand JVMs still starts in seconds. */
@@ -158,6 +161,7 @@ public final class LocalCluster {
         Map<NodeProcess, ProcessHandle> starting = new LinkedHashMap<>();
         Map<NodeProcess, ProcessHandle> ready = new LinkedHashMap<>();
         Instant progressTime = Instant.now();
+        Instant checkDeadline = Instant.MAX;
         while (!queued.isEmpty() || !starting.isEmpty()) {
             while (!queued.isEmpty()
                     && (queued.element().isLogNodeOrSpare() || starting.size() < MAX_STARTING_SHARDS)) {
@@ -170,7 +174,8 @@ public final class LocalCluster {
             Thread.sleep(POLL_INTERVAL);
             starting.forEach(LocalCluster::requireAlive);
             for (NodeProcess node : List.copyOf(starting.keySet())) {
-                Optional<String> error = probe.apply(node.getNode());
+                Optional<String> error =
+                        probe.apply(node.getNode()).filter(text -> !text.equals(Readiness.UNCHECKED_ERROR));
                 if (error.isEmpty()) {
                     ready.put(node, Objects.requireNonNull(starting.remove(node)));
                     progressTime = Instant.now();
@@ -186,9 +191,15 @@ public final class LocalCluster {
             }
             if (queued.isEmpty() && starting.isEmpty()) {
                 // A log node is ready before the metadata group has checked it, and its group may have no shard.
+                checkDeadline =
+                        checkDeadline.equals(Instant.MAX) ? Instant.now().plus(CHECK_TIMEOUT) : checkDeadline;
+                boolean awaitsChecks = Instant.now().isBefore(checkDeadline);
                 ready.forEach((node, process) -> {
-                    if (node.getNode().isLogNodeOrSpare()
-                            && probe.apply(node.getNode()).orElse("").contains(LogIds.ACCEPT_LOSS_COMMAND)) {
+                    String error = node.getNode().isLogNodeOrSpare()
+                            ? probe.apply(node.getNode()).orElse("")
+                            : "";
+                    if (error.contains(LogIds.ACCEPT_LOSS_COMMAND)
+                            || (awaitsChecks && error.equals(Readiness.UNCHECKED_ERROR))) {
                         starting.put(node, process);
                     }
                 });

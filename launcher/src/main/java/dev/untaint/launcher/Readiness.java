@@ -4,6 +4,7 @@ import dev.untaint.config.ClusterFile;
 import dev.untaint.config.NodeConfig;
 import dev.untaint.config.tls.Authority;
 import dev.untaint.config.tls.ClusterTls;
+import dev.untaint.control.lineage.LogIds;
 import dev.untaint.server.LogNode;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,6 +19,9 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Probes a node's {@code /health/ready} endpoint. */
 final class Readiness {
+    /** The node is ready, but its log group may yet stop for a loss. */
+    static final String UNCHECKED_ERROR = "the metadata group has yet to check the log";
+
     private static final int TIMEOUT_MILLIS = 1_000;
 
     private final @Nullable SSLSocketFactory sockets;
@@ -30,7 +34,7 @@ final class Readiness {
     }
 
     boolean isReady(NodeConfig node) {
-        return findError(node).isEmpty();
+        return findError(node).filter(error -> !error.equals(UNCHECKED_ERROR)).isEmpty();
     }
 
     /** Returns why the node is not ready. One that has been replaced never will be, so it has no error to wait for. */
@@ -50,7 +54,8 @@ final class Readiness {
             try {
                 int status = connection.getResponseCode();
                 if (status == HttpURLConnection.HTTP_OK) {
-                    return Optional.empty();
+                    return Optional.ofNullable(connection.getHeaderField(LogIds.UNCHECKED_HEADER))
+                            .map(_ -> UNCHECKED_ERROR);
                 }
                 try (InputStream body = connection.getErrorStream()) {
                     return Optional.of(

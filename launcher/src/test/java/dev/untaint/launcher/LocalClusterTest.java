@@ -20,7 +20,9 @@ class LocalClusterTest {
                 path, ClusterSpec.builder("script").service("s0", 1).build());
         NodeConfig node = directory.readClusterFile().getNode("log-0-0");
         Optional<String> lossError = Optional.of(LogIds.ACCEPT_LOSS_COMMAND);
-        Queue<Optional<String>> probeResults = new ArrayDeque<>(List.of(Optional.empty(), lossError, lossError));
+        Optional<String> unchecked = Optional.of(Readiness.UNCHECKED_ERROR);
+        Queue<Optional<String>> probeResults =
+                new ArrayDeque<>(List.of(Optional.empty(), unchecked, unchecked, lossError, lossError));
         List<String> command = new ArrayList<>(List.of("sh", "-c", "echo; read line"));
         command.addAll(NodeCommand.getArguments(directory.getClusterFilePath(), node));
         Process process = new ProcessBuilder(command).start();

@@ -11,6 +11,7 @@ import dev.untaint.control.lineage.LineageState;
 import dev.untaint.control.lineage.LogIds;
 import dev.untaint.control.lineage.LossGuard;
 import dev.untaint.model.codec.Codecs;
+import dev.untaint.model.id.NodeIds;
 import dev.untaint.model.repair.Closure;
 import dev.untaint.model.topology.Topology;
 import dev.untaint.protocol.environment.LogNodeContext;
@@ -49,6 +50,7 @@ public final class LogGroup implements ReplicatedStateMachine, GroupView {
     private @Nullable LossGuard guard;
     private @Nullable GroupLeader leader;
     private volatile long lastAppendMillis;
+    private volatile boolean checkedAsLeader;
 
     /** The leader role, as the term's {@link LossGuard} starts and stops it. */
     private final class GuardedRole implements LossGuard.Machine, CutParticipant.Machine {
@@ -126,6 +128,7 @@ public final class LogGroup implements ReplicatedStateMachine, GroupView {
         cuts.onLeadershipGained(term);
         guard = new LossGuard(node, state.getLineage(), log, term, new GuardedRole());
         guard.start();
+        checkedAsLeader = !guard.isAwaitingKnownWitness();
     }
 
     @Override
@@ -133,6 +136,7 @@ public final class LogGroup implements ReplicatedStateMachine, GroupView {
         cuts.onLeadershipLost();
         LossGuard previous = guard;
         guard = null;
+        checkedAsLeader = false;
         if (previous != null) {
             previous.stop();
         }
@@ -141,6 +145,7 @@ public final class LogGroup implements ReplicatedStateMachine, GroupView {
     public void onMessage(int senderNodeId, Message message) {
         if (guard != null && message instanceof ControlMessage.LineageEnvelope envelope) {
             guard.onMessage(senderNodeId, envelope);
+            checkedAsLeader = !guard.isAwaitingKnownWitness();
         }
         if (message instanceof StreamMessage.FromShard request) {
             if (guard != null && state.getLineage().isStopped()) {
@@ -188,6 +193,11 @@ public final class LogGroup implements ReplicatedStateMachine, GroupView {
     /** Returns whether and why the group has stopped. */
     public LineageState getLineage() {
         return state.getLineage();
+    }
+
+    /** Returns whether this replica leads after a restart, and may yet stop for a loss. Any thread may call. */
+    public boolean isAwaitingCheck() {
+        return !checkedAsLeader && log.getLeaderReplica() == NodeIds.getReplica(node.nodeId());
     }
 
     /** Returns the time of the last append or heartbeat that this instance has applied, or 0. Any thread may call. */

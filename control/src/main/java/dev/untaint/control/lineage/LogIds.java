@@ -7,6 +7,8 @@ public final class LogIds {
     public static final int METADATA = -1;
 
     public static final String ACCEPT_LOSS_COMMAND = "untaint cluster accept-loss";
+    /** In the readiness of a restarted group's leader, until the metadata group has checked its log. */
+    public static final String UNCHECKED_HEADER = "Untaint-Unchecked";
 
     private LogIds() {}
 

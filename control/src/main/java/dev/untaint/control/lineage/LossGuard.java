@@ -173,6 +173,13 @@ public final class LossGuard {
         return awaited.distinct().toList();
     }
 
+    /** Returns whether the log has restarted, and a witness that it has known before has yet to check it. */
+    public boolean isAwaitingKnownWitness() {
+        return unchecked
+                && listAwaitedLogIds().stream()
+                        .anyMatch(logId -> !state.getSavedReceipt(logId).mark().equals(HistoryMark.EMPTY));
+    }
+
     /** Returns whether the replicas have restarted so recently that a running shard may have yet to report a loss. */
     public boolean isAwaitingReceipts() {
         return unchecked;

@@ -5,6 +5,7 @@ import dev.untaint.analysis.report.scan.ReportException;
 import dev.untaint.analysis.selection.SelectionException;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.NodeConfig;
+import dev.untaint.control.lineage.LogIds;
 import dev.untaint.control.membership.NodeReport;
 import dev.untaint.metrics.MetricsPage;
 import dev.untaint.server.admin.access.AuditEndpoints;
@@ -179,6 +180,9 @@ public final class AdminServer implements AutoCloseable {
         String error = replicas.getError();
         if (!error.isEmpty()) {
             throw ApiException.createUnavailable(error);
+        }
+        if (replicas.isAwaitingCheck()) {
+            context.header(LogIds.UNCHECKED_HEADER, "true");
         }
         Json.respond(context, Map.of("status", "ready"));
     }

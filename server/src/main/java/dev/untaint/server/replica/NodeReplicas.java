@@ -448,6 +448,12 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
         return host.getCertificates().findError().orElseGet(this::getReplicaError);
     }
 
+    /** See {@link LogGroup#isAwaitingCheck}. */
+    public boolean isAwaitingCheck() {
+        GroupMachine machine = group;
+        return machine != null && machine.machine.isAwaitingCheck();
+    }
+
     private String getReplicaError() {
         String loss = losses.getError();
         if (!loss.isEmpty()) {

@@ -72,6 +72,23 @@ class IncidentLossTest {
     }
 
     @Test
+    void restartedLeaderAwaitsItsCheckUntilTheMetadataGroupSendsOne() {
+        scenario.runCommand(USER, B, set(1));
+        scenario.runFor(2_000);
+        Scenario.Hold checks =
+                scenario.holdMessages(envelope -> envelope.message() instanceof ControlMessage.LineageEnvelope);
+        GroupBackup.create(cluster, 1).restore();
+        scenario.runFor(5_000);
+        LogGroup leader = cluster.getGroupLog(1).findLeader().getStateMachine();
+        assertThat(leader.isAwaitingCheck()).isTrue();
+
+        checks.discard();
+        scenario.runFor(1_000);
+
+        assertThat(leader.isAwaitingCheck()).isFalse();
+    }
+
+    @Test
     void repairAcrossALossNeedsAConfirmation() {
         scenario.runCommand(FORGER, B, set(999));
         GroupBackup backup = GroupBackup.create(cluster, 1);

@@ -224,7 +224,7 @@ public final class ReportEndpoints {
             boolean committed = status.hasNonNull("epoch");
             if (committed && needsSweep && (!status.hasNonNull("done_at") || status.has("sweeping"))) {
                 throw ApiException.createUnavailable(
-                        "repair %d has committed, and its list %s is incomplete until its sweep ends; blocked on %s"
+                        "repair %d has committed; its list %s is incomplete until it is done and swept; blocked on %s"
                                 .formatted(repairId, list.getPath(), status.path("blocked_on")));
             }
             parts.forEachBlock(sink);
