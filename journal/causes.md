@@ -35,3 +35,12 @@ of the first attempt instead.
 
 Of the first 150 seeds with all kinds of repair, one failed: a failed consequence was reported as `request_failed`, although its cause had stopped it. `cause_changed` now
 takes precedence.
+
+Later seeds with `--causes` found two more faults.
+
+- **Seeds 7011159 and 7020441.** The engine compared emits for each call, and the pairing does so for each request. If another call of the request made the emit in time, the effect was `unchanged`, but its
+  consequences were removed or refused. Calls now announce the orders of their emits, and `EmitTable` compares those of the whole request. A call announces a new emit only if its request had an equal one.
+- **Seeds 7008305 and 7002089** were faults of the oracle. If a request has several equal emits, a consequence may stop, and the oracle follows the report. It did so in every pass, although the engine had stopped the consequence
+  only in a later pass, or for another reason. So its first pass was not the engine's. The first guess was that the engine lets a revoked consequence write, and the oracle was loosened for that. It is strict again.
+
+`CauseTest` has a case of each.

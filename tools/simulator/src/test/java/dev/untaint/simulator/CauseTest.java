@@ -6,6 +6,7 @@ import static dev.untaint.simulator.Scenario.FORGER;
 import static dev.untaint.simulator.Scenario.GET;
 import static dev.untaint.simulator.Scenario.USER;
 import static dev.untaint.simulator.Scenario.add;
+import static dev.untaint.simulator.Scenario.call;
 import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -72,6 +73,44 @@ class CauseTest {
 
         assertThat(scenario.readField(B)).isEqualTo(CREDIT);
         assertThat(causes).map(this::consume).containsExactly(Outcome.REQUEST_UNDONE, Outcome.OK);
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void replayKeepsAConsequenceWhoseEmitAnEarlierCallOfItsRequestMakes() {
+        // The calls emit 99 and 80. In the replay, only the first one emits, and that is 80.
+        Program first = Program.createCommand(A, GET, emitRate(EffectType.PAYOUT));
+        Program second = Program.createCommand(
+                A, new Instruction.AtLeast(Scenario.FIELD, 90, true), new Instruction.Emit(EffectType.PAYOUT, 0, "80"));
+        scenario.runCommand(USER, B, call(first), call(second));
+        scenario.runFor(EFFECT_MILLIS);
+        assertThat(scenario.listDeliveredPayloads()).containsExactlyInAnyOrder("99", "80");
+        causes.sort(Comparator.comparingLong(Cause::timestamp));
+        consume(causes.getLast());
+
+        long repairId = scenario.runRepair(RepairKind.REPLAY, FORGER);
+        assertThat(scenario.readField(B)).isEqualTo(CREDIT);
+        assertThat(causes).map(this::consume).containsExactly(Outcome.REQUEST_UNDONE, Outcome.OK);
+
+        scenario.runRepair(RepairKind.REVERT, repairId);
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(14));
+        scenario.assertPromisesHold();
+    }
+
+    @Test
+    void consequenceRunsInThePassThatStopsItsEmitterAfterTheEmit() {
+        var emit = new Instruction.Emit(EffectType.PAYOUT, 0, "fixed");
+        runUnreplayable(Program.createCommand(A, emit, emit, new Instruction.Sleep(1), GET));
+        scenario.runFor(EFFECT_MILLIS);
+        scenario.runCommand(USER, B, set(0));
+        scenario.runCommand(FORGER, B, add(-7));
+        consume(causes.getFirst());
+        // It reads 0 in the original and in the last pass, but 7 in the first one.
+        runUnreplayable(Program.createCommand(B, GET, add(1)));
+
+        scenario.runRepair(RepairKind.REPLAY, FORGER);
+
+        assertThat(scenario.readField(B)).isEqualTo(new Value.Int(0));
         scenario.assertPromisesHold();
     }
 
@@ -180,6 +219,11 @@ class CauseTest {
 
     private static Instruction emitRate(EffectType type) {
         return new Instruction.PlusRegister(new Instruction.Emit(type, 0));
+    }
+
+    private void runUnreplayable(Program program) {
+        ClientRequest request = scenario.getSimulation().submit(USER, program.withoutReplay());
+        assertThat(scenario.waitForOutcome(request)).isEqualTo(Outcome.OK);
     }
 
     private Cause publishRate(EffectType type) {

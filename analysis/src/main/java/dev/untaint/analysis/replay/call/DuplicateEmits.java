@@ -3,6 +3,7 @@ package dev.untaint.analysis.replay.call;
 import dev.untaint.analysis.replay.read.LoadedRecord;
 import dev.untaint.analysis.replay.read.RecordReader;
 import dev.untaint.analysis.replay.read.RequestIndex;
+import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.Op;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -20,6 +21,7 @@ final class DuplicateEmits {
 
     private final RecordReader records;
     private final Set<String> cachedPaths = new HashSet<>();
+    private final Set<Long> cachedEmitIds = new HashSet<>();
     private @Nullable RequestIndex cachedIndex;
 
     DuplicateEmits(RecordReader records) {
@@ -28,16 +30,27 @@ final class DuplicateEmits {
 
     /** Returns whether another call of {@code requestId} has recorded an emit that equals one of {@code callPath}. */
     boolean hasDuplicate(long requestId, String callPath) {
+        loadRequest(requestId);
+        return cachedPaths.contains(callPath);
+    }
+
+    /** Returns whether a record of {@code requestId} in this group has an emit with {@code emitId}. */
+    boolean hasEmit(long requestId, long emitId) {
+        loadRequest(requestId);
+        return cachedEmitIds.contains(emitId);
+    }
+
+    private void loadRequest(long requestId) {
         RequestIndex index = records.getIndex(requestId);
         if (!index.equals(cachedIndex)) {
             loadPaths(index);
             cachedIndex = index;
         }
-        return cachedPaths.contains(callPath);
     }
 
     private void loadPaths(RequestIndex index) {
         cachedPaths.clear();
+        cachedEmitIds.clear();
         Map<EmitKey, String> firstPaths = new HashMap<>();
         index.offsetsByPath()
                 .values()
@@ -49,6 +62,8 @@ final class DuplicateEmits {
         for (Op op : record.ops) {
             if (op instanceof Op.Emit emit) {
                 var key = new EmitKey(record.service, record.key, emit.type(), ByteBuffer.wrap(emit.payload()));
+                cachedEmitIds.add(
+                        Cause.deriveEmitId(record.getStep().request().id(), record.service, record.key, emit));
                 String firstPath = firstPaths.putIfAbsent(key, path);
                 if (firstPath != null && !firstPath.equals(path)) {
                     cachedPaths.add(firstPath);

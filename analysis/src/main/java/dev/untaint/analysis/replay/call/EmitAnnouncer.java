@@ -2,128 +2,104 @@ package dev.untaint.analysis.replay.call;
 
 import dev.untaint.analysis.replay.field.PlacedStep;
 import dev.untaint.analysis.replay.message.EmitChange;
+import dev.untaint.analysis.replay.message.EmitOrders;
 import dev.untaint.analysis.replay.message.EngineMessage;
 import dev.untaint.analysis.replay.state.CallData;
-import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.replay.ExecutedStep;
 import dev.untaint.model.replay.StepOrder;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BinaryOperator;
+import java.util.Set;
 import java.util.function.Function;
 
-/** Tells all engines which emits a settled call loses or regains, since any group may have their consequences. */
+/** Tells all engines which emits a settled call loses or gains, since any group may have their consequences. */
 final class EmitAnnouncer {
     /** An effect is paired only with an emit of its delay. */
     private record EmitKey(long emitId, long delayMillis) {}
 
-    /** The orders of the equal emits of one call. */
-    private record Orders(List<StepOrder> original, List<StepOrder> base, List<StepOrder> corrected) {
-        Orders() {
-            this(new ArrayList<>(1), new ArrayList<>(1), new ArrayList<>(1));
-        }
-
-        /** Counts those that do not follow the original's last. */
-        long countTimely(List<StepOrder> orders) {
-            return orders.stream()
-                    .filter(order -> original.isEmpty() || !isLater(order, original.getLast()))
-                    .count();
-        }
-
-        private static boolean isLater(StepOrder order, StepOrder other) {
-            return Timestamps.compare(order.epoch(), order.timestamp(), other.epoch(), other.timestamp()) > 0;
-        }
-    }
-
     private final CallScope scope;
+    private final DuplicateEmits originalEmits;
 
     EmitAnnouncer(CallScope scope) {
         this.scope = scope;
+        originalEmits = new DuplicateEmits(scope.fields.records);
     }
 
     void announceChanges(CallData data) {
-        Map<Long, EmitChange> changes = new LinkedHashMap<>();
-        data.links.emitChanges.forEach(earlier -> changes.put(earlier.emitId(), EmitChange.NONE));
+        Map<Long, List<EmitOrders>> changes = new LinkedHashMap<>();
+        data.links.emitChanges.forEach(earlier -> changes.put(earlier.emitId(), new ArrayList<>(1)));
         boolean isRemoved = scope.requests.isRemoved(data.call.requestId);
         if (data.revision != null || (!isRemoved && (data.active || data.wasRemoved))) {
-            groupEmits(data)
-                    .forEach((key, orders) -> changes.merge(
-                            key.emitId,
-                            compareEmits(data, key.emitId, orders, isRemoved),
-                            BinaryOperator.maxBy(Comparator.naturalOrder())));
+            groupEmits(data, isRemoved).forEach((key, orders) -> {
+                if (needsAnnouncement(data, key.emitId, orders)) {
+                    changes.computeIfAbsent(key.emitId, _ -> new ArrayList<>(1)).add(orders);
+                }
+            });
         }
         if (changes.isEmpty()) {
             return;
         }
-        Map<Long, EmitChange> announced = new HashMap<>();
-        data.links.emitChanges.forEach(earlier -> announced.put(earlier.emitId(), earlier.change()));
+        Set<EngineMessage.EmitChanged> announced = new HashSet<>(data.links.emitChanges);
         List<EngineMessage.EmitChanged> updates = new ArrayList<>(changes.size());
-        changes.forEach((emitId, change) -> {
-            var update = new EngineMessage.EmitChanged(data.call.requestId, data.call.path, emitId, change);
-            if (change != announced.getOrDefault(emitId, EmitChange.NONE)) {
+        changes.forEach((emitId, orders) -> {
+            var update = new EngineMessage.EmitChanged(data.call.requestId, data.call.path, emitId, orders);
+            if (!announced.contains(update)) {
                 scope.outbox.add(update);
             }
-            if (change != EmitChange.NONE) {
+            if (!orders.isEmpty()) {
                 updates.add(update);
             }
         });
         data.links.emitChanges = updates;
     }
 
-    private EmitChange compareEmits(CallData data, long emitId, Orders orders, boolean isRemoved) {
-        if (isRemoved) {
-            // The removal of the request covers its original's emits. A later restoration starts from those alone.
-            return orders.base.size() > orders.original.size() ? EmitChange.LOST : EmitChange.NONE;
+    private boolean needsAnnouncement(CallData data, long emitId, EmitOrders orders) {
+        boolean wasRevoked = scope.context.earlier.isRemoved(emitId);
+        if (orders.computeChange(wasRevoked) != EmitChange.NONE) {
+            return true;
+        } else if (orders.isRemoved()
+                || (orders.corrected().equals(orders.original())
+                        && (data.wasRemoved || orders.corrected().equals(orders.base())))) {
+            return false;
         }
-        long timelyCount = orders.countTimely(orders.corrected);
-        boolean isMissing = timelyCount < orders.original.size();
-        if (orders.corrected.size() < orders.base.size()
-                || timelyCount < orders.countTimely(orders.base)
-                || (isMissing && data.wasRemoved)) {
-            return EmitChange.LOST;
-        } else if (!scope.context.earlier.isRemoved(emitId)) {
-            return EmitChange.NONE;
-        }
-        return isMissing
-                ? EmitChange.STILL_MISSING
-                : timelyCount > orders.countTimely(orders.base) ? EmitChange.REGAINED : EmitChange.NONE;
+        // It may make up for an emit that another call of the request loses.
+        return !orders.original().isEmpty()
+                || !orders.base().isEmpty()
+                || originalEmits.hasEmit(data.call.requestId, emitId);
     }
 
-    private static Map<EmitKey, Orders> groupEmits(CallData data) {
-        Map<EmitKey, Orders> emits = new LinkedHashMap<>(0);
+    private static Map<EmitKey, EmitOrders> groupEmits(CallData data, boolean isRemoved) {
+        Map<EmitKey, EmitOrders> emits = new LinkedHashMap<>(0);
+        Function<EmitKey, EmitOrders> getOrders = key ->
+                emits.computeIfAbsent(key, _ -> EmitOrders.createEmpty(key.delayMillis, data.wasRemoved, isRemoved));
         List<ExecutedStep> baseSteps = data.getBaseSteps();
         for (int index = 0; index < data.original.steps.size(); index++) {
             StepOrder order = data.getRecordedSite(index).order();
-            addEmits(data, data.original.steps.get(index).ops(), order, emits, Orders::original);
+            addEmits(data, data.original.steps.get(index).ops(), order, getOrders.andThen(EmitOrders::original));
         }
         for (int index = 0; index < baseSteps.size(); index++) {
-            addEmits(data, baseSteps.get(index).ops(), data.getBaseOrder(index), emits, Orders::base);
+            addEmits(data, baseSteps.get(index).ops(), data.getBaseOrder(index), getOrders.andThen(EmitOrders::base));
         }
         for (PlacedStep step : data.placed) {
-            addEmits(data, step.getOps(), step.site().order(), emits, Orders::corrected);
+            addEmits(data, step.getOps(), step.site().order(), getOrders.andThen(EmitOrders::corrected));
         }
         return emits;
     }
 
     private static void addEmits(
-            CallData data,
-            List<Op> ops,
-            StepOrder order,
-            Map<EmitKey, Orders> emits,
-            Function<Orders, List<StepOrder>> getOrders) {
+            CallData data, List<Op> ops, StepOrder order, Function<EmitKey, List<StepOrder>> getOrders) {
         for (Op op : ops) {
             if (op instanceof Op.Emit emit) {
                 long id = Cause.deriveEmitId(
                         data.call.requestId, data.fields.name.service(), data.fields.name.key(), emit);
                 getOrders
-                        .apply(emits.computeIfAbsent(new EmitKey(id, emit.delayMillis()), _ -> new Orders()))
-                        .add(order);
+                        .apply(new EmitKey(id, emit.delayMillis()))
+                        .add(StepOrder.create(order.epoch(), order.timestamp()));
             }
         }
     }

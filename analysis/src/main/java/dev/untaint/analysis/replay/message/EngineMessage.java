@@ -8,6 +8,7 @@ import dev.untaint.model.replay.CallAddress;
 import dev.untaint.model.replay.HandlerVersion;
 import dev.untaint.model.replay.Removal;
 import dev.untaint.model.replay.StopReason;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,9 +84,9 @@ public sealed interface EngineMessage {
     @Tag(14)
     record LastStop(int pass, long timestamp) implements Broadcast {}
 
-    /** What the call {@code path} of a request does to its emits with {@code emitId}. */
+    /** What the call {@code path} of a request does to its emits with {@code emitId}, by delay. Nothing if empty. */
     @Tag(20)
-    record EmitChanged(long requestId, String path, long emitId, EmitChange change) implements Broadcast {}
+    record EmitChanged(long requestId, String path, long emitId, List<EmitOrders> orders) implements Broadcast {}
 
     /** The request joins the removed ones. */
     @Tag(10)

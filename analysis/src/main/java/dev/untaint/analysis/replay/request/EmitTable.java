@@ -1,6 +1,7 @@
 package dev.untaint.analysis.replay.request;
 
 import dev.untaint.analysis.replay.message.EmitChange;
+import dev.untaint.analysis.replay.message.EmitOrders;
 import dev.untaint.analysis.replay.message.EngineMessage;
 import dev.untaint.analysis.replay.read.EarlierRepairs;
 import dev.untaint.analysis.replay.read.ReplayContext;
@@ -11,14 +12,16 @@ import dev.untaint.model.repair.Revocations;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Which emits the corrected history loses or regains, and so which consequences it can keep. It changes like the
  * {@link RequestTable}.
  */
 public final class EmitTable {
-    private static final int BYTES_PER_EMIT = 120;
+    private static final int BYTES_PER_EMIT = 400;
 
     private record EarlierRepair(EarlierRepairs.Members members) implements Revocations.Decisions {
         @Override
@@ -33,6 +36,7 @@ public final class EmitTable {
     }
 
     private final RequestTable requests;
+    private final EarlierRepairs earlier;
     private final List<EarlierRepair> earlierRepairs;
 
     /** By emit id, the last message of each call that has a change. */
@@ -40,6 +44,7 @@ public final class EmitTable {
 
     EmitTable(ReplayContext context, RequestTable requests) {
         this.requests = requests;
+        earlier = context.earlier;
         earlierRepairs = context.earlier.listNewestFirst().reversed().stream()
                 .map(EarlierRepair::new)
                 .toList();
@@ -48,7 +53,7 @@ public final class EmitTable {
     public void applyUpdate(EngineMessage.EmitChanged update) {
         List<EngineMessage.EmitChanged> calls = new ArrayList<>(changes.getOrDefault(update.emitId(), List.of()));
         calls.removeIf(other -> other.path().equals(update.path()));
-        if (update.change() != EmitChange.NONE) {
+        if (!update.orders().isEmpty()) {
             calls.add(update);
         }
         changes.compute(update.emitId(), (_, _) -> calls.isEmpty() ? null : List.copyOf(calls));
@@ -79,8 +84,17 @@ public final class EmitTable {
     }
 
     private EmitChange getChange(long emitId) {
-        return changes.getOrDefault(emitId, List.of()).stream()
-                .map(EngineMessage.EmitChanged::change)
+        List<EngineMessage.EmitChanged> calls = changes.getOrDefault(emitId, List.of());
+        if (calls.isEmpty()) {
+            return EmitChange.NONE;
+        }
+        // One call may make the emit that another loses, as in the pairing.
+        Map<Long, EmitOrders> ordersByDelay = new HashMap<>();
+        calls.forEach(call ->
+                call.orders().forEach(orders -> ordersByDelay.merge(orders.delayMillis(), orders, EmitOrders::merge)));
+        boolean wasRevoked = earlier.isRemoved(emitId);
+        return ordersByDelay.values().stream()
+                .map(orders -> orders.computeChange(wasRevoked))
                 .max(Comparator.naturalOrder())
                 .orElse(EmitChange.NONE);
     }

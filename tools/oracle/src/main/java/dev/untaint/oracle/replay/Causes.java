@@ -22,6 +22,10 @@ final class Causes {
 
     private record Revocation(EffectName name, int epoch) {}
 
+    /** A request that is reported with one of these has not lost its cause, which would take precedence. */
+    private static final Set<StopCause> RERUN_CAUSES =
+            Set.of(StopCause.NOT_REPLAYABLE, StopCause.FAILED, StopCause.PINNED_WRITE);
+
     private final Map<Revocation, Boolean> revocations = new HashMap<>();
     private final Map<Long, EffectName> causesByRequest = new HashMap<>();
     private final Map<Long, List<Long>> consequenceIdsByEmitter = new HashMap<>();
@@ -47,16 +51,23 @@ final class Causes {
             }
         }
 
-        /** Returns whether the request stops before its first step. */
-        boolean stopsRequest(long requestId, RepairClaim claim) {
-            boolean isReplay = claim.kind() != RepairClaim.Kind.REMOVE;
+        /**
+         * Returns whether the request stops before its first step. Where it only may, the claim decides, but not before
+         * the pass that it names.
+         */
+        boolean stopsRequest(long requestId, RepairClaim claim, RemovedRequests removed) {
             EffectName name = causesByRequest.get(requestId);
-
-            return name != null
-                    && (lacksEmit(name)
-                            || (isReplay
-                                    && claim.stops().containsKey(requestId)
-                                    && mayRevoke(name, claim.application())));
+            if (name == null || lacksEmit(name)) {
+                return name != null;
+            }
+            RepairClaim.Stop stop = claim.stops().get(requestId);
+            return claim.kind() != RepairClaim.Kind.REMOVE
+                    && stop != null
+                    && !RERUN_CAUSES.containsAll(stop.causes())
+                    && mayRevoke(name, claim.application())
+                    && claim.stops().entrySet().stream()
+                            .allMatch(other ->
+                                    other.getValue().pass() >= stop.pass() || removed.hasJoined(other.getKey()));
         }
 
         private boolean lacksEmit(EffectName name) {

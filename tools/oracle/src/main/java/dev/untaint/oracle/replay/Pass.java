@@ -358,7 +358,7 @@ final class Pass {
         if (request.isChild()) {
             sentIds.add(request.id());
         }
-        if (!removed.contains(request) && causeEmits.stopsRequest(request.id(), setup.claim)) {
+        if (!removed.contains(request) && causeEmits.stopsRequest(request.id(), setup.claim, removed)) {
             Set<StopCause> causes = root.run.listStopCauses();
             causes.add(StopCause.CAUSE_CHANGED);
             stopRequest(request.id(), causes);

@@ -21,6 +21,11 @@ final class RemovedRequests {
         return abortedIds.contains(request.id()) || isExcluded(request);
     }
 
+    /** Returns whether the request is in R for another reason than a selector. */
+    boolean hasJoined(long requestId) {
+        return removals.containsKey(requestId) || abortedIds.contains(requestId);
+    }
+
     /** Returns whether {@code request} is in R only because a cutover has aborted it. */
     boolean isOnlyAborted(Request request) {
         return abortedIds.contains(request.id()) && !isExcluded(request);

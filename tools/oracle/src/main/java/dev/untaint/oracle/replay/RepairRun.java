@@ -102,10 +102,7 @@ final class RepairRun {
     private void addStoppedRequest(long id, Set<StopCause> causes) {
         removed.addStoppedRequest(id, setup);
         stopCauses.put(id, causes);
-        // A pass does not run a request whose cause has changed, so it cannot refute a further reason of its rerun.
-        boolean mayChangePin =
-                causes.contains(StopCause.CAUSE_CHANGED) && getStop(id).causes().contains(StopCause.PINNED_WRITE);
-        if (!mayChangePin && Collections.disjoint(causes, getStop(id).causes())) {
+        if (Collections.disjoint(causes, getStop(id).causes())) {
             report(Check.JUSTIFIED, "reports " + getStop(id) + " for", id, "which stops: " + causes);
         }
     }
