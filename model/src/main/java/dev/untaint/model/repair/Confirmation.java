@@ -76,8 +76,12 @@ public enum Confirmation {
         boolean holdsAny = holdsChildren
                 || counts.countFindings(Kind.HELD_EFFECTS) > 0
                 || counts.countFindings(Kind.CHANGED_EFFECTS) > 0;
-        // What a replay holds or changes on a shard that is down is not known either.
-        boolean mayHold = holdsAny || (counts.replay() != null && counts.effects() > 0);
+        // What a replay holds or changes on a shard that is down is not known either. The engine also computes
+        // removals, which add no emit.
+        ReplayCounts replay = counts.replay();
+        boolean mayAddEmits =
+                replay != null && replay.rerunRequests() + replay.restoredRequests() + replay.newChildren() > 0;
+        boolean mayHold = holdsAny || (mayAddEmits && counts.effects() > 0);
         return (mayHold ? counts.countFindings(Kind.OFFLINE_SHARDS) : 0)
                 + counts.findings().stream()
                         .filter(finding -> finding.kind() == Kind.COMPENSATED_EFFECTS)
