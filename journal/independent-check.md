@@ -7,6 +7,7 @@ A [third check](#results-after-the-field-cache-and-the-parallel-reports), on one
 A [fourth check](#the-check-of-the-seven-rules) covers the commits from `bc612d4` to `f271f3a`. **It found seven violations**, all now confirmed fixed.
 A [fifth](#the-check-of-failover-and-resumption) covers failover, resumption and spares. **It found four more**, of which three have fixes. Its last commit is `f8de89b9`.
 A [sixth](#the-check-of-replay) covers replay, up to `9af0cf38`. **It found one more**, now confirmed fixed.
+A [seventh](#the-check-of-backups-causes-and-the-sweep-after-done) covers backups, causes and the sweep after `done`. It found no wrong answer and no loss.
 
 ## What is promised, and how it was checked
 
@@ -406,3 +407,33 @@ a second selector keeps a request removed, and a repaired field cannot be pinned
 - **The model's mistakes**, each corrected after a false alarm: a call without operations may have no record. A step without operations has no timestamp for the order, although the export shows one.
   A removal starts no replacement for an aborted child. A replacement's children are new too. The model compares no inputs for stops, so it found no difference for two `still_running` children.
 - **Not checked:** partitions, power loss, growth, retention, deployments, handlers without `RESUBMITTABLE`, `now()`, `random()`, service-defined operations, throughput, and equal payloads of different requests.
+
+## The check of backups, causes and the sweep after `done`
+
+Made by a model that had written none of the code, with real processes and public interfaces only. All clusters shared four oversubscribed cores, so the loads are small and no time or throughput is judged.
+**No run found a wrong answer or a loss.**
+
+| workload | what it does | promises checked |
+|---|---|---|
+| restores | Takes four backups under load: during a removal, at a split, during a replay, and in a containment. A fault follows each apply. A joined process owns a shard, and a service is added. | A write that was acknowledged before `create` is restored, and one sent after it is not. The cut is one instant, and a repair is whole or absent. The containment stays. Effects wait for the release, and keep their ids. An earlier attack can be repaired, and a replay reverted. The running original does not change. |
+| causes | A consumer turns effects into commands, two hops deep and up to 25 s late, through removals, replays, a containment and a revert. A fault follows each apply. | A consequence runs once, and is whole or absent. A revoked one is gone at `done` or gets 409, and all others stay. A revert restores it. A containment holds its effects. |
+| sweep | Pairs of repairs of about 14,500 fields each. At the first one's `done`, with 3-46% swept, it submits the second and kills, wipes or pauses nodes, up to all of them. The last pair takes a backup instead, and restores it. | No query after `done` has a tainted add or lacks an acknowledged one. The final fields are exact. Each pending effect is cancelled and listed. |
+| partitions | The recorder of the earlier checks, with a network namespace per node: partitions, one-way links, packet loss, kills, pauses, and processes that are stopped for 90% of the time. It has removals only. | Durability, exactness, epochs, effects, idempotency keys |
+| upgrade | Opens the data of `ea9fb750`, with a removal, a replay, held effects, an open plan and a containment. | Values and lists are equal. The plan, a release, a new repair and two reverts give the expected values. |
+
+| commit | run | requests with status 200 | repairs | faults | result |
+|---|---|---|---|---|---|
+| `dcf0f78a` | restores, with 4 restored | 1,173 | 2, and 3 after restores | 2 | Pass |
+| `dcf0f78a` | causes, with 3,041 consequences | 4,897 | 6 | 7 | 4 alarms, all the model's mistake |
+| `dcf0f78a` | sweep | 10,903 | 14, and 1 after the restore | 6 | Pass |
+| `dcf0f78a` | upgrade, after a graceful stop | 96 | 6 | 0 | Pass |
+| `2df85c80` | restores with a retention of 40 s, with 2 restored | 3,003 | 2, and 1 after a restore | 2 | Pass |
+| `2df85c80` | `flow` of the check of replay | 5,464 | 8 | 13 | Pass |
+| `2df85c80` | partitions, twice | 38,427 | 6, of which 2 are empty | 35 | Pass |
+| `2df85c80` | The checker of removals, without and with faults | 46,639 | | 28 | Pass |
+
+- **Leaders move when all nodes lack CPU time.** In the first run with partitions, ten nodes shared less than a core. Leaders yielded 33 times, also to replicas that were late themselves.
+  A removal of 285 requests took 114 s, and its trace restarted at changes of the coordinator. The second run gave each node its own scheduler group, and had 9 such moves. No run was free of faults, so there is no control.
+- **The check's mistakes.** The model of causes missed that a revert changes the payloads of emitters that ran after the replay, which rightly removes their consequences. In the first run of restores,
+  half the requests got 400, since they called the added service from processes that did not know it.
+- **Not checked:** S3, `backup run`, `restore-nodes`, TLS, zones, spares, power loss, slow disks, replays under partitions, and causes with compensators, reconcilers, equal emits or expired tokens. The four new workloads had no planted violation.
