@@ -116,14 +116,27 @@ public final class ChangeScan {
     }
 
     private void scanRecords() {
-        // The replay is first, since only it can exceed the memory budget.
+        // The replay is first, since it needs the most of the memory budget.
         if (ranksFields() && source.isReplayable()) {
             visitKeys(keys -> keys.forEach(this::rankFields));
         }
+        try (var reconciledKeys = new ReconciledKeys(scan.memory())) {
+            writeRecordRows(reconciledKeys);
+            reconciledKeys.removeCompensatedKeys(source);
+            ChangeRows rows = new ChangeRows(shards, kinds, output);
+            reconciledKeys.forEachKey(rows::checkRules);
+            unresponsiveShards.addAll(rows.finish());
+        }
+    }
+
+    private void writeRecordRows(ReconciledKeys reconciledKeys) {
         ScanTasks.ChunkBuffer<ShardRecord> records =
                 scan.tasks().createChunkBuffer(chunk -> writeRows(chunk::forEach, ChangeScan::addRecord));
         Map<ShardInfo, String> lastKeys = new HashMap<>();
         source.forEachRecord(StreamRecord.RepairRecord.class, (shard, record) -> {
+            if (kinds.contains(Kind.VIOLATION) && record instanceof StreamRecord.EffectsPaired paired) {
+                reconciledKeys.addPairings(shard, paired);
+            }
             // The records of one key are consecutive in its stream.
             String key = record instanceof StreamRecord.Compensated compensated ? compensated.key() : null;
             boolean isNewKey = key != null && !key.equals(lastKeys.put(shard, key));
