@@ -109,7 +109,7 @@ public final class StateCommand {
         try (AdminClient admin = options.createAdminClient();
                 InputStream input = file.toString().equals("-") ? System.in : Files.newInputStream(file)) {
             var batches = new LineBatches(input, nextLine, FULL_BATCH_BYTES, MAX_LINE_BYTES);
-            for (byte[] batch; (batch = batches.readBatch()).length > 0; ) {
+            for (byte[] batch = batches.readBatch(); batch.length > 0; batch = batches.readBatch()) {
                 admin.importState(service, batch, nextLine);
                 nextLine = batches.getNextLine();
                 options.printNote("Imported up to line " + (nextLine - 1) + ".");
