@@ -18,10 +18,11 @@ class LineBatchesTest {
             for (int firstLine = 1; firstLine <= LINES.size(); firstLine++) {
                 LineBatches batches = openBatches(firstLine, fullBytes, 100);
                 int nextLine = firstLine;
-                for (byte[] batch; (batch = batches.readBatch()).length > 0; nextLine = (int) batches.getNextLine()) {
+                for (byte[] batch = batches.readBatch(); batch.length > 0; batch = batches.readBatch()) {
                     assertThat(batch)
                             .asString(UTF_8)
                             .isEqualTo(String.join("", LINES.subList(nextLine - 1, (int) batches.getNextLine() - 1)));
+                    nextLine = (int) batches.getNextLine();
                 }
                 assertThat(nextLine).isEqualTo(LINES.size() + 1);
             }
