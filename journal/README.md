@@ -40,6 +40,7 @@ One entry per design decision: the problem, each option that was tried with its 
 - [Porting the replay's protocol](replay-protocol-port.md)
 - [A replay as a repair](replay-protocol.md)
 - [Reports of a replay](replay-reports.md)
+- [The speed of a replay](replay-speed.md)
 - [What a handler sees in a replay](replayed-handlers.md)
 - [Resubmission](resubmission.md)
 - [Replay and speed work that was not released](unreleased-replay.md)

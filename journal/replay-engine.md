@@ -95,6 +95,8 @@ Counting the first staging round as slow still let 5,090 links in. The throttle 
 
 ## Speed
 
+[A later entry](replay-speed.md) has a newer profile, and what was tried since.
+
 A chain of a million links took 34.5 s and 2 million executions while its batch was split between
 tasks, since the second task had to guess its first value. It now takes one execution per link. The rest is the engine's bookkeeping on the key's thread, with a flat profile.
 
