@@ -5,7 +5,6 @@ import dev.untaint.analysis.replay.job.ExecutorPayload;
 import dev.untaint.model.codec.MalformedDataException;
 import dev.untaint.protocol.task.TaskItem;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,8 +54,6 @@ final class ExecutorTasks {
         List<ExecutorPayload> payloads = new ArrayList<>();
         Map<Integer, Task> tasksByShard = new TreeMap<>();
         for (Partition partition : partitions.all) {
-            // An executor carries each write to the later calls of its task.
-            partition.scope.items.sort(Comparator.comparingLong(CallScope.PendingItem::timestamp));
             for (CallScope.PendingItem pending : partition.scope.items) {
                 Task task = tasksByShard.computeIfAbsent(pending.shardId(), _ -> new Task());
                 if (task.byteCount >= FULL_TASK_BYTES
@@ -70,7 +67,6 @@ final class ExecutorTasks {
                 task.byteCount += pending.content().length;
             }
             partition.scope.items.clear();
-            partition.scope.fields.outputNumber++;
             partition.scope.oldestItemTimestamp = Long.MAX_VALUE;
         }
         tasksByShard.forEach((shardId, task) -> payloads.add(startTask(shardId, task)));

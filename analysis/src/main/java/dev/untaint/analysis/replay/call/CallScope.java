@@ -25,12 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** What the calls of one partition share, and what they have produced. One thread uses it at a time. */
 public final class CallScope {
     /** An encoded {@link TaskItem}. {@code onResult} must run on the partition's thread. */
-    public record PendingItem(int shardId, long timestamp, byte[] content, Consumer<ItemResult> onResult) {
-        /** Creates an item whose position in its task does not matter. */
-        public PendingItem(int shardId, byte[] content, Consumer<ItemResult> onResult) {
-            this(shardId, 0, content, onResult);
-        }
-    }
+    public record PendingItem(int shardId, byte[] content, Consumer<ItemResult> onResult) {}
 
     /**
      * A tentative stop.

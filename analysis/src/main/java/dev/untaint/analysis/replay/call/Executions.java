@@ -10,7 +10,6 @@ import dev.untaint.analysis.replay.read.LoadedRecord;
 import dev.untaint.analysis.replay.state.CallData;
 import dev.untaint.analysis.replay.state.CallLinks;
 import dev.untaint.analysis.replay.state.CallState;
-import dev.untaint.analysis.replay.state.KeyState;
 import dev.untaint.analysis.replay.state.Original;
 import dev.untaint.analysis.replay.state.SiteView;
 import dev.untaint.model.id.Timestamps;
@@ -60,9 +59,6 @@ final class Executions {
     private final Map<HandlerId, Boolean> resubmittableByHandler = new HashMap<>();
     private final Map<HandlerId, Set<CallState>> waitingRoots = new HashMap<>();
 
-    /** The calls whose rerun waits for the next result of their key. */
-    private final Map<KeyState, List<CallState>> deferredCalls = new HashMap<>();
-
     Executions(CallScope scope) {
         this.scope = scope;
     }
@@ -102,11 +98,7 @@ final class Executions {
 
     /** Has the call's original checked, and the call run again if {@code reruns}. */
     void requestRun(CallData data, boolean reruns) {
-        if (!reruns || data.fields.tryStartRun(data.placed)) {
-            requestRun(data, reruns, 0, 1);
-        } else {
-            deferredCalls.computeIfAbsent(data.call.key, _ -> new ArrayList<>()).add(data.call);
-        }
+        requestRun(data, reruns, 0, 1);
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -136,7 +128,7 @@ final class Executions {
         if (item.length > TaskItem.MAX_BYTES || round > MAX_FURTHER_READ_ROUNDS) {
             onResult(data, original, replyDigest, new ItemResult.NotReplayable(StopReason.LIMIT_EXCEEDED));
         } else {
-            scope.items.add(new CallScope.PendingItem(key.shardId(), data.call.timestamp, item, result -> {
+            scope.items.add(new CallScope.PendingItem(key.shardId(), item, result -> {
                 if (result instanceof ItemResult.ValuesNeeded(var reads) && original == data.original) {
                     data.furtherReads = Stream.concat(data.furtherReads.stream(), reads.stream())
                             .toList();
@@ -158,8 +150,6 @@ final class Executions {
     private void onResult(CallData data, Original original, int replyDigest, ItemResult result) {
         data.executing = false;
         scope.schedule(data.call);
-        Objects.requireNonNullElse(deferredCalls.remove(data.call.key), List.<CallState>of())
-                .forEach(scope::schedule);
         if (original == data.original && result instanceof ItemResult.NotReplayable obstacle) {
             data.executorObstacle = obstacle;
             data.outline = data.outline == null ? createUnknownOutline(original) : data.outline;

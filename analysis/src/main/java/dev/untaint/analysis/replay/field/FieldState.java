@@ -31,6 +31,8 @@ public final class FieldState extends FoldTask {
     private static final int START_SERIAL = -1;
 
     private static final int MAX_NODES_PER_TURN = 1_024;
+    private static final int MAX_SPECULATED_LINKS = 1_024;
+    private static final int MAX_SPECULATED_BYTES = 1 << 20;
 
     final FieldScope scope;
     final KeyFields key;
@@ -61,7 +63,8 @@ public final class FieldState extends FoldTask {
     private @Nullable OperationResults operations;
     private @Nullable ShiftedPuts shiftedPuts;
     private boolean repeatsLegacyOperation;
-    private @Nullable LinkChain chain;
+    private int speculatedLinkCount;
+    private StepOrder speculatedUntil = StepOrder.MIN;
 
     FieldState(FieldScope scope, KeyFields key, String name) {
         this.scope = scope;
@@ -166,8 +169,8 @@ public final class FieldState extends FoldTask {
 
     /** The call of the step at {@code site} keeps that step's recorded access. */
     void confirmAccess(StepSite site) {
-        FieldNode node = shiftedPuts == null ? null : findNode(site);
-        if (node != null && node.access != null) {
+        FieldNode node = shiftedPuts == null ? null : nodes.findFloor(site.order(), site.getSerial());
+        if (node != null && node.access != null && node.compareTo(site.order(), site.getSerial()) == 0) {
             checkShift(node, node.access);
         }
     }
@@ -256,15 +259,20 @@ public final class FieldState extends FoldTask {
 
     /** Returns the recorded value before {@code site}, which a node may know. */
     @Nullable Value findRecordedBefore(StepSite site) {
-        FieldNode node = findNode(site);
-        return node == null ? null : getRecordedBefore(node, null);
+        FieldNode node = nodes.findFloor(site.order(), site.getSerial());
+        return node != null && node.compareTo(site.order(), site.getSerial()) == 0
+                ? getRecordedBefore(node, null)
+                : null;
     }
 
     /** Returns the access that a rerun of this repair has placed at {@code site}, or null. */
     @SuppressWarnings("ReferenceEquality")
     @Nullable Access findRerunAccess(StepSite site) {
-        FieldNode node = findNode(site);
-        return node != null && node.access != node.base && !Objects.equals(node.access, node.recorded)
+        FieldNode node = nodes.findFloor(site.order(), site.getSerial());
+        return node != null
+                        && node.compareTo(site.order(), site.getSerial()) == 0
+                        && node.access != node.base
+                        && !Objects.equals(node.access, node.recorded)
                 ? node.access
                 : null;
     }
@@ -457,9 +465,8 @@ public final class FieldState extends FoldTask {
         if ((result.differs || (node.undecided && !result.undecided && node.owner != null))
                 && !scope.isRemoved.test(node.requestId)) {
             scope.suspects.add(new Suspect(key.name, node.owner, node.offset, false));
-            if (scope.context.replays && LinkChain.isLink(node.access)) {
-                chain = chain == null ? new LinkChain(this) : chain;
-                chain.extendFrontier(node, entry != null && entry.inChain());
+            if (scope.context.replays && isLink(node.access)) {
+                speculate(node, entry != null && entry.inChain());
             }
         }
         node.undecided = result.undecided;
@@ -481,26 +488,46 @@ public final class FieldState extends FoldTask {
                 && !Access.hasWrite(node.access)) {
             return entry;
         }
-        boolean inChain = node.changesWrites
-                ? LinkChain.isLink(node.recorded) || LinkChain.isLink(node.access)
-                : entry != null && entry.inChain();
+        boolean inChain =
+                node.changesWrites ? isLink(node.recorded) || isLink(node.access) : entry != null && entry.inChain();
         long sourceId = node.changesWrites ? node.requestId : entry == null ? Ids.NONE : entry.sourceId();
         return new DirtyValue(
                 recorded, result.value, sourceId, result.uncertain, lostOperation, inChain, result.subsetRange);
     }
 
-    /** See {@link LinkChain#tryStartRun}. */
-    boolean tryStartRun(StepSite site) {
-        FieldNode node = chain == null ? null : findNode(site);
-        return chain == null || node == null || chain.tryStartRun(node, site);
+    private static boolean isLink(@Nullable Access access) {
+        return access != null && access.getPart(0) instanceof Access.Get && Access.hasWrite(access);
     }
 
-    private @Nullable FieldNode findNode(StepSite site) {
-        FieldNode node = nodes.findFloor(site.order(), site.getSerial());
-        return node != null && node.compareTo(site.order(), site.getSerial()) == 0 ? node : null;
+    /**
+     * The next link of a chain sees a difference only when this one has run again. So that a link costs no round trip,
+     * the following steps run with it, and their number doubles while the chain goes on and they were right.
+     */
+    private void speculate(FieldNode link, boolean continuesChain) {
+        int grownCount = Math.min(2 * speculatedLinkCount + 1, MAX_SPECULATED_LINKS);
+        int maxCount =
+                !continuesChain ? 0 : speculatedUntil.isBefore(link.order) ? grownCount : speculatedLinkCount / 2;
+        speculatedUntil = link.order;
+        FieldNode node = link;
+        long byteCount = 0;
+        for (speculatedLinkCount = 0;
+                speculatedLinkCount < maxCount && byteCount < MAX_SPECULATED_BYTES;
+                speculatedLinkCount++) {
+            linkNext(node);
+            node = node.next;
+            if (node == null
+                    || node.order.timestamp() > scope.maxSpeculatedTimestamp
+                    || (node.access != null && node.access.getPart(0) instanceof Access.Put)) {
+                return;
+            } else if (Access.hasPart(node.access, Access.Get.class) && !scope.isRemoved.test(node.requestId)) {
+                scope.suspects.add(new Suspect(key.name, node.owner, node.offset, true));
+                speculatedUntil = node.order;
+                byteCount += FieldNode.countContentBytes(node.access);
+            }
+        }
     }
 
-    void linkNext(FieldNode node) {
+    private void linkNext(FieldNode node) {
         if (node.linked) {
             return;
         }

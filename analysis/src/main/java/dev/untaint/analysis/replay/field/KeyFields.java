@@ -16,7 +16,6 @@ import dev.untaint.model.replay.Observations;
 import dev.untaint.model.replay.StepOrder;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -165,19 +164,6 @@ public final class KeyFields {
         return isInBase && placed.step() == null
                 ? findDirtyField(Objects.requireNonNull(site.record()))
                 : findScanDifference(site, getScanDigest(placed, excluded), excluded);
-    }
-
-    /** Prepares a rerun of the call with {@code steps}. Returns false if it must wait for a result of this key. */
-    public boolean tryStartRun(List<PlacedStep> steps) {
-        for (PlacedStep placed : steps) {
-            for (String field : placed.accesses().fields().keySet()) {
-                FieldState state = fields.get(field);
-                if (state != null && !state.tryStartRun(placed.site())) {
-                    return false;
-                }
-            }
-        }
-        return true;
     }
 
     /** Notes that a bound call keeps {@code placed}, so that the folds do not guess another put for it. */
