@@ -38,9 +38,6 @@ public final class RepairFollower {
                     directive -> directive.layout().changes().size())
             .thenComparing(ShardDirective::stamp);
 
-    static {
-        RepairWarmUp.prepareClasses();
-    }
 
     public final Lookups lookups;
     public final PairingRecorder pairings;

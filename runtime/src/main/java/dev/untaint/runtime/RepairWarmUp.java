@@ -1,4 +1,5 @@
-package dev.untaint.shard.repair;
+package dev.untaint.runtime;
+import dev.untaint.shard.repair.RepairFollower;
 
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.protocol.message.CutoverCodecs;
@@ -30,7 +31,7 @@ final class RepairWarmUp {
         CutoverCodecs.generateCodecs();
         // The staged keys may be the first that need its tree nodes.
         initializeClass("java.util.HashMap$TreeNode");
-        for (Class<?> member : List.of(StreamRecord.class, CutoverCodecs.class, RepairWarmUp.class)) {
+        for (Class<?> member : List.of(StreamRecord.class, CutoverCodecs.class, RepairFollower.class)) {
             try {
                 listModuleClasses(member).forEach(RepairWarmUp::initializeClass);
             } catch (IOException | URISyntaxException error) {

@@ -1,19 +1,16 @@
-package dev.untaint.shard.repair;
+package dev.untaint.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.untaint.shard.Shard;
+import dev.untaint.runtime.handler.ServiceHost;
 import org.junit.jupiter.api.Test;
 import org.slf4j.event.Level;
 
 class RepairWarmUpTest {
     @Test
     void listsTheClassesOfADirectoryWithOuterOnesFirst() throws Exception {
-        assertThat(RepairWarmUp.listModuleClasses(RepairWarmUp.class))
-                .containsSubsequence(
-                        Shard.class.getName(),
-                        RepairPacer.class.getName(),
-                        RepairPacer.class.getName() + "$PauseCause");
+        assertThat(RepairWarmUp.listModuleClasses(ServiceHost.class))
+.containsSubsequence(ShardServer.class.getName(), "dev.untaint.runtime.http.BufferBudget", "dev.untaint.runtime.http.BufferBudget$Reservation");
     }
 
     @Test
