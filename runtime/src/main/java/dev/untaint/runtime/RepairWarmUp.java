@@ -1,8 +1,8 @@
 package dev.untaint.runtime;
-import dev.untaint.shard.repair.RepairFollower;
 
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.protocol.message.CutoverCodecs;
+import dev.untaint.shard.repair.RepairFollower;
 import java.io.IOException;
 import java.net.JarURLConnection;
 import java.net.URISyntaxException;

@@ -61,6 +61,7 @@ public final class ShardServer implements AutoCloseable {
     static {
         RepairWarmUp.prepareClasses();
     }
+
     private static final Duration FORWARDING_POLL_INTERVAL = Duration.ofMillis(10);
 
     private final NodeHost host;

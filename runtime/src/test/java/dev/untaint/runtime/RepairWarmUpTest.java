@@ -10,7 +10,10 @@ class RepairWarmUpTest {
     @Test
     void listsTheClassesOfADirectoryWithOuterOnesFirst() throws Exception {
         assertThat(RepairWarmUp.listModuleClasses(ServiceHost.class))
-.containsSubsequence(ShardServer.class.getName(), "dev.untaint.runtime.http.BufferBudget", "dev.untaint.runtime.http.BufferBudget$Reservation");
+                .containsSubsequence(
+                        ShardServer.class.getName(),
+                        "dev.untaint.runtime.http.BufferBudget",
+                        "dev.untaint.runtime.http.BufferBudget$Reservation");
     }
 
     @Test

@@ -38,7 +38,6 @@ public final class RepairFollower {
                     directive -> directive.layout().changes().size())
             .thenComparing(ShardDirective::stamp);
 
-
     public final Lookups lookups;
     public final PairingRecorder pairings;
     public final PairingRequests pairingRequests;
