@@ -57,12 +57,11 @@ public final class ShardServer implements AutoCloseable {
 
     private static final Duration FORWARDING_TIMEOUT = Duration.ofMillis(Shard.MAX_DRAIN_MILLIS);
     private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration FORWARDING_POLL_INTERVAL = Duration.ofMillis(10);
 
     static {
         RepairWarmUp.prepareClasses();
     }
-
-    private static final Duration FORWARDING_POLL_INTERVAL = Duration.ofMillis(10);
 
     private final NodeHost host;
     private final MemberRegistration registration;
