@@ -417,7 +417,7 @@ Made by a model that had written none of the code, with real processes and publi
 |---|---|---|
 | restores | Takes four backups under load: during a removal, at a split, during a replay, and in a containment. A fault follows each apply. A joined process owns a shard, and a service is added. | A write that was acknowledged before `create` is restored, and one sent after it is not. The cut is one instant, and a repair is whole or absent. The containment stays. Effects wait for the release, and keep their ids. An earlier attack can be repaired, and a replay reverted. The running original does not change. |
 | causes | A consumer turns effects into commands, two hops deep and up to 25 s late, through removals, replays, a containment and a revert. A fault follows each apply. | A consequence runs once, and is whole or absent. A revoked one is gone at `done` or gets 409, and all others stay. A revert restores it. A containment holds its effects. |
-| sweep | Pairs of repairs of about 14,500 fields each. At the first one's `done`, with 3-46% swept, it submits the second and kills, wipes or pauses nodes, up to all of them. The last pair takes a backup instead, and restores it. | No query after `done` has a tainted add or lacks an acknowledged one. The final fields are exact. Each pending effect is cancelled and listed. |
+| sweep | Pairs of repairs of about 14,500 fields each. At the first one's `done`, mostly in mid-sweep, it submits the second and kills, wipes or pauses nodes, up to all of them. The last pair takes a backup instead, and restores it. | No query after `done` has a tainted add or lacks an acknowledged one. The final fields are exact. Each pending effect is cancelled and listed. |
 | partitions | The recorder of the earlier checks, with a network namespace per node: partitions, one-way links, packet loss, kills, pauses, and processes that are stopped for 90% of the time. It has removals only. | Durability, exactness, epochs, effects, idempotency keys |
 | upgrade | Opens the data of `ea9fb750`, with a removal, a replay, held effects, an open plan and a containment. | Values and lists are equal. The plan, a release, a new repair and two reverts give the expected values. |
 
@@ -431,6 +431,9 @@ Made by a model that had written none of the code, with real processes and publi
 | `2df85c80` | `flow` of the check of replay | 5,464 | 8 | 13 | Pass |
 | `2df85c80` | partitions, twice | 38,427 | 6, of which 2 are empty | 35 | Pass |
 | `2df85c80` | The checker of removals, without and with faults | 46,639 | | 28 | Pass |
+| `2df85c80` | The 17 acceptance scripts | | | | Pass |
+| `13e4a0b7` | causes, with 2,874 consequences | 4,596 | 5 | 6 | Pass |
+| `13e4a0b7` | sweep | 8,893 | 8, and 1 after the restore | 3 | Pass |
 
 - **Leaders move when all nodes lack CPU time.** In the first run with partitions, ten nodes shared less than a core. Leaders yielded 33 times, also to replicas that were late themselves.
   A removal of 285 requests took 114 s, and its trace restarted at changes of the coordinator. The second run gave each node its own scheduler group, and had 9 such moves. No run was free of faults, so there is no control.
