@@ -167,3 +167,15 @@ lost order and no removed honest request. This host was busier: the last column 
 | 8,500 | 3 | `tracing` | 21.0 | 14,192 | 435 | 20,556 | 4,191 | 43 |
 
 So only one run had its kills in the cutover. All 12 replays had the profile's seed, and those with faults killed the same four nodes.
+
+### After the first speed work
+
+The same command and machine type, alternately, with all six runs verified and no order lost. `2d33fb13` skips unchanged leaves, and asks one group for a caller.
+
+| runs 1, 2, 3 | `ea9fb750` | `2d33fb13` |
+|---|---|---|
+| `repair_seconds` | 11.6, 10.2, 9.9 | 8.9, 9.8, 8.8 |
+| of that, the first round | 8.7, 8.0, 7.6 | 6.7, 7.4, 6.6 |
+| `longest_hold_millis` | 341, 348, 314 | 340, 324, 348 |
+
+The first round is three quarters of the time, at 0.55 ms for each of 12,200 reruns. The drain and the fenced round take 90 ms of the hold, so most of it comes after them.
