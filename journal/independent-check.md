@@ -434,9 +434,14 @@ Made by a model that had written none of the code, with real processes and publi
 | `2df85c80` | The 17 acceptance scripts | | | | Pass |
 | `13e4a0b7` | causes, with 2,874 consequences | 4,596 | 5 | 6 | Pass |
 | `13e4a0b7` | sweep | 8,893 | 8, and 1 after the restore | 3 | Pass |
+| `56a19c48` | causes, with 2,731 consequences | 4,282 | 3 | 3 | Pass |
+| `56a19c48` | sweep, without a backup | 5,786 | 4 | 2 | Pass |
+| `56a19c48` | partitions | 9,018 | 1, empty | 9 | Pass |
+| `56a19c48` | `flow`, beside those three | | 0 | 1 | No verdict: ended before its first repair was done |
 
 - **Leaders move when all nodes lack CPU time.** In the first run with partitions, ten nodes shared less than a core. Leaders yielded 33 times, also to replicas that were late themselves.
-  A removal of 285 requests took 114 s, and its trace restarted at changes of the coordinator. The second run gave each node its own scheduler group, and had 9 such moves. No run was free of faults, so there is no control.
+  A removal of 285 requests took 114 s, and its trace restarted at changes of the coordinator. The second run gave each node its own scheduler group, and had 9 such moves.
+  The third shared the cores with three other clusters: it had 22 moves, and an empty removal took 78 s. No run was free of faults, so there is no control.
 - **The check's mistakes.** The model of causes missed that a revert changes the payloads of emitters that ran after the replay, which rightly removes their consequences. In the first run of restores,
   half the requests got 400, since they called the added service from processes that did not know it.
 - **Not checked:** S3, `backup run`, `restore-nodes`, TLS, zones, spares, power loss, slow disks, replays under partitions, and causes with compensators, reconcilers, equal emits or expired tokens. The four new workloads had no planted violation.
