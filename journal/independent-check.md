@@ -438,6 +438,7 @@ Made by a model that had written none of the code, with real processes and publi
 | `56a19c48` | sweep, without a backup | 5,786 | 4 | 2 | Pass |
 | `56a19c48` | partitions | 9,018 | 1, empty | 9 | Pass |
 | `56a19c48` | `flow`, beside those three | | 0 | 1 | No verdict: ended before its first repair was done |
+| `56a19c48` | `flow` alone, with another seed | 1,182 | 3 | 4 | Pass |
 
 - **Leaders move when all nodes lack CPU time.** In the first run with partitions, ten nodes shared less than a core. Leaders yielded 33 times, also to replicas that were late themselves.
   A removal of 285 requests took 114 s, and its trace restarted at changes of the coordinator. The second run gave each node its own scheduler group, and had 9 such moves.
