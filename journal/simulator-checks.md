@@ -47,3 +47,65 @@ The oracle now starts a pin after the last changed write, and reports a pin that
 In 40 instrumented failovers on five shared cores, a follower was a candidate after 410-830 ms. In 10 of them the term rose only 160-430 ms later, and in 2 the new leader came after more than
 1,200 ms, which is the test's limit for the median of three. No test failed. The limits measure the product, so they stay; a busy machine uses up their margin.
 The guess, not checked, is that the other follower refuses the first pre-vote until its own timeout has passed.
+
+## Long runs
+
+Each range of new seeds ran on the newest commit of its time. `mixed` is `--all-repairs`, and `causes` adds `--causes`.
+
+| commit | kind | scale | first seed | seeds | failed |
+|---|---|---|---|---|---|
+| `6912d077` | mixed | small | 5000000 | 1000 | 3 |
+| `6912d077` | mixed | growing | 5001000 | 1000 | 3 |
+| `6912d077` | mixed | membership | 5002000 | 1000 | 4 |
+| `6912d077` | mixed | small | 5003000 | 1000 | 0 |
+| `09ae1fde` | mixed | small | 6000000 | 1000 | 0 |
+| `09ae1fde` | mixed | growing | 6001000 | 1000 | 0 |
+| `09ae1fde` | mixed | membership | 6002000 | 1000 | 0 |
+| `09ae1fde` | mixed | small | 6003000 | 1000 | 2 |
+| `09ae1fde` | mixed | growing | 6004000 | 1000 | 1 |
+| `09ae1fde` | mixed | membership | 6005000 | 1000 | 0 |
+| `09ae1fde` | mixed | small | 6006000 | 1000 | 0 |
+| `09ae1fde` | mixed | growing | 6007000 | 1000 | 0 |
+| `09ae1fde` | mixed | membership | 6008000 | 1000 | 0 |
+| `09ae1fde` | mixed | small | 6009000 | 1000 | 1 |
+| `3488a716` | mixed | small | 7000000 | 600 | 0 |
+| `a9854a63` | removal | small | 7001000 | 600 | 0 |
+| `fd8d33db` | causes | growing | 7002000 | 600 | 2 |
+| `2d33fb13` | mixed | membership | 7003000 | 600 | 0 |
+| `2d33fb13` | removal | growing | 7004000 | 600 | 0 |
+| `ebd650d5` | causes | small | 7005000 | 600 | 0 |
+| `7a52042e` | mixed | growing | 7006000 | 600 | 0 |
+| `39165fc6` | removal | zones | 7007000 | 120 | 0 |
+| `39165fc6` | causes | membership | 7008000 | 600 | 1 |
+| `bff95809` | mixed | small | 7009000 | 600 | 0 |
+| `dcf0f78a` | removal | small | 7010000 | 600 | 0 |
+| `18a49c90` | causes | growing | 7011000 | 600 | 1 |
+| `18a49c90` | mixed | membership | 7012000 | 600 | 0 |
+| `ad2021e1` | removal | growing | 7013000 | 600 | 0 |
+| `2df85c80` | causes | small | 7014000 | 600 | 0 |
+| `55ee1928` | mixed | growing | 7015000 | 600 | 0 |
+| `b260f3c4` | removal | zones | 7016000 | 120 | 0 |
+| `b260f3c4` | causes | membership | 7017000 | 600 | 1 |
+| `3e0f86a7` | mixed | small | 7018000 | 600 | 0 |
+| `5ad91e5e` | removal | small | 7019000 | 600 | 0 |
+| `c6fe5dff` | causes | growing | 7020000 | 600 | 1 |
+| `13e4a0b7` | mixed | small | 7100000 | 400 | 0 |
+| `352423ea` | causes | growing | 7101000 | 400 | 0 |
+| `89ed5d9a` | removal | small | 7102000 | 400 | 0 |
+| `89ed5d9a` | mixed | membership | 7103000 | 400 | 0 |
+| `a998ca37` | causes | small | 7104000 | 400 | 0 |
+| `a998ca37` | removal | growing | 7105000 | 400 | 0 |
+| `a998ca37` | causes | membership | 7200000 | 250 | 0 |
+| `a998ca37` | mixed | growing | 7106000 | 400 | 0 |
+| `a998ca37` | removal | small | 7201000 | 200 | 0 |
+
+| seeds | cause | state |
+|---|---|---|
+| 9 of those on `6912d077`; 6003931, 6004321, 6009705 | The three bugs with a full heap. | fixed; `HeapShortageTest` |
+| 5000819, 6003346 | The oracle's pins. | fixed |
+| 7002089, 7002340, 7008305 | The oracle stopped a consequence in an earlier pass than the engine. | fixed |
+| 7011159, 7020441 | The engine revoked a cause whose emit had moved to another call, although its effect was `unchanged`. | fixed |
+| 7017162 | A removal on the engine demanded a needless `allow_compensations`. | fixed |
+| 7021546, `mixed` and `membership` on `5b37c935` | The engine deferred one call for ever, and filled the heap. That ended its range, which the table omits. | `e3fc4897` is reverted |
+
+No single commit has passed 20,000 seeds.
