@@ -124,6 +124,8 @@ One entry per design decision: the problem, each option that was tried with its 
 - [The Tamberlo workload](tamberlo-workload.md)
 - [The baseline](baseline.md)
 - [Benchmarking the five-hour incident](incident-benchmark.md)
+- [The five-hour incident at full size](full-size.md)
+- [Comparisons with 4a12fc92 on an idle machine](comparisons-with-0.2.md)
 - [Repairs on many machines](many-machines.md)
 - [1,000 shards on one machine](thousand-processes.md)
 - [Measurements up to release 0.2.0](measurements-to-0.2.md)
