@@ -182,10 +182,10 @@ public final class LogNode implements AutoCloseable {
         }
     }
 
-    /** Leaves cores for the event loop and for replication, so that live traffic comes first. */
+    /** The pool uses fewer threads while live traffic needs the cores. */
     private static int getTracerThreadCount() {
         return Integer.getInteger(
-                "untaint.tracer.threads", Math.clamp(Runtime.getRuntime().availableProcessors() - 2, 2, 8));
+                "untaint.tracer.threads", Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8));
     }
 
     @Override

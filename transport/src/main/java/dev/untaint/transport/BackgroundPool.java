@@ -1,6 +1,8 @@
 package dev.untaint.transport;
 
 import dev.untaint.protocol.environment.Background;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
@@ -10,7 +12,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,51 @@ public final class BackgroundPool implements Background, AutoCloseable {
     private @Nullable ThreadTimes ownerTimes;
 
     private double shortage = 1;
+
+    /**
+     * Each worker claims the next index, so uneven tasks balance. Between two tasks, it ends or starts further workers,
+     * so that a long phase follows the thread limit. A worker joins those that it has started.
+     */
+    private final class ParallelPhase {
+        final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
+
+        private final AtomicInteger nextIndex = new AtomicInteger();
+        private final AtomicInteger workerCount = new AtomicInteger(1);
+        private final int taskCount;
+        private final IntConsumer task;
+
+        ParallelPhase(int taskCount, IntConsumer task) {
+            this.taskCount = taskCount;
+            this.task = task;
+        }
+
+        void runWorker() {
+            List<ForkJoinTask<?>> started = new ArrayList<>();
+            for (int index; !endIfSurplus() && (index = nextIndex.getAndIncrement()) < taskCount; ) {
+                for (int unclaimed = taskCount - nextIndex.get(); unclaimed > 0 && addWorker(); unclaimed--) {
+                    started.add(ForkJoinTask.adapt(this::runWorker).fork());
+                }
+                try {
+                    task.accept(index);
+                } catch (RuntimeException e) {
+                    failure.compareAndSet(null, e);
+                    nextIndex.set(taskCount);
+                }
+                sampleThreadTimes();
+            }
+            started.reversed().forEach(ForkJoinTask::join);
+        }
+
+        private boolean addWorker() {
+            int count = workerCount.get();
+            return count < Math.min(taskCount, threadLimit.getCount()) && workerCount.compareAndSet(count, count + 1);
+        }
+
+        private boolean endIfSurplus() {
+            int count = workerCount.get();
+            return count > threadLimit.getCount() && workerCount.compareAndSet(count, count - 1);
+        }
+    }
 
     /** Creates a pool whose callbacks run on {@code owner}. Tasks get this thread's context class loader. */
     public BackgroundPool(Executor owner, int parallelism) {
@@ -85,24 +131,9 @@ public final class BackgroundPool implements Background, AutoCloseable {
 
     @Override
     public void runParallel(int count, IntConsumer task) {
-        // Each worker claims the next index, so uneven tasks balance, and no task outlives this call if one throws.
-        AtomicInteger nextIndex = new AtomicInteger();
-        AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
-        Runnable worker = () -> {
-            for (int index = nextIndex.getAndIncrement(); index < count; index = nextIndex.getAndIncrement()) {
-                try {
-                    task.accept(index);
-                } catch (RuntimeException e) {
-                    failure.compareAndSet(null, e);
-                    nextIndex.set(count);
-                }
-            }
-            sampleThreadTimes();
-        };
-        ForkJoinTask.invokeAll(Stream.generate(() -> ForkJoinTask.adapt(worker))
-                .limit(Math.clamp(count, 1, threadLimit.getCount()))
-                .toList());
-        RuntimeException firstFailure = failure.get();
+        var phase = new ParallelPhase(count, task);
+        phase.runWorker();
+        RuntimeException firstFailure = phase.failure.get();
         if (firstFailure != null) {
             throw firstFailure;
         }

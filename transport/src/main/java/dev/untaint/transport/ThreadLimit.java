@@ -17,7 +17,7 @@ final class ThreadLimit {
     private final int minCount;
     private final int maxCount;
     private final DoubleSupplier idleCoreCount;
-    private int count;
+    private volatile int count;
     private long windowRunNanos;
     private long windowWaitNanos;
 
@@ -28,7 +28,7 @@ final class ThreadLimit {
         count = maxCount;
     }
 
-    synchronized int getCount() {
+    int getCount() {
         return count;
     }
 
