@@ -1,14 +1,19 @@
-# The five-hour incident, cold, for many machines: 6,000 forged requests taint about 2,000,000 of
-# 162,000,000 commands.
+# The five-hour incident, cold, on 1,000 service processes in three zones: 6,000 forged requests taint about
+# 2,000,000 of 162,000,000 commands.
 seed: 1
 cluster:
   services: 70
   log_groups: 24
-  default_shards: 1
-  shards: {gateway: 48, catalog: 12, seller: 24, loyalty: 6, inventory: 12, order: 12, payment: 6, pricing: 12,
-    ledger: 48, payout: 12, notification: 24, support0: 4, support1: 2, support2: 2}
-  service_jvm_options: [-Xms512m, -Xmn96m, -XX:MaxTenuringThreshold=1, -XX:+AlwaysPreTouch, -XX:+UseTransparentHugePages]
-  log_jvm_options: [-Xms4g, -Xmx4g, -XX:+AlwaysPreTouch, -XX:+UseTransparentHugePages]
+  zoned: true
+  default_shards: 6
+  shards: {gateway: 133, config: 2, catalog: 59, seller: 46, loyalty: 23, inventory: 23, order: 23, payment: 23,
+    pricing: 46, ledger: 92, payout: 23, notification: 46, support0: 48, support1: 27, support2: 20, support3: 12,
+    support4: 12, support5: 12, support6: 12, support7: 12, support8: 12}
+  # A thousand optimizing compilers would take more CPU than the load.
+  service_jvm_options: [-Xms320m, -Xmx1g, -Xmn64m, -XX:MaxTenuringThreshold=1, -XX:+AlwaysPreTouch,
+    -XX:+UseTransparentHugePages, -XX:TieredStopAtLevel=1, -XX:ReservedCodeCacheSize=64m, -XX:CICompilerCount=1]
+  log_jvm_options: [-Xms6g, -Xmx6g, -XX:+AlwaysPreTouch, -XX:+UseTransparentHugePages, -XX:PerMethodTrapLimit=0,
+    -XX:PerBytecodeTrapLimit=0, -Duntaint.tracer.coresPerPacedThread=1, -Duntaint.tracer.threads=8]
 population:
   sellers: 1000000
   listings_per_seller: 40
@@ -48,7 +53,8 @@ attack:
   start_share: 0.02
   end_share: 0.98
 timing:
-  warmup_seconds: 15
+  ramp_seconds: 45
+  warmup_seconds: 90
   baseline_seconds: 20
   lead_in_seconds: 5
   cooldown_seconds: 3

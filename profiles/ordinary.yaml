@@ -16,4 +16,4 @@ orders_per_second: 200
 margin_seconds: 3
 repair_mode: replay
 repair_timeout_seconds: 300
-faults: {kill_log_leader: false, kill_coordinator: false, kill_hot_key_hosts: false, kill_shard_share: 0, delay_millis: 1000, down_millis: 3000}
+faults: {kill_log_leader: false, kill_coordinator: false, kill_hot_key_hosts: false, kill_zone: '', kill_shard_share: 0, delay_millis: 1000, down_millis: 3000}

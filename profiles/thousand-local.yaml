@@ -3,6 +3,7 @@ seed: 1
 cluster:
   services: 70
   log_groups: 4
+  zoned: true
   default_shards: 10
   shards: {gateway: 130, config: 2, catalog: 59, seller: 20, loyalty: 14, inventory: 20, order: 25, payment: 15,
     pricing: 20, ledger: 45, payout: 10, notification: 20, support0: 35, support1: 20, support2: 15}
@@ -45,6 +46,7 @@ attack:
   start_share: 0.02
   end_share: 0.98
 timing:
+  ramp_seconds: 15
   warmup_seconds: 30
   baseline_seconds: 10
   lead_in_seconds: 2

@@ -16,6 +16,7 @@ import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -48,6 +49,11 @@ public record ClusterDirectory(Path path) {
      * at most. A copied or moved directory gets paths of its own.
      */
     public static ClusterDirectory create(Path directory, ClusterSpec spec) {
+        return create(directory, spec, UnaryOperator.identity());
+    }
+
+    /** As {@link #create(Path, ClusterSpec)}. {@code adjustLayout} may change a new cluster's file. */
+    public static ClusterDirectory create(Path directory, ClusterSpec spec, UnaryOperator<ClusterFile> adjustLayout) {
         try {
             ClusterDirectory created =
                     new ClusterDirectory(Files.createDirectories(directory).toRealPath());
@@ -56,7 +62,7 @@ public record ClusterDirectory(Path path) {
                 created.relocateFiles();
                 ConfigJson.write(created.path.resolve(SPEC_FILE_NAME), spec);
             } else {
-                ClusterFile clusterFile = ClusterLayout.createClusterFile(spec, created.path);
+                ClusterFile clusterFile = adjustLayout.apply(ClusterLayout.createClusterFile(spec, created.path));
                 created.writeSpecAndSecrets(spec, clusterFile);
                 clusterFile.nodes().forEach(LogFormatter::formatNode);
                 clusterFile.write(created.getClusterFilePath());

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * Starts, signals and stops the nodes of a cluster as detached processes on this machine. All state is in the cluster
@@ -48,13 +49,18 @@ public final class LocalCluster {
 
     /** Writes the cluster's files, or opens them if they match {@code spec}. Starts no node. */
     public static LocalCluster create(Path directory, ClusterSpec spec) {
+        return create(directory, spec, UnaryOperator.identity());
+    }
+
+    /** As {@link #create(Path, ClusterSpec)}. {@code adjustLayout} may change a new cluster's file. */
+    public static LocalCluster create(Path directory, ClusterSpec spec, UnaryOperator<ClusterFile> adjustLayout) {
         // Before anything is written, so that the same directory can be tried again with another base port.
         if (!ClusterDirectory.exists(directory)) {
             ClusterLayout.createClusterFile(spec, directory.toAbsolutePath())
                     .nodes()
                     .forEach(Ports::requireFree);
         }
-        return new LocalCluster(ClusterDirectory.create(directory, spec));
+        return new LocalCluster(ClusterDirectory.create(directory, spec, adjustLayout));
     }
 
     public static LocalCluster open(Path directory) {

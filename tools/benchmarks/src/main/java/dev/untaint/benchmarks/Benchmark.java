@@ -4,6 +4,7 @@ import dev.untaint.benchmarks.BenchmarkResult.RepairResult;
 import dev.untaint.benchmarks.generation.NodeDataGenerator;
 import dev.untaint.benchmarks.host.LocalLogHost;
 import dev.untaint.benchmarks.host.LogHost;
+import dev.untaint.benchmarks.layout.BalancedLayout;
 import dev.untaint.benchmarks.load.LoadGenerator;
 import dev.untaint.benchmarks.load.LoadRun;
 import dev.untaint.benchmarks.load.LoadSource;
@@ -22,6 +23,7 @@ import dev.untaint.benchmarks.profile.Profile;
 import dev.untaint.benchmarks.verification.Closure;
 import dev.untaint.benchmarks.verification.KeyReader;
 import dev.untaint.benchmarks.verification.LedgerCheck;
+import dev.untaint.benchmarks.verification.RepairFindings;
 import dev.untaint.benchmarks.verification.RepairVerifier;
 import dev.untaint.benchmarks.verification.RetryPolicy;
 import dev.untaint.benchmarks.verification.SlicedVerification;
@@ -39,6 +41,8 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -46,6 +50,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -59,6 +64,7 @@ import tools.jackson.databind.JsonNode;
  * under load, and verifies the result. Without tracking it runs no repair. Owned by one thread.
  */
 public final class Benchmark implements AutoCloseable {
+    private static final String UNVERIFIED = "the verification has not finished";
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
     private static final Duration USAGE_INTERVAL = Duration.ofSeconds(3);
@@ -77,6 +83,7 @@ public final class Benchmark implements AutoCloseable {
     /** Present exactly if the history is generated. */
     private final @Nullable LogHost logHosts;
 
+    private final RunListener listener;
     private final Consumer<String> progress;
     private final AdminClient admin;
     private final ServiceClient services;
@@ -94,13 +101,15 @@ public final class Benchmark implements AutoCloseable {
             @Nullable ManagedCluster managedCluster,
             @Nullable LogHost logHosts,
             List<URI> generatorUrls,
-            Consumer<String> progress) {
+            RunListener listener) {
         this.profile = profile;
         this.workload = workload;
         this.cluster = cluster;
         this.managedCluster = managedCluster;
         this.logHosts = logHosts;
-        this.progress = progress;
+        this.listener = listener;
+        progress = listener::printProgress;
+        FaultInjector.requireSurvivableZone(profile.faults(), cluster);
         admin = new AdminClient(cluster);
         services = new ServiceClient(cluster);
         retries = RetryPolicy.createDefault(progress);
@@ -112,11 +121,14 @@ public final class Benchmark implements AutoCloseable {
     }
 
     /** Starts the cluster of {@code spec} in {@code directory}, runs on it, and stops it whatever happens. */
-    public static BenchmarkResult runLocally(
-            Profile profile, ClusterSpec spec, Path directory, Consumer<String> progress)
+    public static BenchmarkResult runLocally(Profile profile, ClusterSpec spec, Path directory, RunListener listener)
             throws IOException, InterruptedException {
+        Consumer<String> progress = listener::printProgress;
         var workload = new Workload(profile);
-        try (var managed = ManagedCluster.create(directory, spec)) {
+        try (var managed = ManagedCluster.create(
+                directory,
+                spec,
+                file -> profile.cluster().zoned() ? BalancedLayout.create(profile, spec, file, progress) : file)) {
             LogHost logHosts = null;
             if (profile.history().generated()) {
                 progress.accept("Generating a history of %,d commands"
@@ -135,7 +147,7 @@ public final class Benchmark implements AutoCloseable {
                             spec.logGroupCount() * NodeIds.REPLICA_COUNT));
             managed.startStoppedNodes();
             try (var benchmark = new Benchmark(
-                    profile, workload, managed.getClusterFile(), managed, logHosts, List.of(), progress)) {
+                    profile, workload, managed.getClusterFile(), managed, logHosts, List.of(), listener)) {
                 return benchmark.run();
             }
         }
@@ -152,13 +164,13 @@ public final class Benchmark implements AutoCloseable {
             ClusterFile cluster,
             List<URI> generatorUrls,
             @Nullable LogHost logHosts,
-            Consumer<String> progress)
+            RunListener listener)
             throws InterruptedException {
         if (!cluster.application().equals(Tamberlo.NAME)) {
             throw new BenchmarkException("the cluster runs " + cluster.application() + ", expected " + Tamberlo.NAME);
         }
         try (var benchmark =
-                new Benchmark(profile, new Workload(profile), cluster, null, logHosts, generatorUrls, progress)) {
+                new Benchmark(profile, new Workload(profile), cluster, null, logHosts, generatorUrls, listener)) {
             return benchmark.run();
         }
     }
@@ -179,15 +191,29 @@ public final class Benchmark implements AutoCloseable {
                 profile.history().generated() ? 0 : loadHistory().getSeconds();
         monitor.waitUntilIdle();
         BaselineMetrics baseline = measureBaseline();
-        RepairResult repair = cluster.settings().trackingEnabled() ? measureRepair() : null;
-        violations.addAll(LedgerCheck.check(
-                keyReader, workload.getSellerIds(), profile.faults().killsAnyNode()));
+        RepairResult repair = cluster.settings().trackingEnabled()
+                ? measureRepair(unverified -> listener.saveUnverifiedResult(
+                        createResult(List.of(UNVERIFIED), unverified, baseline, historyLoadSeconds)))
+                : null;
+        addViolations(
+                "ledger",
+                LedgerCheck.check(
+                        keyReader, workload.getSellerIds(), profile.faults().killsAnyNode()));
+        return createResult(violations, repair, baseline, historyLoadSeconds);
+    }
 
+    private BenchmarkResult createResult(
+            List<String> found, @Nullable RepairResult repair, BaselineMetrics baseline, double historyLoadSeconds) {
         var responses = new LinkedHashMap<String, Map<Integer, Long>>();
         samples.forEach((phase, log) -> responses.put(phase.name().toLowerCase(Locale.ROOT), countResponses(log)));
         TrafficShape shape = TrafficShape.compute(Objects.requireNonNull(samples.get(Phase.BASELINE)));
         return new BenchmarkResult(
-                violations.isEmpty(), violations, repair, baseline, shape, historyLoadSeconds, responses, profile);
+                found.isEmpty(), found, repair, baseline, shape, historyLoadSeconds, responses, profile);
+    }
+
+    private void addViolations(String check, List<String> found) {
+        progress.accept("Verdict of the " + check + ": " + (found.isEmpty() ? "no violation" : found));
+        violations.addAll(found);
     }
 
     private Interval loadHistory() throws InterruptedException {
@@ -232,18 +258,18 @@ public final class Benchmark implements AutoCloseable {
 
     private BaselineMetrics measureBaseline() throws InterruptedException {
         long startBytes = monitor.sealHistory();
-        Usage startUsage = monitor.readUsage();
+        Usage startUsage = monitor.readUsage(progress);
         progress.accept("Offering %,d requests/s of live traffic"
                 .formatted(profile.traffic().requestsPerSecond()));
         LoadRun load = startLiveLoad(Phase.BASELINE);
-        Usage windowStartUsage = warmUp();
+        Usage windowStartUsage = warmUp(load);
         long windowStartNanos = System.nanoTime();
         Thread.sleep(Duration.ofSeconds(profile.timing().baselineSeconds()));
         var window = new Interval(windowStartNanos, System.nanoTime());
-        Usage windowUsage = monitor.readUsage().minus(windowStartUsage);
+        Usage windowUsage = monitor.readUsage(progress).minus(windowStartUsage);
         SampleLog log = stopLoad(Phase.BASELINE, load);
         monitor.waitUntilIdle();
-        long callCount = monitor.readUsage().minus(startUsage).calls();
+        long callCount = monitor.readUsage(progress).minus(startUsage).calls();
         var metrics = BaselineMetrics.compute(log, window, windowUsage, callCount, monitor.sealHistory() - startBytes);
         progress.accept(
                 "  %,.0f requests/s, query p99 %.1f ms, command p99 %.1f ms; per call %.0f us of CPU, %.0f B of log"
@@ -257,29 +283,45 @@ public final class Benchmark implements AutoCloseable {
     }
 
     /** Returns the usage at the end. It is read throughout, so that this path is warm before the window too. */
-    private Usage warmUp() throws InterruptedException {
+    private Usage warmUp(LoadRun load) throws InterruptedException {
         long endNanos = System.nanoTime()
                 + Duration.ofSeconds(profile.timing().warmupSeconds()).toNanos();
+        Usage usage = monitor.readUsage(progress);
+        long responseCount = 0;
         for (long nowNanos = System.nanoTime(); nowNanos < endNanos; nowNanos = System.nanoTime()) {
             Thread.sleep(Duration.ofNanos(Math.min(USAGE_INTERVAL.toNanos(), endNanos - nowNanos)));
-            monitor.readUsage();
+            Usage added = monitor.readUsage(progress).minus(usage);
+            long addedCount = load.getProgress().completedCount() - responseCount;
+            usage = usage.plus(added);
+            responseCount += addedCount;
+            if (profile.timing().rampSeconds() > 0) {
+                double seconds = new Interval(nowNanos, System.nanoTime()).getSeconds();
+                progress.accept("  warming up: %,.0f responses/s, %,.0f calls/s, %.0f service and %.0f log cores"
+                        .formatted(
+                                addedCount / seconds,
+                                added.calls() / seconds,
+                                added.serviceCpuNanos() / 1e9 / seconds,
+                                added.logCpuNanos() / 1e9 / seconds));
+            }
         }
-        return monitor.readUsage();
+        return usage;
     }
 
-    private RepairResult measureRepair() throws InterruptedException {
+    private RepairResult measureRepair(Consumer<RepairResult> saveUnverified) throws InterruptedException {
         Profile.Timing timing = profile.timing();
         ColdCostMeter meter = logHosts == null ? null : new ColdCostMeter(logHosts, cluster);
         LoadRun load = startLiveLoad(Phase.REPAIR);
+        Thread.sleep(workload.getRampDuration(Phase.REPAIR));
         RepairRequest request = profile.repair().createRequest(Workload.ATTACKER);
         BenchmarkResult.Review review = null;
         if (timing.summaryTimeoutSeconds() > 0) {
-            runLeadIn(meter);
+            runLeadIn(meter, Optional.empty());
             progress.accept("Planning the repair, and waiting for its summary");
             review = PlanReview.run(admin, request, timing, progress);
         }
-        long startNanos = runLeadIn(meter);
-        progress.accept("Undoing everything that " + Workload.ATTACKER + " did, under live traffic");
+        long startNanos = runLeadIn(meter, listener.awaitSubmitTime());
+        progress.accept("Undoing everything that " + Workload.ATTACKER + " did, under live traffic, at "
+                + Instant.now().truncatedTo(ChronoUnit.MILLIS));
         CompletableFuture<?> faults =
                 FaultInjector.start(profile.faults(), profile.seed(), managedCluster, admin, progress);
         RepairRun repair = RepairRun.run(
@@ -301,24 +343,56 @@ public final class Benchmark implements AutoCloseable {
         Thread.sleep(Duration.ofSeconds(timing.cooldownSeconds()));
         var span = new Interval(startNanos, System.nanoTime());
         SampleLog log = stopLoad(Phase.REPAIR, load);
+        String lostZone = profile.faults().killZone();
+        if (profile.faults().killsZone() && retries.run("reading the zones", _ -> monitor.isZoneUp(lostZone))) {
+            addViolations("faults", List.of("faults.kill_zone is " + lostZone + ", but it is up after the repair"));
+        }
         Set<String> leaderNames = retries.run("waiting for an idle cluster", _ -> {
             monitor.waitUntilIdle();
             return readLeaderNames();
         });
         try (var verifier = new RepairVerifier(cluster, leaderNames, keyReader, retries)) {
-            return verifyRepair(verifier, repair, log, span, cost, review);
+            RepairStatus status = repair.status();
+            Closure closure = verifier.readClosure(status.getId());
+            RepairImpact impact = RepairImpact.compute(log, repair.sweptInterval(), closure::contains);
+            progress.accept("Not verified yet: untainted_throughput_ratio %.4f, worst_window_ratio %.4f"
+                    .formatted(impact.untaintedThroughputRatio(), impact.worstWindowRatio()));
+            var result = new RepairResult(
+                    status.getMarkedRequests(),
+                    status.getTaintedRequests(),
+                    status.getChangedFields(),
+                    null,
+                    repair.getPlanSeconds(),
+                    repair.interval().getSeconds(),
+                    repair.sweptInterval().getSeconds(),
+                    repair.getLongestHoldMillis(),
+                    cost,
+                    review,
+                    impact,
+                    null,
+                    repair.states(),
+                    TimeSeries.compute(log, span, repair.interval().startNanos()));
+            saveUnverified.accept(result);
+            BenchmarkResult.HonestRequests honest =
+                    retries.run("reading the summary", _ -> repair.readHonestRequests(admin));
+            progress.accept("Not verified yet: " + honest);
+            return result.complete(honest, verifyRepair(verifier, status, closure));
         }
     }
 
-    /** Returns the time at which the lead-in started, which is after any eviction. */
-    private long runLeadIn(@Nullable ColdCostMeter meter) throws InterruptedException {
+    /** Returns the time at which the lead-in started, which is after any eviction. It ends at {@code endTime}. */
+    private long runLeadIn(@Nullable ColdCostMeter meter, Optional<Instant> endTime) throws InterruptedException {
         Duration duration = Duration.ofSeconds(profile.timing().leadInSeconds());
-        if (meter == null) {
-            Thread.sleep(duration);
-        } else {
+        if (meter != null) {
             progress.accept("Evicting the history from the page cache");
             meter.evictFiles();
-            meter.measureBaseline(duration);
+        }
+        Duration remaining =
+                endTime.map(time -> Duration.between(Instant.now(), time)).orElse(duration);
+        if (meter == null) {
+            Thread.sleep(remaining);
+        } else {
+            meter.measureBaseline(remaining);
         }
         return System.nanoTime() - duration.toNanos();
     }
@@ -331,22 +405,8 @@ public final class Benchmark implements AutoCloseable {
                 .collect(Collectors.toSet());
     }
 
-    private RepairResult verifyRepair(
-            RepairVerifier verifier,
-            RepairRun repair,
-            SampleLog log,
-            Interval span,
-            BenchmarkResult.@Nullable ColdCost cost,
-            BenchmarkResult.@Nullable Review review)
+    private RepairFindings verifyRepair(RepairVerifier verifier, RepairStatus status, Closure closure)
             throws InterruptedException {
-        RepairStatus status = repair.status();
-        Closure closure = verifier.readClosure(status.getId());
-        RepairImpact impact = RepairImpact.compute(log, repair.sweptInterval(), closure::contains);
-        progress.accept("Not verified yet: untainted_throughput_ratio %.4f, worst_window_ratio %.4f"
-                .formatted(impact.untaintedThroughputRatio(), impact.worstWindowRatio()));
-        BenchmarkResult.HonestRequests honest =
-                retries.run("reading the summary", _ -> repair.readHonestRequests(admin));
-        progress.accept("Not verified yet: " + honest);
         RepairVerifier.Outcome outcome;
         if (status.isReplay()) {
             outcome = verifier.verifyReplay(status, closure, samples.values(), profile);
@@ -356,22 +416,8 @@ public final class Benchmark implements AutoCloseable {
             outcome = verifier.verifyInSlices(
                     status, closure, samples.values(), new SlicedVerification(profile, cluster, logHosts, progress));
         }
-        violations.addAll(outcome.violations());
-        return new RepairResult(
-                status.getMarkedRequests(),
-                status.getTaintedRequests(),
-                status.getChangedFields(),
-                honest,
-                repair.getPlanSeconds(),
-                repair.interval().getSeconds(),
-                repair.sweptInterval().getSeconds(),
-                repair.getLongestHoldMillis(),
-                cost,
-                review,
-                impact,
-                outcome.findings(),
-                repair.states(),
-                TimeSeries.compute(log, span, repair.interval().startNanos()));
+        addViolations("oracle", outcome.violations());
+        return outcome.findings();
     }
 
     private LoadRun startLiveLoad(Phase phase) {

@@ -10,6 +10,7 @@ import dev.untaint.benchmarks.profile.Profile;
 import dev.untaint.benchmarks.verification.RepairFindings;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,7 @@ public record BenchmarkResult(
     /**
      * The figures of the repair.
      *
+     * @param honestRequests null before the verification, as {@code findings} is
      * @param states each state that polling saw, in order
      */
     @JsonPropertyOrder({
@@ -52,7 +54,7 @@ public record BenchmarkResult(
             long markedRequests,
             long taintedRequests,
             long changedFields,
-            HonestRequests honestRequests,
+            @Nullable HonestRequests honestRequests,
             double planSeconds,
             double repairSeconds,
             double sweptSeconds,
@@ -60,9 +62,32 @@ public record BenchmarkResult(
             @JsonUnwrapped @Nullable ColdCost coldCost,
             @JsonUnwrapped @Nullable Review review,
             @JsonUnwrapped RepairImpact impact,
-            @JsonUnwrapped RepairFindings findings,
+            @JsonUnwrapped @Nullable RepairFindings findings,
             List<StateChange> states,
-            List<TimeSeries.Point> timeSeries) {}
+            List<TimeSeries.Point> timeSeries) {
+        /** Throws before the verification. */
+        public RepairFindings requireFindings() {
+            return Objects.requireNonNull(findings, "the repair has not been verified");
+        }
+
+        RepairResult complete(HonestRequests newHonestRequests, RepairFindings newFindings) {
+            return new RepairResult(
+                    markedRequests,
+                    taintedRequests,
+                    changedFields,
+                    newHonestRequests,
+                    planSeconds,
+                    repairSeconds,
+                    sweptSeconds,
+                    longestHoldMillis,
+                    coldCost,
+                    review,
+                    impact,
+                    newFindings,
+                    states,
+                    timeSeries);
+        }
+    }
 
     /**
      * What the repair added to the usage of all log nodes, from its submission until it was done.

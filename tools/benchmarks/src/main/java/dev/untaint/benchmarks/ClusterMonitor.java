@@ -13,10 +13,13 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -35,6 +38,7 @@ public final class ClusterMonitor implements AutoCloseable {
     private final ClusterFile cluster;
     private final AdminClient admin;
     private final String adminToken;
+    private final Map<String, Usage> usagesByNode = new ConcurrentHashMap<>();
 
     public ClusterMonitor(ClusterFile cluster, AdminClient admin) {
         this.adminHttp = HttpClients.createAdminBuilder(cluster).build();
@@ -44,22 +48,42 @@ public final class ClusterMonitor implements AutoCloseable {
         this.adminToken = cluster.readAdminToken();
     }
 
-    /** Reads the counters of all nodes at once, and sums them. */
-    Usage readUsage() {
-        List<CompletableFuture<Usage>> usages = cluster.nodes().stream()
-                .filter(node -> !(node instanceof SpareNodeConfig))
-                .map(this::readUsage)
-                .toList();
-        try {
-            return usages.stream().map(CompletableFuture::join).reduce(Usage.ZERO, Usage::plus);
-        } catch (CompletionException e) {
-            throw new BenchmarkException("cannot read the counters of every node: " + e.getCause(), e);
-        }
+    /** Reads the counters of all nodes at once, and sums them. A node that fails counts with its previous ones. */
+    Usage readUsage(Consumer<String> progress) {
+        Map<String, Throwable> failures = new ConcurrentSkipListMap<>();
+        CompletableFuture.allOf(cluster.nodes().stream()
+                        .filter(node -> !(node instanceof SpareNodeConfig))
+                        .map(node -> readUsage(node)
+                                .thenAccept(usage -> usagesByNode.put(node.name(), usage))
+                                .exceptionally(failure -> {
+                                    failures.put(node.name(), failure);
+                                    return null;
+                                }))
+                        .toArray(CompletableFuture[]::new))
+                .join();
+        failures.entrySet().stream()
+                .findFirst()
+                .ifPresent(first -> progress.accept("  the counters of %d nodes are stale, such as those of %s: %s"
+                        .formatted(failures.size(), first.getKey(), first.getValue())));
+        return usagesByNode.values().stream().reduce(Usage.ZERO, Usage::plus);
+    }
+
+    /** Returns whether a log node of {@code zone} is ready. */
+    boolean isZoneUp(String zone) throws InterruptedException {
+        return admin.get("/v1/health")
+                .required("zones")
+                .valueStream()
+                .anyMatch(status -> status.required("name").stringValue().equals(zone)
+                        && status.required("ready_log_nodes").intValue() > 0);
     }
 
     /** Seals the history, and returns its size on one replica of each group. */
     long sealHistory() throws InterruptedException {
-        admin.post("/v1/checkpoints", Map.of());
+        // Without a group, the call seals one after another, which outlasts its timeout in a large cluster.
+        IntStream.range(0, cluster.getLogGroupCount())
+                .boxed()
+                .gather(Gatherers.mapConcurrent(cluster.getLogGroupCount(), this::sealGroup))
+                .forEach(_ -> {});
         return admin.getClusterStatus().required("history_bytes").longValue();
     }
 
@@ -91,6 +115,15 @@ public final class ClusterMonitor implements AutoCloseable {
     public void close() {
         adminHttp.shutdownNow();
         ingressHttp.shutdownNow();
+    }
+
+    private JsonNode sealGroup(int group) {
+        try {
+            return admin.postUnsequenced("/v1/checkpoints?group=" + group, Map.of());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new BenchmarkException("interrupted while sealing group " + group, e);
+        }
     }
 
     private CompletableFuture<Usage> readUsage(NodeConfig node) {

@@ -7,6 +7,7 @@ import dev.untaint.client.Placement;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.NodeConfig;
+import dev.untaint.config.ServiceNodeConfig;
 import dev.untaint.examples.tamberlo.Config;
 import dev.untaint.examples.tamberlo.Ledger;
 import dev.untaint.launcher.LocalCluster;
@@ -26,22 +27,26 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** Kills the nodes that a profile names in mid-repair, and starts them again. */
+/** Kills the nodes that a profile names in mid-repair, and starts them again, except those of a lost zone. */
 public final class FaultInjector {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     private final Profile.Faults faults;
     private final Set<String> victims;
+    private final Predicate<NodeConfig> isInLostZone;
     private final Consumer<String> progress;
 
     /** Chooses the victims by their present roles. */
     private FaultInjector(
             Profile.Faults faults, long seed, ClusterFile file, AdminClient admin, Consumer<String> progress)
             throws InterruptedException {
+        requireSurvivableZone(faults, file);
         JsonNode status = admin.getClusterStatus();
         this.faults = faults;
         this.progress = progress;
         victims = chooseShards(faults, seed, file);
+        isInLostZone = node -> isInLostZone(faults, file, node);
+        file.nodes().stream().filter(isInLostZone).forEach(node -> victims.add(node.name()));
         if (faults.killHotKeyHosts()) {
             victims.addAll(chooseHotKeyProcesses(file, admin.getPlacement().shards()));
         }
@@ -65,7 +70,9 @@ public final class FaultInjector {
         if (!profile.faults().killHotKeyHosts()
                 && file.nodes().stream()
                         .filter(isOnHost)
-                        .noneMatch(node -> node instanceof LogNodeConfig || shardVictims.contains(node.name()))) {
+                        .noneMatch(node -> node instanceof LogNodeConfig
+                                || shardVictims.contains(node.name())
+                                || isInLostZone(profile.faults(), file, node))) {
             return;
         }
         try (var admin = new AdminClient(file)) {
@@ -104,6 +111,27 @@ public final class FaultInjector {
         return processNames.size() < file.getServiceNodes().size() ? processNames : ownerNames;
     }
 
+    /** Throws if {@code faults} lose a zone that {@code file} lacks, or that has all processes of a service. */
+    static void requireSurvivableZone(Profile.Faults faults, ClusterFile file) {
+        if (faults.killsZone() && !file.hostZones().containsValue(faults.killZone())) {
+            throw new BenchmarkException("faults.kill_zone is " + faults.killZone() + ", but no host is in that zone");
+        }
+        Set<String> lostServices = file.getServiceNodes().stream()
+                .map(ServiceNodeConfig::service)
+                .collect(Collectors.toCollection(TreeSet::new));
+        file.getServiceNodes().stream()
+                .filter(node -> !isInLostZone(faults, file, node))
+                .forEach(node -> lostServices.remove(node.service()));
+        if (!lostServices.isEmpty()) {
+            throw new BenchmarkException(
+                    "faults.kill_zone would stop the services " + lostServices + "; give each at least 2 shards");
+        }
+    }
+
+    private static boolean isInLostZone(Profile.Faults faults, ClusterFile file, NodeConfig node) {
+        return faults.killsZone() && file.getZone(node).equals(faults.killZone());
+    }
+
     private static Set<String> chooseShards(Profile.Faults faults, long seed, ClusterFile file) {
         var shards = new ArrayList<>(file.getServiceNodes());
         Collections.shuffle(shards, new SplittableRandom(seed));
@@ -113,7 +141,7 @@ public final class FaultInjector {
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
-    /** Starts the schedule on a thread of its own. The result completes when all nodes serve again. */
+    /** Starts the schedule on a thread of its own. The result completes when the nodes serve again. */
     public static CompletableFuture<?> start(
             Profile.Faults faults,
             long seed,
@@ -131,11 +159,14 @@ public final class FaultInjector {
     private void runSchedule(ManagedCluster cluster) {
         try {
             Thread.sleep(faults.delayMillis());
-            progress.accept("Killing " + String.join(", ", victims));
+            progress.accept(
+                    faults.killsZone()
+                            ? "Killing %d nodes, with all of %s".formatted(victims.size(), faults.killZone())
+                            : "Killing " + String.join(", ", victims));
             cluster.killNodes(victims);
             Thread.sleep(faults.downMillis());
-            cluster.startStoppedNodes();
-            progress.accept("The killed nodes serve again");
+            cluster.startStoppedNodes(isInLostZone.negate());
+            progress.accept(faults.killsZone() ? "The other zones' nodes serve" : "The killed nodes serve again");
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new BenchmarkException("interrupted while injecting faults", e);

@@ -10,14 +10,18 @@ import dev.untaint.launcher.ClusterSpec;
 import dev.untaint.launcher.LocalCluster;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * A loopback cluster that lives for one run. Its nodes are detached processes, so a shutdown hook also stops them.
  * Thread-safe.
  */
 public final class ManagedCluster implements AutoCloseable {
+    private static final List<String> ZONED_HOSTS = List.of("127.0.0.1", "127.0.0.2", "127.0.0.3");
+
     private final LocalCluster cluster;
     private final Predicate<NodeConfig> isLocal;
     private boolean stopped;
@@ -44,22 +48,22 @@ public final class ManagedCluster implements AutoCloseable {
                 .serviceJvmOptions(shape.serviceJvmOptions())
                 .logJvmOptions(shape.logJvmOptions());
         shape.resolveShardCounts().forEach(builder::service);
-        return builder;
+        return shape.zoned() ? builder.hosts(ZONED_HOSTS, ZONED_HOSTS) : builder;
     }
 
     /** Starts a new cluster in {@code directory}, and returns when all nodes serve. */
     public static ManagedCluster start(Path directory, ClusterSpec spec) throws InterruptedException {
-        ManagedCluster managed = create(directory, spec);
+        ManagedCluster managed = create(directory, spec, UnaryOperator.identity());
         managed.startStoppedNodes();
         return managed;
     }
 
     /** Writes the files of a new cluster in {@code directory}, and starts no node. */
-    static ManagedCluster create(Path directory, ClusterSpec spec) {
+    static ManagedCluster create(Path directory, ClusterSpec spec, UnaryOperator<ClusterFile> adjustLayout) {
         if (ClusterDirectory.exists(directory)) {
             throw new BenchmarkException(directory + " already holds a cluster; the benchmark needs a new one");
         }
-        var managed = new ManagedCluster(LocalCluster.create(directory, spec), _ -> true);
+        var managed = new ManagedCluster(LocalCluster.create(directory, spec, adjustLayout), _ -> true);
         Runtime.getRuntime().addShutdownHook(new Thread(managed::close, "cluster-shutdown"));
         return managed;
     }
@@ -81,9 +85,14 @@ public final class ManagedCluster implements AutoCloseable {
     }
 
     /** Returns when all nodes serve. On failure, none of those that it started is left running. */
-    synchronized void startStoppedNodes() throws InterruptedException {
+    void startStoppedNodes() throws InterruptedException {
+        startStoppedNodes(_ -> true);
+    }
+
+    /** As {@link #startStoppedNodes()}, for the nodes of {@code selection} only. */
+    synchronized void startStoppedNodes(Predicate<NodeConfig> selection) throws InterruptedException {
         if (!stopped) {
-            cluster.up(isLocal);
+            cluster.up(isLocal.and(selection));
         }
     }
 

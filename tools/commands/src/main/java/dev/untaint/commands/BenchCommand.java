@@ -2,9 +2,11 @@ package dev.untaint.commands;
 
 import dev.untaint.benchmarks.Benchmark;
 import dev.untaint.benchmarks.BenchmarkResult;
+import dev.untaint.benchmarks.RunListener;
 import dev.untaint.benchmarks.RunResult;
 import dev.untaint.benchmarks.generation.NodeDataGenerator;
 import dev.untaint.benchmarks.host.RemoteLogHosts;
+import dev.untaint.benchmarks.layout.BalancedLayout;
 import dev.untaint.benchmarks.ordinary.OrdinaryResult;
 import dev.untaint.benchmarks.profile.Profile;
 import dev.untaint.benchmarks.profile.ProfileReader;
@@ -69,6 +71,12 @@ public final class BenchCommand implements Callable<Integer> {
             description = "With --cluster and a generated history: the port of bench-agent log on each log host.")
     @Nullable Integer logAgentPort;
 
+    @Option(
+            names = "--submit-time-file",
+            paramLabel = "FILE",
+            description = "Waits under live traffic for a line of epoch milliseconds, and submits the repair then.")
+    @Nullable Path submitTimeFile;
+
     @ArgGroup(
             exclusive = false,
             heading = "To write the profile's cluster files for other hosts into --dir, and exit:%n")
@@ -106,7 +114,11 @@ public final class BenchCommand implements Callable<Integer> {
             ClusterSpec spec = options.createSpec(profile, !noTracking)
                     .hosts(hosts.forServices, hosts.forLogNodes)
                     .build();
-            ClusterDirectory directory = ClusterDirectory.create(options.directory, spec);
+            ClusterDirectory directory = ClusterDirectory.create(
+                    options.directory,
+                    spec,
+                    file -> BalancedLayout.create(
+                            profile, spec, file, command.commandLine().getErr()::println));
             if (profile.history().generated()) {
                 NodeDataGenerator.writeEndTime(directory.readClusterFile());
             }
@@ -123,9 +135,10 @@ public final class BenchCommand implements Callable<Integer> {
                     "--log-agent-port must be given exactly with --cluster and history.generated");
         }
         var printer = new BenchmarkPrinter(out);
+        var listener = new FileRunListener(printer, output, submitTimeFile);
         BenchmarkResult result = clusterFile == null
-                ? options.runLocally(profile, !noTracking, printer)
-                : runOnCluster(profile, readCluster(clusterFile), printer);
+                ? options.runLocally(profile, !noTracking, listener)
+                : runOnCluster(profile, readCluster(clusterFile), listener);
         printer.printResult(result);
         return writeResult(result, output);
     }
@@ -164,10 +177,10 @@ public final class BenchCommand implements Callable<Integer> {
         return result.verified() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 
-    private BenchmarkResult runOnCluster(Profile profile, ClusterFile cluster, BenchmarkPrinter printer)
+    private BenchmarkResult runOnCluster(Profile profile, ClusterFile cluster, RunListener listener)
             throws InterruptedException {
         try (RemoteLogHosts logHosts = logAgentPort == null ? null : new RemoteLogHosts(cluster, logAgentPort)) {
-            return Benchmark.runOn(profile, cluster, generatorUrls, logHosts, printer::printProgress);
+            return Benchmark.runOn(profile, cluster, generatorUrls, logHosts, listener);
         }
     }
 

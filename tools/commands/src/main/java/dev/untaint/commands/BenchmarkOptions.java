@@ -3,6 +3,7 @@ package dev.untaint.commands;
 import dev.untaint.benchmarks.Benchmark;
 import dev.untaint.benchmarks.BenchmarkResult;
 import dev.untaint.benchmarks.ManagedCluster;
+import dev.untaint.benchmarks.RunListener;
 import dev.untaint.benchmarks.RunResult;
 import dev.untaint.benchmarks.ordinary.OrdinaryBenchmark;
 import dev.untaint.benchmarks.ordinary.OrdinaryResult;
@@ -53,18 +54,17 @@ final class BenchmarkOptions {
         return basePort == null ? spec : spec.basePort(basePort);
     }
 
-    BenchmarkResult runLocally(Profile profile, boolean tracking, BenchmarkPrinter printer)
-            throws InterruptedException {
+    BenchmarkResult runLocally(Profile profile, boolean tracking, RunListener listener) throws InterruptedException {
         return runInDirectory(
                 createSpec(profile, tracking),
-                printer,
-                (spec, path) -> Benchmark.runLocally(profile, spec, path, printer::printProgress));
+                listener,
+                (spec, path) -> Benchmark.runLocally(profile, spec, path, listener));
     }
 
     OrdinaryResult runOrdinary(OrdinaryProfile profile, BenchmarkPrinter printer)
             throws IOException, InterruptedException {
         try (var benchmark = new OrdinaryBenchmark(profile, printer::printProgress)) {
-            return runInDirectory(applyOptions(benchmark.createSpec()), printer, benchmark::runLocally);
+            return runInDirectory(applyOptions(benchmark.createSpec()), printer::printProgress, benchmark::runLocally);
         }
     }
 
@@ -72,7 +72,7 @@ final class BenchmarkOptions {
         R run(ClusterSpec spec, Path directory) throws IOException, InterruptedException;
     }
 
-    private <R extends RunResult> R runInDirectory(ClusterSpec.Builder spec, BenchmarkPrinter printer, LocalRun<R> run)
+    private <R extends RunResult> R runInDirectory(ClusterSpec.Builder spec, RunListener listener, LocalRun<R> run)
             throws InterruptedException {
         try {
             Path path = directory == null ? Files.createTempDirectory("untaint-") : directory;
@@ -82,7 +82,7 @@ final class BenchmarkOptions {
                         .sum();
                 spec.basePort(Ports.findFreeRange(portCount));
             }
-            printer.printProgress("The cluster's data and logs are in " + path);
+            listener.printProgress("The cluster's data and logs are in " + path);
             R result = run.run(spec.build(), path);
             if (directory == null && result.verified()) {
                 PathUtils.deleteDirectory(path);

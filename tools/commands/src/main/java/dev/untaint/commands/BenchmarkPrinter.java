@@ -12,6 +12,7 @@ import dev.untaint.cli.terminal.TerminalText;
 import java.io.PrintWriter;
 import java.math.BigDecimal;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** Prints the progress and the result of a benchmark run for a terminal. Thread-safe. */
@@ -31,10 +32,10 @@ final class BenchmarkPrinter {
         RepairResult repair = result.repair();
         if (repair != null) {
             printUndoneWork(repair);
-            printEffects(repair.findings().effects());
+            printEffects(repair.requireFindings().effects());
             printTraffic(result.baseline(), repair);
-            if (repair.findings().sellerMoney() != null) {
-                printSellerMoney(repair.findings().sellerMoney());
+            if (repair.requireFindings().sellerMoney() != null) {
+                printSellerMoney(repair.requireFindings().sellerMoney());
             }
         }
         out.println();
@@ -45,7 +46,7 @@ final class BenchmarkPrinter {
         } else {
             out.printf(
                     "VERIFIED: the oracle replayed %,d steps and agrees with every field. The ledger balances.%n",
-                    repair.findings().historySteps());
+                    repair.requireFindings().historySteps());
         }
     }
 
@@ -79,29 +80,29 @@ final class BenchmarkPrinter {
     }
 
     private void printUndoneWork(RepairResult repair) {
-        if (repair.findings().taintDepth() == null) {
+        if (repair.requireFindings().taintDepth() == null) {
             out.printf(
                     "%nUndid %,d forged requests in %.2f s, and replayed the honest ones that depended on them:%n",
                     repair.markedRequests(), repair.repairSeconds());
-            printHonestRequests(repair.honestRequests());
+            printHonestRequests(Objects.requireNonNull(repair.honestRequests()));
         } else {
             out.printf(
                     "%nUndid %,d forged requests and %,d that depended on them, up to %d requests deep, in %.2f s.%n",
                     repair.markedRequests(),
                     repair.taintedRequests() - repair.markedRequests(),
-                    repair.findings().taintDepth(),
+                    repair.requireFindings().taintDepth(),
                     repair.repairSeconds());
         }
-        if (repair.findings().keyLevelSuspects() != null) {
+        if (repair.requireFindings().keyLevelSuspects() != null) {
             out.printf(
                     "Tracking whole keys instead of fields would have undone %,d.%n",
-                    repair.findings().keyLevelSuspects());
+                    repair.requireFindings().keyLevelSuspects());
         }
         out.println();
         var table = new Table("SERVICE", "FIELDS RESTORED");
         var countsByService = new TreeMap<String, Long>();
         // The generated services are numbered, and share one row.
-        repair.findings()
+        repair.requireFindings()
                 .changedFieldsByService()
                 .forEach((service, count) ->
                         countsByService.merge(service.replaceFirst("\\d+$", "*"), count, Long::sum));

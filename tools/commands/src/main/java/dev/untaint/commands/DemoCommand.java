@@ -24,7 +24,7 @@ public final class DemoCommand implements Callable<Integer> {
     public Integer call() throws InterruptedException {
         var printer = new BenchmarkPrinter(command.commandLine().getOut());
         BenchmarkResult result =
-                options.runLocally(ProfileReader.readPackaged("demo", options.overrides), true, printer);
+                options.runLocally(ProfileReader.readPackaged("demo", options.overrides), true, printer::printProgress);
         printer.printResult(result);
         return result.verified() ? ExitCode.OK : ExitCode.SOFTWARE;
     }

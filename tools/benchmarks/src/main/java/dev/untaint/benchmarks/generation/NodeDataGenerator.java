@@ -1,12 +1,12 @@
 package dev.untaint.benchmarks.generation;
 
+import dev.untaint.benchmarks.layout.Standbys;
 import dev.untaint.benchmarks.profile.BenchmarkException;
 import dev.untaint.benchmarks.profile.Profile;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.NodeConfig;
 import dev.untaint.config.ServiceNodeConfig;
-import dev.untaint.model.id.NodeIds;
 import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.model.topology.Topology;
 import dev.untaint.runtime.store.StoreDirectory;
@@ -20,12 +20,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -112,8 +110,10 @@ public final class NodeDataGenerator {
                 throw new BenchmarkException(node.dataDirectory() + " exists; a generated history needs a new cluster");
             }
         }
+        Map<Integer, ServiceNodeConfig> standbys = Standbys.select(
+                cluster.getServiceNodes(), node -> cluster.hostZones().getOrDefault(node.host(), node.host()));
         for (ServiceNodeConfig owner : cluster.getServiceNodes()) {
-            Stream.concat(Stream.of(owner), selectStandby(owner).stream())
+            Stream.concat(Stream.of(owner), Stream.ofNullable(standbys.get(owner.shardId())))
                     .filter(isLocal)
                     .forEach(node -> addStore(node, owner.shardId()));
         }
@@ -141,17 +141,6 @@ public final class NodeDataGenerator {
         } catch (ExecutionException e) {
             throw new IOException("cannot save the generated history: " + e.getCause(), e);
         }
-    }
-
-    /**
-     * Returns the service's next node, on another host if there is one. The coordinator prefers a node with a store.
-     */
-    private Optional<ServiceNodeConfig> selectStandby(ServiceNodeConfig owner) {
-        return cluster.getServiceNodes().stream()
-                .filter(node -> node.service().equals(owner.service()) && !node.equals(owner))
-                .min(Comparator.comparing(
-                                (ServiceNodeConfig node) -> node.host().equals(owner.host()))
-                        .thenComparingInt(node -> Math.floorMod(node.shardId() - owner.shardId(), NodeIds.MAX_SHARDS)));
     }
 
     private void addStore(ServiceNodeConfig node, int shardId) {

@@ -24,6 +24,10 @@ public record Profile(
         Faults faults) {
 
     public Profile {
+        if (faults.killsZone() && !(cluster.zoned() && Cluster.ZONES.contains(faults.killZone()))) {
+            throw new InvalidProfileException("faults.kill_zone is %s, but needs cluster.zoned and one of %s"
+                    .formatted(faults.killZone(), Cluster.ZONES));
+        }
         // At least half of the history's commands are user requests, and each forged request replaces one.
         long slotCount = (long) ((attack.endShare() - attack.startShare()) * history.commands() / 2);
         if (attack.getForgedCount() > slotCount) {
@@ -36,15 +40,19 @@ public record Profile(
     /**
      * The cluster to start.
      *
+     * @param zoned whether the hosts are in the zones {@code zone-a}, {@code zone-b} and {@code zone-c}, in turn
      * @param shards the shard count of each service that does not have {@code defaultShards}
      */
     public record Cluster(
             int services,
             int logGroups,
+            boolean zoned,
             int defaultShards,
             Map<String, Integer> shards,
             List<String> serviceJvmOptions,
             List<String> logJvmOptions) {
+        public static final List<String> ZONES = List.of("zone-a", "zone-b", "zone-c");
+
         public Cluster {
             requirePositive("cluster.log_groups", logGroups);
             requirePositive("cluster.default_shards", defaultShards);
@@ -208,12 +216,14 @@ public record Profile(
     /**
      * The lengths of the phases with live traffic.
      *
+     * @param rampSeconds the part of {@code warmupSeconds} in which the rate rises linearly from 0
      * @param baselineSeconds the measured period before the repair, after {@code warmupSeconds}
      * @param leadInSeconds the traffic before the repair is submitted
      * @param cooldownSeconds the traffic after it is done
      * @param summaryTimeoutSeconds if positive, a plan and its summary are timed before the repair
      */
     public record Timing(
+            int rampSeconds,
             int warmupSeconds,
             int baselineSeconds,
             int leadInSeconds,
@@ -222,6 +232,7 @@ public record Profile(
             int summaryTimeoutSeconds) {
         public Timing {
             requirePositive("timing.warmup_seconds", warmupSeconds);
+            requireRange("timing.ramp_seconds", rampSeconds, 0, warmupSeconds);
             requirePositive("timing.baseline_seconds", baselineSeconds);
             requirePositive("timing.lead_in_seconds", leadInSeconds);
             requirePositive("timing.cooldown_seconds", cooldownSeconds);
@@ -230,12 +241,17 @@ public record Profile(
         }
     }
 
-    /** The nodes to kill {@code delayMillis} after the repair is submitted, and to start {@code downMillis} later. */
+    /**
+     * The nodes to kill {@code delayMillis} after the repair is submitted, and to start {@code downMillis} later.
+     *
+     * @param killZone a zone whose nodes are killed and stay down, or an empty string
+     */
     public record Faults(
             boolean killLogLeader,
             boolean killCoordinator,
             boolean killHotKeyHosts,
             double killShardShare,
+            String killZone,
             int delayMillis,
             int downMillis) {
         public Faults {
@@ -245,7 +261,11 @@ public record Profile(
         }
 
         public boolean killsAnyNode() {
-            return killLogLeader || killCoordinator || killHotKeyHosts || killShardShare > 0;
+            return killLogLeader || killCoordinator || killHotKeyHosts || killShardShare > 0 || killsZone();
+        }
+
+        public boolean killsZone() {
+            return !killZone.isEmpty();
         }
     }
 }

@@ -27,16 +27,19 @@ public final class ProfileReader {
                     DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
             .build();
 
-    private static final Map<String, String> DEFAULTS = Map.of(
-            "population.supporting_keys", Integer.toString(Tamberlo.DEFAULT_SUPPORTING_KEY_COUNT),
-            "history.generated", "false",
-            "history.commands_per_second", "9000",
-            "history.later_commands", "0",
-            "history.distinct_queries", "16000000",
-            "repair.mode", "remove",
-            "repair.reconcile_payouts", "true",
-            "faults.kill_hot_key_hosts", "false",
-            "timing.summary_timeout_seconds", "0");
+    private static final Map<String, String> DEFAULTS = Map.ofEntries(
+            Map.entry("cluster.zoned", "false"),
+            Map.entry("population.supporting_keys", Integer.toString(Tamberlo.DEFAULT_SUPPORTING_KEY_COUNT)),
+            Map.entry("history.generated", "false"),
+            Map.entry("history.commands_per_second", "9000"),
+            Map.entry("history.later_commands", "0"),
+            Map.entry("history.distinct_queries", "16000000"),
+            Map.entry("repair.mode", "remove"),
+            Map.entry("repair.reconcile_payouts", "true"),
+            Map.entry("faults.kill_hot_key_hosts", "false"),
+            Map.entry("faults.kill_zone", "''"),
+            Map.entry("timing.ramp_seconds", "0"),
+            Map.entry("timing.summary_timeout_seconds", "0"));
 
     private ProfileReader() {}
 

@@ -219,6 +219,7 @@ final class RecordingContext implements CommandContext {
     private <O> O runCall(HandlerRef<?, O> target, String targetKey, @Nullable Object input) {
         endStep(null);
         String path = (callPath.isEmpty() ? "" : callPath + ".") + callCount++;
+        trace.callers.add(call);
         Call callee = new Call(request, target.service(), target.name(), targetKey, input);
         return target.outputType().cast(new RecordingContext(interpreter, trace, callee, path, depth + 1).runHandler());
     }

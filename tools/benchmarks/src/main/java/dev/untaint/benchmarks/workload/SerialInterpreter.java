@@ -43,6 +43,10 @@ public final class SerialInterpreter {
         public final List<Call> children = new ArrayList<>();
 
         final List<Call> calls = new ArrayList<>();
+
+        /** The caller of each call but the root. */
+        final List<Call> callers = new ArrayList<>();
+
         final List<Object> observations = new ArrayList<>();
         int depth;
         boolean hasFailed;

@@ -4,6 +4,7 @@ import dev.untaint.benchmarks.profile.Profile;
 import dev.untaint.examples.tamberlo.CallTree;
 import dev.untaint.examples.tamberlo.Requests;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -55,6 +56,15 @@ public final class Workload {
             case HISTORY -> historyRequestCount;
             case BASELINE, REPAIR -> Long.MAX_VALUE;
         };
+    }
+
+    /** Returns the time in which the rate of a live phase rises from 0. The second one finds compiled code. */
+    public Duration getRampDuration(Phase phase) {
+        Profile.Timing timing = profile.timing();
+        return Duration.ofSeconds(
+                phase == Phase.BASELINE
+                        ? timing.rampSeconds()
+                        : Math.min(timing.rampSeconds(), timing.leadInSeconds()));
     }
 
     public List<String> getSellerIds() {
