@@ -62,9 +62,9 @@ final class GroupLeader {
     private int coordinatorNodeId = -1;
     private long directiveMillis;
 
-    GroupLeader(LogNodeContext node, GroupState state, ReplicatedLog log, long termNumber, LossGuard guard) {
+    GroupLeader(LogNodeContext node, GroupState state, ReplicatedLog log, long termNumber, LossGuard guard, TimelineRecorder timelines) {
         this.guard = guard;
-        term = new GroupTerm(node, state, log, termNumber, this::reconcile);
+        term = new GroupTerm(node, state, log, termNumber, timelines, this::reconcile);
         participant = new RepairParticipant(term, sessions.values());
         resumption = new GroupResumption(term, guard);
         copySource = new CopySource(term, sessions);

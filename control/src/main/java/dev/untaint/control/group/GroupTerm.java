@@ -22,6 +22,7 @@ final class GroupTerm {
     final ReplicatedLog log;
     final long number;
     final ReconcileLoop loop;
+    final TimelineRecorder timelines;
 
     /** The drivers that have a reservation of the memory budget. */
     final List<RunDriver> tracerDrivers = new ArrayList<>();
@@ -33,7 +34,8 @@ final class GroupTerm {
     private long stampCount;
     private long latestRequestMillis;
 
-    GroupTerm(LogNodeContext node, GroupState state, ReplicatedLog log, long number, Runnable reconcile) {
+    GroupTerm(LogNodeContext node, GroupState state, ReplicatedLog log, long number, TimelineRecorder timelines, Runnable reconcile) {
+        this.timelines = timelines;
         this.node = node;
         this.state = state;
         this.log = log;

@@ -46,6 +46,7 @@ public final class LogGroup implements ReplicatedStateMachine, GroupView {
     private final GroupState state;
     private final ClosureSpiller closureSpiller;
     private final TracerWarmUp warmUp;
+    private final TimelineRecorder timelines;
     private final CutParticipant cuts;
     private @Nullable LossGuard guard;
     private @Nullable GroupLeader leader;
@@ -66,7 +67,7 @@ public final class LogGroup implements ReplicatedStateMachine, GroupView {
 
         @Override
         public void startLeader(ReplicatedLog termLog, long term) {
-            leader = new GroupLeader(node, state, termLog, term, Objects.requireNonNull(guard));
+            leader = new GroupLeader(node, state, termLog, term, Objects.requireNonNull(guard), timelines);
         }
 
         @Override
@@ -101,6 +102,7 @@ public final class LogGroup implements ReplicatedStateMachine, GroupView {
         this.state = new GroupState(node.getGroup(), node.topology().get(), snapshot, history);
         this.closureSpiller = new ClosureSpiller(node, state);
         this.warmUp = new TracerWarmUp(node, state);
+        this.timelines = new TimelineRecorder(node, state);
     }
 
     @Override
@@ -188,6 +190,11 @@ public final class LogGroup implements ReplicatedStateMachine, GroupView {
 
     public GroupSnapshot createSnapshot() {
         return state.createSnapshot();
+    }
+
+    /** Returns what this replica has recorded of the latest repairs, whether or not it still leads. */
+    public RepairTimeline.Page listTimelines() {
+        return timelines.createPage();
     }
 
     /** Returns whether and why the group has stopped. */

@@ -283,11 +283,13 @@ final class RepairParticipant {
 
     ControlMessage.GroupReport createReport(ControlMessage.LayoutReport layout, ControlMessage.PolicyReport policy) {
         PreparedRepair prepared = term.state.getPrepared();
+        ControlMessage.FinishReport finish = createFinishReport();
+        term.timelines.recordFinish(finish, sessions);
         return new ControlMessage.GroupReport(
                 term.createStamp(),
                 runs.values().stream().map(run -> run.createReport(sessions)).toList(),
                 prepared == null ? null : prepared.attempt(),
-                createFinishReport(),
+                finish,
                 layout,
                 policy,
                 sessions.stream().map(ShardSession::getLoad).reduce(LiveLoad.NONE, LiveLoad::merge));

@@ -20,6 +20,7 @@ final class ShardFeed {
     private final Stamp id;
     private final SendWindow window = new SendWindow(WINDOW_CHUNKS);
     private final List<byte[]> unacknowledged = new ArrayList<>();
+    private long byteCount;
     private boolean started;
     private boolean complete;
     private boolean adopted;
@@ -63,7 +64,12 @@ final class ShardFeed {
         return window.getAcknowledgedCount() + unacknowledged.size();
     }
 
+    long getByteCount() {
+        return byteCount;
+    }
+
     void addChunk(byte[] items) {
+        byteCount += items.length;
         unacknowledged.add(items);
     }
 

@@ -56,6 +56,10 @@ final class ShardSession {
         return shard.id();
     }
 
+    String getName() {
+        return shard.getName();
+    }
+
     StreamSession getStream() {
         return stream;
     }

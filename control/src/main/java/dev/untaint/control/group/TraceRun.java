@@ -145,6 +145,7 @@ abstract class TraceRun {
 
     private void logRound() {
         Object times = drainTimes();
+        term.timelines.recordTimes(this, times);
         if (setup.scope() == null && directive.phase() != RunPhase.PREPARE && (isStaging() || directive.round() == 1)) {
             // The text is built off the owner thread, since commands may be held now.
             RunDirective ended = directive;
@@ -346,7 +347,7 @@ abstract class TraceRun {
                 && isSettled()
                 && waitingFor.isEmpty()
                 && (!awaitsStaging || savedBatchCount == memberChanges.size());
-        return new ControlMessage.RunReport(
+        var report = new ControlMessage.RunReport(
                 directive.id(),
                 setup.repairId(),
                 settled ? startedRound : 0,
@@ -358,6 +359,8 @@ abstract class TraceRun {
                 sessions.stream().mapToLong(ShardSession::getTimestamp).max().orElse(0),
                 new ControlMessage.Activity(progress, waitingFor),
                 createEngineReport());
+        term.timelines.recordRun(this, report, sessions);
+        return report;
     }
 
     /** Only a run that stages has feeds, and so knows what the repair does to effects. */

@@ -8,6 +8,7 @@ import dev.untaint.model.topology.Topology;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Lists;
 import dev.untaint.server.admin.format.QueryCheck;
+import dev.untaint.server.admin.routing.AccessControl;
 import dev.untaint.server.admin.routing.AdminServices;
 import dev.untaint.server.admin.routing.GroupCalls;
 import dev.untaint.server.admin.routing.LeaderClient;
@@ -85,6 +86,9 @@ public final class ClusterEndpoints {
                         this::createCheckpoint,
                         routing.onCoordinator(CHECKPOINT_TIMEOUT, this::createCheckpoints)),
                 QueryCheck.accept("group"));
+        routes.get(
+                AccessControl.INTERNAL_PATH + "repair-timelines",
+                context -> Json.respond(context, local.readReplica(LogGroup::listTimelines)));
         routes.get(
                 "/v1/counters",
                 context -> Json.respond(
