@@ -186,6 +186,16 @@ final class MappedFile implements AutoCloseable {
         }
     }
 
+    /** Removes the pages from this process's page tables, and drops its direct reads. Later reads load them again. */
+    void dropCaches() {
+        try {
+            mapping.unload();
+        } catch (IllegalStateException _) {
+            clearUnmapInterrupt(); // The file has been closed.
+        }
+        directReads.releaseRanges();
+    }
+
     @Override
     public void close() {
         arena.close();

@@ -6,6 +6,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -76,6 +77,11 @@ final class Readahead {
         if (period != currentPeriod) {
             period = currentPeriod;
         }
+    }
+
+    /** Forgets the requests for all files, whose pages are about to be evicted. */
+    static void forgetRequests() {
+        Arrays.fill(TABLE, 0);
     }
 
     /** Starts reading the bytes of the file from {@code position} to {@code limit}. */

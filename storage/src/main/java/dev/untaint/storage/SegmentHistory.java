@@ -210,6 +210,15 @@ public final class SegmentHistory implements HistoryWriter, AutoCloseable {
                 + snapshotter.getStore().getDiskBytes();
     }
 
+    /**
+     * Lets a benchmark evict the sealed files from the page cache. The kernel evicts no page that several processes have
+     * mapped, and a plan's direct reads would stay on the heap for the repair.
+     */
+    public void dropCaches() {
+        catalog.getVersion().getFiles().forEach(file -> file.getFile().dropCaches());
+        Readahead.forgetRequests();
+    }
+
     /** Returns the bytes of records that are only in memory, so that {@link #getDiskBytes} does not count them yet. */
     public long getUnsealedBytes() {
         long sealedOffset = catalog.getVersion().getMemTables().getFirst().getStartOffset();

@@ -412,6 +412,13 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
         return replicas.getFirst().log.createCheckpoint();
     }
 
+    public void dropHistoryCaches() {
+        GroupMachine machine = group;
+        if (machine != null) {
+            machine.getHistory().dropCaches();
+        }
+    }
+
     public long getHistoryBytes() {
         GroupMachine machine = group;
         return machine == null

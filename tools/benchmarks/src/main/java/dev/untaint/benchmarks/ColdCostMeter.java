@@ -3,11 +3,13 @@ package dev.untaint.benchmarks;
 import dev.untaint.benchmarks.host.LogHost;
 import dev.untaint.benchmarks.host.ProcessUsage;
 import dev.untaint.benchmarks.profile.BenchmarkException;
+import dev.untaint.client.AdminClient;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.LogNodeConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
@@ -21,18 +23,26 @@ final class ColdCostMeter {
     }
 
     private final LogHost hosts;
+    private final ClusterFile cluster;
     private final List<LogNodeConfig> nodes;
-    private long mappedBytes;
+    private long unevictedBytes;
     private List<ProcessUsage> baselineStart = List.of();
     private List<ProcessUsage> repairStart = List.of();
 
     ColdCostMeter(LogHost hosts, ClusterFile cluster) {
         this.hosts = hosts;
+        this.cluster = cluster;
         nodes = cluster.getLogNodes();
     }
 
     void evictFiles() {
-        mappedBytes =
+        // Replicas on one machine share their files, so all must have unmapped a page before any can evict it.
+        callAll(node -> {
+            try (AdminClient admin = AdminClient.createForNode(cluster, node)) {
+                return admin.postUnsequenced("/v1/internal/drop-history-caches", Map.of());
+            }
+        });
+        unevictedBytes =
                 callAll(hosts::evictFiles).stream().mapToLong(bytes -> bytes).sum();
     }
 
@@ -54,7 +64,7 @@ final class ColdCostMeter {
         return new BenchmarkResult.ColdCost(
                 added.stream().mapToLong(ProcessUsage::storageReadBytes).sum() / divisor,
                 added.stream().mapToLong(ProcessUsage::cpuNanos).sum() / 1e3 / divisor,
-                mappedBytes);
+                unevictedBytes);
     }
 
     private <T> List<T> callAll(Call<T> call) {

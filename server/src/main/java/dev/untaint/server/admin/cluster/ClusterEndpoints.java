@@ -89,6 +89,10 @@ public final class ClusterEndpoints {
         routes.get(
                 AccessControl.INTERNAL_PATH + "repair-timelines",
                 context -> Json.respond(context, local.readReplica(LogGroup::listTimelines)));
+        routes.post(AccessControl.INTERNAL_PATH + "drop-history-caches", context -> {
+            replicas.dropHistoryCaches();
+            Json.respond(context, Map.of());
+        });
         routes.get(
                 "/v1/counters",
                 context -> Json.respond(

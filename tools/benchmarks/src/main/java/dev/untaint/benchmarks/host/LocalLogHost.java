@@ -35,9 +35,7 @@ public final class LocalLogHost implements LogHost {
 
     @Override
     public long evictFiles(LogNodeConfig node) throws IOException {
-        long mappedBytes = PageCache.evictMappings(getProcess(node), node.dataDirectory());
-        PageCache.evictDirectory(node.dataDirectory());
-        return mappedBytes;
+        return PageCache.evictDirectory(node.dataDirectory());
     }
 
     @Override

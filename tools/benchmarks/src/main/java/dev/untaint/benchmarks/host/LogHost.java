@@ -9,7 +9,7 @@ public interface LogHost extends SlicedVerification.Runner {
     /**
      * Evicts the files of {@code node} from the page cache.
      *
-     * @return the bytes that stay, because the node has mapped them
+     * @return the bytes that stay, because a process has mapped them
      */
     long evictFiles(LogNodeConfig node) throws IOException, InterruptedException;
 

@@ -4,17 +4,18 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.HexFormat;
-import java.util.List;
-import java.util.regex.Pattern;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Evicts chosen files from the page cache, and no others. Thread-safe. */
 public final class PageCache {
@@ -27,32 +28,28 @@ public final class PageCache {
             findFunction("posix_fadvise", INT, ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG, INT);
     private static final MethodHandle CLOSE = findFunction("close", INT);
 
-    private static final long SYS_PIDFD_OPEN = 434;
-    private static final long SYS_PROCESS_MADVISE = 440;
-    private static final long MADV_PAGEOUT = 21;
-    private static final long MAX_ADVICE_BYTES = 1 << 30;
-    private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG;
-
-    /** On Linux, variadic integers are passed like fixed ones. */
-    private static final MethodHandle SYSTEM_CALL = findFunction("syscall", LONG, LONG, LONG, LONG, LONG, LONG);
-
-    private static final Pattern MAPPING_FORMAT = Pattern.compile(
-            "(?m)^(?<start>[0-9a-f]+)-(?<end>[0-9a-f]+) [^/\\n]*(?<path>.*)" + "(?s:.*?)^Rss: *(?<kibibytes>\\d+)");
-
-    private record Mapping(long startAddress, long endAddress, long residentBytes) {}
+    private static final MethodHandle FIND_RESIDENT =
+            findFunction("mincore", ValueLayout.ADDRESS, ValueLayout.JAVA_LONG, ValueLayout.ADDRESS);
+    private static final int PAGE_BYTES = invoke(findFunction("getpagesize"));
 
     private PageCache() {}
 
     /**
      * Evicts the files below {@code directory}, but for the pages that a process has mapped and touched. Files may be
      * deleted meanwhile.
+     *
+     * @return the bytes that stay, with each file counted once however many links it has
      */
-    public static void evictDirectory(Path directory) throws IOException {
+    public static long evictDirectory(Path directory) throws IOException {
+        Map<Object, Long> residentBytes = new HashMap<>();
         Files.walkFileTree(directory, new SimpleFileVisitor<>() {
             @Override
             public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
-                if (attributes.isRegularFile() && !evictFile(file) && Files.exists(file)) {
-                    throw new IOException("cannot evict " + file + " from the page cache");
+                if (attributes.isRegularFile()) {
+                    if (!evictFile(file) && Files.exists(file)) {
+                        throw new IOException("cannot evict " + file + " from the page cache");
+                    }
+                    residentBytes.put(attributes.fileKey(), measureResidentBytes(file));
                 }
                 return FileVisitResult.CONTINUE;
             }
@@ -64,44 +61,26 @@ public final class PageCache {
                         : super.visitFileFailed(file, error);
             }
         });
+        return residentBytes.values().stream().mapToLong(bytes -> bytes).sum();
     }
 
-    /**
-     * Evicts the pages of the files below {@code directory} that only {@code process} has mapped. Without the
-     * capability {@code CAP_SYS_NICE}, the kernel refuses that.
-     *
-     * @return the mapped bytes that are still resident
-     */
-    public static long evictMappings(ProcessHandle process, Path directory) throws IOException {
-        int descriptor = invoke(SYSTEM_CALL, SYS_PIDFD_OPEN, process.pid(), 0L, 0L, 0L, 0L);
-        try (Arena arena = Arena.ofConfined()) {
-            for (Mapping mapping : readMappings(process, directory)) {
-                for (long start = mapping.startAddress; start < mapping.endAddress; start += MAX_ADVICE_BYTES) {
-                    long range = arena.allocateFrom(LONG, start, Math.min(MAX_ADVICE_BYTES, mapping.endAddress - start))
-                            .address();
-                    invoke(SYSTEM_CALL, SYS_PROCESS_MADVISE, (long) descriptor, range, 1L, MADV_PAGEOUT, 0L);
-                }
+    /** Returns how much of {@code file} is in the page cache, or 0 if it has been deleted. */
+    private static long measureResidentBytes(Path file) throws IOException {
+        try (FileChannel channel = FileChannel.open(file);
+                Arena arena = Arena.ofConfined()) {
+            MemorySegment mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+            MemorySegment pages = arena.allocate(Math.ceilDiv(mapping.byteSize(), PAGE_BYTES));
+            if (mapping.byteSize() > 0 && invoke(FIND_RESIDENT, mapping, mapping.byteSize(), pages) != 0) {
+                throw new IOException("mincore failed for " + file);
             }
-        } finally {
-            invoke(CLOSE, descriptor);
+            long pageCount = 0;
+            for (byte page : pages.toArray(ValueLayout.JAVA_BYTE)) {
+                pageCount += page & 1;
+            }
+            return pageCount * PAGE_BYTES;
+        } catch (NoSuchFileException _) {
+            return 0;
         }
-        return readMappings(process, directory).stream()
-                .mapToLong(Mapping::residentBytes)
-                .sum();
-    }
-
-    private static List<Mapping> readMappings(ProcessHandle process, Path directory) throws IOException {
-        String prefix = directory.toRealPath() + "/";
-        return MAPPING_FORMAT
-                .matcher(Files.readString(Path.of("/proc", Long.toString(process.pid()), "smaps")))
-                .results()
-                .filter(match -> match.group("path").startsWith(prefix))
-                .map(match -> new Mapping(
-                        HexFormat.fromHexDigitsToLong(match.group("start")),
-                        HexFormat.fromHexDigitsToLong(match.group("end")),
-                        Long.parseLong(match.group("kibibytes")) << 10))
-                .filter(mapping -> mapping.residentBytes > 0)
-                .toList();
     }
 
     private static boolean evictFile(Path file) {
