@@ -1,6 +1,8 @@
 package dev.untaint.commands;
 
 import dev.untaint.benchmarks.FaultInjector;
+import dev.untaint.benchmarks.breakdown.LocalMachine;
+import dev.untaint.benchmarks.breakdown.MachineServer;
 import dev.untaint.benchmarks.generation.NodeDataGenerator;
 import dev.untaint.benchmarks.host.LocalLogHost;
 import dev.untaint.benchmarks.host.LogHostServer;
@@ -79,6 +81,21 @@ public final class BenchAgentCommand {
                 cluster.getClusterFile(), cluster::findProcess, new BenchmarkPrinter(getOut())::printProgress);
         try (var server = new LogHostServer(new InetSocketAddress(host, port), cluster.getClusterFile(), logHost)) {
             getOut().printf("The log agent listens on %s.%n", server.getAddress());
+            Thread.currentThread().join();
+        }
+    }
+
+    @Command(name = "sample", description = "Samples this host for bench --sample-agent-port, until SIGTERM.")
+    void sampleHost(
+            @Mixin DirectoryOption directory,
+            @Parameters(paramLabel = "HOST") String host,
+            @Parameters(paramLabel = "PORT") int port)
+            throws IOException, InterruptedException {
+        LocalCluster cluster = directory.openCluster();
+        ClusterFile file = cluster.getClusterFile();
+        try (var server =
+                new MachineServer(host, port, file.readAdminToken(), new LocalMachine(file, cluster::findProcess))) {
+            getOut().printf("The sampling agent listens on %s.%n", server.getAddress());
             Thread.currentThread().join();
         }
     }
