@@ -96,6 +96,7 @@ public final class BackgroundPool implements Background, AutoCloseable {
         ClassLoader contextClassLoader = Thread.currentThread().getContextClassLoader();
         ForkJoinPool.ForkJoinWorkerThreadFactory threadFactory = workerPool -> {
             ForkJoinWorkerThread worker = ForkJoinPool.defaultForkJoinWorkerThreadFactory.newThread(workerPool);
+            worker.setName("background-" + worker.threadId());
             worker.setContextClassLoader(contextClassLoader);
             return worker;
         };

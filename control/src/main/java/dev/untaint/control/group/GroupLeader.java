@@ -62,7 +62,13 @@ final class GroupLeader {
     private int coordinatorNodeId = -1;
     private long directiveMillis;
 
-    GroupLeader(LogNodeContext node, GroupState state, ReplicatedLog log, long termNumber, LossGuard guard, TimelineRecorder timelines) {
+    GroupLeader(
+            LogNodeContext node,
+            GroupState state,
+            ReplicatedLog log,
+            long termNumber,
+            LossGuard guard,
+            TimelineRecorder timelines) {
         this.guard = guard;
         term = new GroupTerm(node, state, log, termNumber, timelines, this::reconcile);
         participant = new RepairParticipant(term, sessions.values());

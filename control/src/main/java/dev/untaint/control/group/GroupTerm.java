@@ -34,7 +34,13 @@ final class GroupTerm {
     private long stampCount;
     private long latestRequestMillis;
 
-    GroupTerm(LogNodeContext node, GroupState state, ReplicatedLog log, long number, TimelineRecorder timelines, Runnable reconcile) {
+    GroupTerm(
+            LogNodeContext node,
+            GroupState state,
+            ReplicatedLog log,
+            long number,
+            TimelineRecorder timelines,
+            Runnable reconcile) {
         this.timelines = timelines;
         this.node = node;
         this.state = state;
