@@ -211,8 +211,8 @@ public final class SegmentHistory implements HistoryWriter, AutoCloseable {
     }
 
     /**
-     * Lets a benchmark evict the sealed files from the page cache. The kernel evicts no page that several processes have
-     * mapped, and a plan's direct reads would stay on the heap for the repair.
+     * Lets a benchmark evict the sealed files from the page cache. The kernel evicts no page that several processes
+     * have mapped, and a plan's direct reads would stay on the heap for the repair.
      */
     public void dropCaches() {
         catalog.getVersion().getFiles().forEach(file -> file.getFile().dropCaches());

@@ -106,7 +106,8 @@ public final class Breakdown {
         recording.samples().values().stream()
                 .mapToDouble(samples -> samples.getRate(Counters.SAMPLER, new Window(0, recording.endMillis())))
                 .average()
-                .ifPresent(cores -> text.append(" Sampling took %s cores per machine.".formatted(formatNumber(cores, 2))));
+                .ifPresent(
+                        cores -> text.append(" Sampling took %s cores per machine.".formatted(formatNumber(cores, 2))));
         List<String> failures = recording.failures();
         if (!failures.isEmpty()) {
             text.append("\n%d measurements are missing, such as: ".formatted(failures.size()))

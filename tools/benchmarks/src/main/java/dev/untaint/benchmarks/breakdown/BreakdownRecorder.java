@@ -119,10 +119,13 @@ public final class BreakdownRecorder {
     private List<RepairTimeline> readTimelines(LogNodeConfig node, long submittedNanos)
             throws IOException, InterruptedException {
         try (AdminClient admin = AdminClient.createForNode(cluster, node)) {
-            long offsetMicros = ClockOffset.measureMicros(
-                    () -> 1_000 * admin.get(TIMELINES_PATH).required("now_millis").longValue());
+            long offsetMicros = ClockOffset.measureMicros(() ->
+                    1_000 * admin.get(TIMELINES_PATH).required("now_millis").longValue());
             long offsetMillis = (offsetMicros - submittedNanos / 1_000) / 1_000;
-            return Breakdown.MAPPER.treeToValue(admin.get(TIMELINES_PATH), RepairTimeline.Page.class).timelines().stream()
+            return Breakdown.MAPPER
+                    .treeToValue(admin.get(TIMELINES_PATH), RepairTimeline.Page.class)
+                    .timelines()
+                    .stream()
                     .map(timeline -> new RepairTimeline(
                             timeline.repairId(),
                             timeline.phases().stream()

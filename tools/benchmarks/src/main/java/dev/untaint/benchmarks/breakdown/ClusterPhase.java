@@ -28,14 +28,15 @@ record ClusterPhase(String label, Window window, Map<Step, List<Subject>> steps,
                 partsByKey.computeIfAbsent(phase.key(), _ -> new TreeMap<>()).put(leader, phase)));
         List<Map<String, RepairTimeline.Phase>> sorted = partsByKey.values().stream()
                 .sorted(Comparator.comparingLong(ClusterPhase::getStartMillis)
-                        .thenComparingLong(parts -> parts.values().iterator().next().round()))
+                        .thenComparingLong(
+                                parts -> parts.values().iterator().next().round()))
                 .toList();
         List<ClusterPhase> phases = new ArrayList<>();
         long startMillis = sorted.isEmpty() ? endMillis : Math.max(0, getStartMillis(sorted.getFirst()));
         phases.add(new ClusterPhase("creation", new Window(0, startMillis), Map.of(), Map.of()));
         for (int index = 0; index < sorted.size(); index++) {
-            long nextMillis =
-                    Math.max(startMillis, index + 1 < sorted.size() ? getStartMillis(sorted.get(index + 1)) : endMillis);
+            long nextMillis = Math.max(
+                    startMillis, index + 1 < sorted.size() ? getStartMillis(sorted.get(index + 1)) : endMillis);
             phases.add(mergeParts(sorted.get(index), new Window(startMillis, nextMillis)));
             startMillis = nextMillis;
         }

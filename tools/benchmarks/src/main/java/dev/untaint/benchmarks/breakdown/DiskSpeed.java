@@ -38,7 +38,8 @@ public record DiskSpeed(long readBytesPerSecond, long readMicros, long syncMicro
                 Arena arena = Arena.ofConfined()) {
             byte[] content = new byte[BLOCK_BYTES];
             new SplittableRandom(0).nextBytes(content);
-            ByteBuffer block = arena.allocate(BLOCK_BYTES, PAGE_BYTES).asByteBuffer().put(content);
+            ByteBuffer block =
+                    arena.allocate(BLOCK_BYTES, PAGE_BYTES).asByteBuffer().put(content);
             while (channel.position() < FILE_BYTES) {
                 channel.write(block.clear());
             }

@@ -32,7 +32,8 @@ public final class LocalMachine implements Machines {
 
     @Override
     public void startSampling(String host) throws IOException, InterruptedException {
-        Sampler previous = samplers.put(host, Sampler.start(MachineCounters.create(host), listNodes(host), findProcess));
+        Sampler previous =
+                samplers.put(host, Sampler.start(MachineCounters.create(host), listNodes(host), findProcess));
         if (previous != null) {
             previous.stop();
         }

@@ -24,8 +24,23 @@ record MachineTables(Recording recording, List<ClusterPhase> phases) {
 
     String formatMachines() {
         var table = new MarkdownTable(List.of(
-                "window", "machines", "user", "system", "interrupts", "steal", "disk wait", "idle", "busiest",
-                "read MB/s", "reads/s", "written MB/s", "disk busy", "sent MB/s", "packets/s", "CPU stall", "I/O stall",
+                "window",
+                "machines",
+                "user",
+                "system",
+                "interrupts",
+                "steal",
+                "disk wait",
+                "idle",
+                "busiest",
+                "read MB/s",
+                "reads/s",
+                "written MB/s",
+                "disk busy",
+                "sent MB/s",
+                "packets/s",
+                "CPU stall",
+                "I/O stall",
                 "memory stall"));
         Map<String, List<Samples>> machinesByRole = new LinkedHashMap<>();
         List<Samples> listed = new ArrayList<>();
@@ -71,7 +86,8 @@ record MachineTables(Recording recording, List<ClusterPhase> phases) {
         windows.put("before", Recording.BASELINE);
         for (ClusterPhase phase : phases) {
             Window body = phase.getBodyWindow();
-            for (Window window : List.of(body, new Window(body.endMillis(), phase.window().endMillis()))) {
+            for (Window window :
+                    List.of(body, new Window(body.endMillis(), phase.window().endMillis()))) {
                 if (window.getMillis() >= MIN_WINDOW_MILLIS) {
                     windows.put(
                             "%s%s: %s-%s"

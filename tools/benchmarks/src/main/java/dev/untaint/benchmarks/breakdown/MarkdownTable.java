@@ -32,6 +32,8 @@ final class MarkdownTable {
 
     /** Returns an empty string if the table has no rows. */
     String formatSection(String title, String description) {
-        return lines.size() == 2 ? "" : "\n### " + title + "\n\n" + description + "\n\n" + String.join("\n", lines) + "\n";
+        return lines.size() == 2
+                ? ""
+                : "\n### " + title + "\n\n" + description + "\n\n" + String.join("\n", lines) + "\n";
     }
 }

@@ -88,7 +88,8 @@ final class Sampler {
         busiestLoops.forEach((owner, micros) -> addGrowth(Counters.getBusiestLoopName(owner), micros));
         values.putAll(threadTotals);
         values.put(Counters.SAMPLER, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() / 1_000);
-        values.forEach((name, value) -> series.computeIfAbsent(name, _ -> new LongArrayList(new long[timesMicros.size()]))
+        values.forEach((name, value) -> series.computeIfAbsent(
+                        name, _ -> new LongArrayList(new long[timesMicros.size()]))
                 .add(value.longValue()));
         timesMicros.add(nowMicros);
     }
@@ -100,11 +101,13 @@ final class Sampler {
     private void findProcesses() {
         processes.values().removeIf(process -> !process.isAlive());
         for (NodeConfig node : nodes) {
-            processes.computeIfAbsent(node.name(), name -> findProcess
-                    .apply(name)
-                    .map(process -> new ProcessThreads(
-                            name, node.isLogNodeOrSpare(), Path.of("/proc", Long.toString(process.pid()))))
-                    .orElse(null));
+            processes.computeIfAbsent(
+                    node.name(),
+                    name -> findProcess
+                            .apply(name)
+                            .map(process -> new ProcessThreads(
+                                    name, node.isLogNodeOrSpare(), Path.of("/proc", Long.toString(process.pid()))))
+                            .orElse(null));
         }
     }
 }
