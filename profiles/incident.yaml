@@ -12,7 +12,7 @@ cluster:
   # A thousand optimizing compilers would take more CPU than the load.
   service_jvm_options: [-Xms320m, -Xmx1g, -Xmn64m, -XX:MaxTenuringThreshold=1, -XX:+AlwaysPreTouch,
     -XX:+UseTransparentHugePages, -XX:TieredStopAtLevel=1, -XX:ReservedCodeCacheSize=64m, -XX:CICompilerCount=1]
-  log_jvm_options: [-Xms6g, -Xmx6g, -XX:+AlwaysPreTouch, -XX:+UseTransparentHugePages, -XX:PerMethodTrapLimit=0,
+  log_jvm_options: [-Xms7g, -Xmx7g, -XX:+AlwaysPreTouch, -XX:+UseTransparentHugePages, -XX:PerMethodTrapLimit=0,
     -XX:PerBytecodeTrapLimit=0, -Duntaint.tracer.coresPerPacedThread=1, -Duntaint.tracer.threads=8]
 population:
   sellers: 1000000
@@ -58,6 +58,6 @@ timing:
   baseline_seconds: 20
   lead_in_seconds: 5
   cooldown_seconds: 3
-  repair_timeout_seconds: 300
+  repair_timeout_seconds: 900
   summary_timeout_seconds: 120
 faults: {kill_log_leader: false, kill_coordinator: false, kill_shard_share: 0, delay_millis: 1000, down_millis: 3000}

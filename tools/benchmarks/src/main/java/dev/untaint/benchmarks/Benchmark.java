@@ -309,17 +309,17 @@ public final class Benchmark implements AutoCloseable {
 
     private RepairResult measureRepair(Consumer<RepairResult> saveUnverified) throws InterruptedException {
         Profile.Timing timing = profile.timing();
-        ColdCostMeter meter = logHosts == null ? null : new ColdCostMeter(logHosts, cluster);
+        ColdCostMeter meter = logHosts == null ? null : new ColdCostMeter(logHosts, cluster, progress);
         LoadRun load = startLiveLoad(Phase.REPAIR);
         Thread.sleep(workload.getRampDuration(Phase.REPAIR));
         RepairRequest request = profile.repair().createRequest(Workload.ATTACKER);
         BenchmarkResult.Review review = null;
         if (timing.summaryTimeoutSeconds() > 0) {
-            runLeadIn(meter, Optional.empty());
+            runLeadIn(meter, false);
             progress.accept("Planning the repair, and waiting for its summary");
             review = PlanReview.run(admin, request, timing, progress);
         }
-        long startNanos = runLeadIn(meter, listener.awaitSubmitTime());
+        long startNanos = runLeadIn(meter, true);
         progress.accept("Undoing everything that " + Workload.ATTACKER + " did, under live traffic, at "
                 + Instant.now().truncatedTo(ChronoUnit.MILLIS));
         CompletableFuture<?> faults =
@@ -380,19 +380,19 @@ public final class Benchmark implements AutoCloseable {
         }
     }
 
-    /** Returns the time at which the lead-in started, which is after any eviction. It ends at {@code endTime}. */
-    private long runLeadIn(@Nullable ColdCostMeter meter, Optional<Instant> endTime) throws InterruptedException {
+    /** Returns the time at which the lead-in started, which is after any eviction. */
+    private long runLeadIn(@Nullable ColdCostMeter meter, boolean isScheduled) throws InterruptedException {
         Duration duration = Duration.ofSeconds(profile.timing().leadInSeconds());
         if (meter != null) {
             progress.accept("Evicting the history from the page cache");
             meter.evictFiles();
         }
-        Duration remaining =
-                endTime.map(time -> Duration.between(Instant.now(), time)).orElse(duration);
+        Instant endTime = (isScheduled ? listener.awaitSubmitTime() : Optional.<Instant>empty())
+                .orElseGet(() -> Instant.now().plus(duration));
         if (meter == null) {
-            Thread.sleep(remaining);
+            Thread.sleep(Duration.between(Instant.now(), endTime));
         } else {
-            meter.measureBaseline(remaining);
+            meter.measureBaseline(endTime);
         }
         return System.nanoTime() - duration.toNanos();
     }

@@ -2,20 +2,26 @@ package dev.untaint.benchmarks;
 
 import dev.untaint.benchmarks.host.LogHost;
 import dev.untaint.benchmarks.host.ProcessUsage;
-import dev.untaint.benchmarks.profile.BenchmarkException;
 import dev.untaint.client.AdminClient;
+import dev.untaint.benchmarks.profile.BenchmarkException;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.LogNodeConfig;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.Objects;
 
 /**
  * Evicts the log nodes' files from the page cache, and measures what a repair then adds to their CPU time and their
- * reads from storage. The baseline is the live traffic just before it. Owned by one thread.
+ * reads from storage. The baseline is the live traffic just before it. A node whose agent fails is reported and left
+ * out from then on, since the run can continue without it. Owned by one thread.
  */
 final class ColdCostMeter {
     private interface Call<T> {
@@ -23,59 +29,63 @@ final class ColdCostMeter {
     }
 
     private final LogHost hosts;
-    private final ClusterFile cluster;
-    private final List<LogNodeConfig> nodes;
-    private long unevictedBytes;
-    private List<ProcessUsage> baselineStart = List.of();
-    private List<ProcessUsage> repairStart = List.of();
+    private final Consumer<String> progress;
+    private List<LogNodeConfig> nodes;
+    private long mappedBytes;
+    private Map<LogNodeConfig, ProcessUsage> baselineStart = Map.of();
+    private Map<LogNodeConfig, ProcessUsage> repairStart = Map.of();
 
-    ColdCostMeter(LogHost hosts, ClusterFile cluster) {
+    ColdCostMeter(LogHost hosts, ClusterFile cluster, Consumer<String> progress) {
         this.hosts = hosts;
-        this.cluster = cluster;
+        this.progress = progress;
         nodes = cluster.getLogNodes();
     }
 
     void evictFiles() {
-        // Replicas on one machine share their files, so all must have unmapped a page before any can evict it.
-        callAll(node -> {
-            try (AdminClient admin = AdminClient.createForNode(cluster, node)) {
-                return admin.postUnsequenced("/v1/internal/drop-history-caches", Map.of());
-            }
-        });
-        unevictedBytes =
-                callAll(hosts::evictFiles).stream().mapToLong(bytes -> bytes).sum();
+        mappedBytes = callAll(hosts::evictFiles).values().stream().mapToLong(bytes -> bytes).sum();
     }
 
-    /** The repair must start when this returns. */
-    void measureBaseline(Duration duration) throws InterruptedException {
+    /** The repair must start when this returns, which is at {@code endTime} if the agents respond by then. */
+    void measureBaseline(Instant endTime) throws InterruptedException {
         baselineStart = callAll(hosts::readUsage);
-        Thread.sleep(duration);
+        Thread.sleep(Duration.between(Instant.now(), endTime));
         repairStart = callAll(hosts::readUsage);
     }
 
     BenchmarkResult.ColdCost finish(long memberCount) {
-        List<ProcessUsage> end = callAll(hosts::readUsage);
-        List<ProcessUsage> added = IntStream.range(0, nodes.size())
-                .mapToObj(index -> end.get(index)
-                        .minus(repairStart.get(index))
-                        .subtractRates(repairStart.get(index).minus(baselineStart.get(index))))
+        List<ProcessUsage> added = callAll(hosts::readUsage).entrySet().stream()
+                .map(end -> {
+                    ProcessUsage start = Objects.requireNonNull(repairStart.get(end.getKey()));
+                    return end.getValue()
+                            .minus(start)
+                            .subtractRates(start.minus(Objects.requireNonNull(baselineStart.get(end.getKey()))));
+                })
                 .toList();
         double divisor = (double) Math.max(1, memberCount);
         return new BenchmarkResult.ColdCost(
                 added.stream().mapToLong(ProcessUsage::storageReadBytes).sum() / divisor,
                 added.stream().mapToLong(ProcessUsage::cpuNanos).sum() / 1e3 / divisor,
-                unevictedBytes);
+                mappedBytes);
     }
 
-    private <T> List<T> callAll(Call<T> call) {
-        return nodes.stream()
-                .gather(Gatherers.mapConcurrent(nodes.size(), node -> {
-                    try {
-                        return call.run(node);
-                    } catch (IOException | InterruptedException e) {
-                        throw new BenchmarkException("cannot measure node " + node.name() + ": " + e, e);
-                    }
-                }))
-                .toList();
+    private <T> Map<LogNodeConfig, T> callAll(Call<T> call) {
+        Map<LogNodeConfig, T> results = nodes.stream()
+                .gather(Gatherers.mapConcurrent(nodes.size(), node -> callNode(call, node)))
+                .flatMap(Optional::stream)
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+        if (results.isEmpty()) {
+            throw new BenchmarkException("no agent of a log node responds");
+        }
+        nodes = List.copyOf(results.keySet());
+        return results;
+    }
+
+    private <T> Optional<Map.Entry<LogNodeConfig, T>> callNode(Call<T> call, LogNodeConfig node) {
+        try {
+            return Optional.of(Map.entry(node, call.run(node)));
+        } catch (IOException | InterruptedException e) {
+            progress.accept("  the eviction and the cold cost leave out node " + node.name() + ": " + e);
+            return Optional.empty();
+        }
     }
 }

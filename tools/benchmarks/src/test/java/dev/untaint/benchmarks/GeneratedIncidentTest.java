@@ -19,6 +19,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -71,10 +72,23 @@ class GeneratedIncidentTest {
                 var agent = new LogHostServer(
                         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), cluster, logHost);
                 var logHosts = new RemoteLogHosts(cluster, agent.getAddress().getPort())) {
-            BenchmarkResult result = Benchmark.runOn(profile, nodes.getClusterFile(), List.of(), logHosts, _ -> {});
+            List<BenchmarkResult> unverified = new ArrayList<>();
+            var listener = new RunListener() {
+                @Override
+                public void printProgress(String message) {}
+
+                @Override
+                public void saveUnverifiedResult(BenchmarkResult result) {
+                    unverified.add(result);
+                }
+            };
+            BenchmarkResult result = Benchmark.runOn(profile, nodes.getClusterFile(), List.of(), logHosts, listener);
 
             assertThat(result.violations()).isEmpty();
             JsonNode json = JsonMapper.shared().readTree(result.toJson());
+            JsonNode early = JsonMapper.shared().readTree(unverified.getFirst().toJson());
+            assertThat(early.required("verified").asBoolean()).isFalse();
+            assertThat(early.required("repair_seconds")).isEqualTo(json.required("repair_seconds"));
             assertThat(json.required("marked_requests").asLong()).isEqualTo(60);
             assertThat(json.required("tainted_requests").asLong()).isGreaterThan(1_000);
             assertThat(json.required("history_steps").asLong()).isGreaterThan(70_000);

@@ -162,25 +162,42 @@ public final class BalancedLayout {
     }
 
     /**
-     * A repair's work is in a few services, so a group also takes no more of a service's shards than it would if all
-     * groups but one shared them evenly. The exception leaves room for a very large stream.
+     * A repair's work is in the core services, so each of them is spread evenly, and the supporting ones then level the
+     * bytes. A stream of more than half a mean group, such as the fee counter's, gets the last group, and no other core
+     * shard there: it alone takes as long to repair as another group.
      */
     private int[] assignGroups() {
         int groupCount = spec.logGroupCount();
+        List<Integer> shardIds = sortDescending(loads::getHistoryBytes);
+        int largestId = shardIds.getFirst();
+        double meanBytes = shardIds.stream().mapToDouble(loads::getHistoryBytes).sum() / groupCount;
+        boolean isolatesLargest = groupCount > 1 && 2 * loads.getHistoryBytes(largestId) > meanBytes;
+        int coreGroupCount = isolatesLargest ? groupCount - 1 : groupCount;
         int[] groups = new int[shards.size()];
         double[] groupBytes = new double[groupCount];
         Map<String, int[]> shardCounts = new HashMap<>();
-        for (int shardId : sortDescending(loads::getHistoryBytes)) {
-            String service = shards.get(shardId).service();
-            int[] counts = shardCounts.computeIfAbsent(service, _ -> new int[groupCount]);
-            int maxCount = Math.ceilDiv(spec.shardCounts().getOrDefault(service, 1), Math.max(1, groupCount - 1));
-            groups[shardId] = findMinimum(
-                    IntStream.range(0, groupCount).filter(group -> counts[group] < maxCount),
-                    group -> groupBytes[group]);
-            counts[groups[shardId]]++;
+        for (int shardId : shardIds.stream().sorted(Comparator.comparing(this::isSupporting)).toList()) {
+            // The first group also has the coordinator, so it loses each tie.
+            IntStream candidates = IntStream.range(0, groupCount).map(index -> groupCount - 1 - index);
+            if (isolatesLargest && shardId == largestId) {
+                groups[shardId] = groupCount - 1;
+            } else if (isSupporting(shardId)) {
+                groups[shardId] = findMinimum(candidates, group -> groupBytes[group]);
+            } else {
+                int[] counts = shardCounts.computeIfAbsent(shards.get(shardId).service(), _ -> new int[coreGroupCount]);
+                int minCount = Arrays.stream(counts).min().orElseThrow();
+                groups[shardId] = findMinimum(
+                        candidates.filter(group -> group < coreGroupCount && counts[group] == minCount),
+                        group -> groupBytes[group]);
+                counts[groups[shardId]]++;
+            }
             groupBytes[groups[shardId]] += loads.getHistoryBytes(shardId);
         }
         return groups;
+    }
+
+    private boolean isSupporting(int shardId) {
+        return shards.get(shardId).service().startsWith("support");
     }
 
     private List<Integer> sortDescending(IntToDoubleFunction getWeight) {
