@@ -2,7 +2,6 @@ package dev.untaint.benchmarks;
 
 import dev.untaint.benchmarks.host.LogHost;
 import dev.untaint.benchmarks.host.ProcessUsage;
-import dev.untaint.client.AdminClient;
 import dev.untaint.benchmarks.profile.BenchmarkException;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.LogNodeConfig;
@@ -11,12 +10,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Gatherers;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.Objects;
+import java.util.stream.Gatherers;
 
 /**
  * Evicts the log nodes' files from the page cache, and measures what a repair then adds to their CPU time and their
@@ -42,7 +40,9 @@ final class ColdCostMeter {
     }
 
     void evictFiles() {
-        mappedBytes = callAll(hosts::evictFiles).values().stream().mapToLong(bytes -> bytes).sum();
+        mappedBytes = callAll(hosts::evictFiles).values().stream()
+                .mapToLong(bytes -> bytes)
+                .sum();
     }
 
     /** The repair must start when this returns, which is at {@code endTime} if the agents respond by then. */

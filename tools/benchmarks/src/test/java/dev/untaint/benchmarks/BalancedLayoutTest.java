@@ -25,14 +25,22 @@ import org.junit.jupiter.api.Test;
 class BalancedLayoutTest {
     private static final Profile PROFILE = ProfileReader.readPackaged(
             "incident",
-            Map.of("cluster.services", "24", "cluster.shards", "{config: 2, ledger: 24}", "cluster.default_shards", "6"));
-    private static final ClusterFile FILE = createFile(PROFILE, 60, 72);
+            Map.of(
+                    "cluster.services",
+                    "24",
+                    "cluster.shards",
+                    "{config: 2, ledger: 24}",
+                    "cluster.default_shards",
+                    "6"));
+    private static final ClusterFile FILE = createFile(PROFILE, 120, 72);
 
     @Test
     void givesTheConfigurationKeyItsOwnHost() {
         String host = findOwner(Config.NAME, Config.KEY).host();
 
-        assertThat(FILE.getServiceNodes()).filteredOn(node -> node.host().equals(host)).hasSize(1);
+        assertThat(FILE.getServiceNodes())
+                .filteredOn(node -> node.host().equals(host))
+                .hasSize(1);
     }
 
     @Test
@@ -40,7 +48,8 @@ class BalancedLayoutTest {
         ServiceNodeConfig owner = findOwner(Ledger.NAME, Ledger.PLATFORM_KEY);
 
         assertThat(FILE.getServiceNodes())
-                .filteredOn(node -> node.logGroup() == owner.logGroup() && !node.service().startsWith("support"))
+                .filteredOn(node ->
+                        node.logGroup() == owner.logGroup() && !node.service().startsWith("support"))
                 .containsExactly(owner);
         assertThat(FILE.getServiceNodes())
                 .filteredOn(node -> node.service().equals(Ledger.NAME))
@@ -82,8 +91,8 @@ class BalancedLayoutTest {
     }
 
     private static ServiceNodeConfig findOwner(String service, String key) {
-        return FILE.getServiceNode(
-                Objects.requireNonNull(FILE.toTopology().findOwner(service, key)).getName());
+        return FILE.getServiceNode(Objects.requireNonNull(FILE.toTopology().findOwner(service, key))
+                .getName());
     }
 
     private static ClusterFile createFile(Profile profile, int serviceHostCount, int logHostCount) {

@@ -31,6 +31,9 @@ public final class BalancedLayout {
     /** A host keeps room for this share of the calls of each shard whose standby it has. */
     private static final double STANDBY_SHARE = 0.5;
 
+    /** A shard with more calls than a mean host counts this many times, so that its one thread keeps a core. */
+    private static final double HOT_SHARD_FACTOR = 2;
+
     private final ClusterFile file;
     private final ClusterSpec spec;
     private final List<ServiceNodeConfig> shards;
@@ -144,10 +147,14 @@ public final class BalancedLayout {
 
     /** Returns indexes of the service hosts. */
     private int[] assignHosts(int[] zones) {
-        double meanCalls =
-                IntStream.range(0, shards.size()).mapToDouble(loads::getCalls).sum() / shards.size();
+        double totalCalls =
+                IntStream.range(0, shards.size()).mapToDouble(loads::getCalls).sum();
+        double meanHostCalls = totalCalls / spec.serviceHosts().size();
         double[] weights = new double[shards.size()];
-        Arrays.setAll(weights, shardId -> loads.getCalls(shardId) + IDLE_PROCESS_SHARE * meanCalls);
+        Arrays.setAll(
+                weights,
+                shardId -> loads.getCalls(shardId) * (loads.getCalls(shardId) > meanHostCalls ? HOT_SHARD_FACTOR : 1)
+                        + IDLE_PROCESS_SHARE * totalCalls / shards.size());
         Standbys.select(shards, shard -> Integer.toString(zones[shard.shardId()]))
                 .forEach((shardId, standby) -> weights[standby.shardId()] += STANDBY_SHARE * loads.getCalls(shardId));
         int[] hosts = new int[shards.size()];
@@ -176,7 +183,9 @@ public final class BalancedLayout {
         int[] groups = new int[shards.size()];
         double[] groupBytes = new double[groupCount];
         Map<String, int[]> shardCounts = new HashMap<>();
-        for (int shardId : shardIds.stream().sorted(Comparator.comparing(this::isSupporting)).toList()) {
+        for (int shardId : shardIds.stream()
+                .sorted(Comparator.comparing(this::isSupporting))
+                .toList()) {
             // The first group also has the coordinator, so it loses each tie.
             IntStream candidates = IntStream.range(0, groupCount).map(index -> groupCount - 1 - index);
             if (isolatesLargest && shardId == largestId) {

@@ -223,8 +223,8 @@ public record Profile(
      * @param summaryTimeoutSeconds if positive, a plan and its summary are timed before the repair
      */
     public record Timing(
-            int rampSeconds,
             int warmupSeconds,
+            int rampSeconds,
             int baselineSeconds,
             int leadInSeconds,
             int cooldownSeconds,
