@@ -26,7 +26,6 @@ import dev.untaint.benchmarks.verification.LedgerCheck;
 import dev.untaint.benchmarks.verification.RepairFindings;
 import dev.untaint.benchmarks.verification.RepairVerifier;
 import dev.untaint.benchmarks.verification.RetryPolicy;
-import dev.untaint.benchmarks.verification.SlicedVerification;
 import dev.untaint.benchmarks.workload.Phase;
 import dev.untaint.benchmarks.workload.Workload;
 import dev.untaint.client.AdminClient;
@@ -407,15 +406,7 @@ public final class Benchmark implements AutoCloseable {
 
     private RepairFindings verifyRepair(RepairVerifier verifier, RepairStatus status, Closure closure)
             throws InterruptedException {
-        RepairVerifier.Outcome outcome;
-        if (status.isReplay()) {
-            outcome = verifier.verifyReplay(status, closure, samples.values(), profile);
-        } else if (logHosts == null) {
-            outcome = verifier.verify(status, closure, samples.values());
-        } else {
-            outcome = verifier.verifyInSlices(
-                    status, closure, samples.values(), new SlicedVerification(profile, cluster, logHosts, progress));
-        }
+        RepairVerifier.Outcome outcome = verifier.verify(status, closure, samples.values(), profile, logHosts);
         addViolations("oracle", outcome.violations());
         return outcome.findings();
     }

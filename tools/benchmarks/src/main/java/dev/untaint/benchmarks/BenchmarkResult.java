@@ -1,5 +1,6 @@
 package dev.untaint.benchmarks;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.untaint.benchmarks.metrics.BaselineMetrics;
@@ -102,7 +103,13 @@ public record BenchmarkResult(
      *
      * @param corrected those of {@code kept} whose writes, sends, emits or response changed
      */
-    public record HonestRequests(long kept, long corrected, long removed) {}
+    public record HonestRequests(long kept, long corrected, long removed) {
+        /** Returns the share of the removed ones in all. */
+        @JsonProperty
+        public double getLostShare() {
+            return removed == 0 ? 0 : (double) removed / (kept + removed);
+        }
+    }
 
     /** The times of a plan before the repair, and then of its summary. Null means that the summary timed out. */
     public record Review(

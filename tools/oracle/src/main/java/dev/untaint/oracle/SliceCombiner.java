@@ -57,6 +57,10 @@ public final class SliceCombiner {
         members.checkAcknowledgement(requestId, recentStepCounts.get(requestId), minStepCount, responseEpoch);
     }
 
+    public long getViolationCount() {
+        return violations.getCount();
+    }
+
     /** Call it once. */
     public Verdict finish() {
         members.checkMarkedFlags();

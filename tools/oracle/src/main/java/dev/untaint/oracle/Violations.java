@@ -36,11 +36,15 @@ public final class Violations {
         });
     }
 
+    public synchronized long getCount() {
+        return counts.values().stream().mapToLong(count -> count).sum();
+    }
+
     public synchronized Verdict createVerdict(long stepCount, List<Verdict.RepairStatistics> repairs) {
         return new Verdict(new EnumMap<>(counts), List.copyOf(examples), stepCount, repairs);
     }
 
-    synchronized void writeTo(DataOutput output) throws IOException {
+    public synchronized void writeTo(DataOutput output) throws IOException {
         for (Check check : Check.values()) {
             output.writeLong(counts.getOrDefault(check, 0L));
         }
@@ -51,7 +55,7 @@ public final class Violations {
     }
 
     /** Adds what {@link #writeTo} wrote, without the examples of checks that already have enough. */
-    synchronized void mergeFrom(DataInput input) throws IOException {
+    public synchronized void mergeFrom(DataInput input) throws IOException {
         Map<Check, Long> earlierCounts = new EnumMap<>(counts);
         for (Check check : Check.values()) {
             long count = input.readLong();

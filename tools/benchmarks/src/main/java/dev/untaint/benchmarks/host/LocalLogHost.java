@@ -1,36 +1,25 @@
 package dev.untaint.benchmarks.host;
 
-import dev.untaint.benchmarks.verification.RetryPolicy;
 import dev.untaint.benchmarks.verification.SliceResult;
 import dev.untaint.benchmarks.verification.SliceTask;
-import dev.untaint.benchmarks.verification.SliceVerifier;
+import dev.untaint.benchmarks.verification.SliceWorker;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.LogNodeConfig;
 import java.io.IOException;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Serves the log nodes on this machine. Thread-safe. */
 public final class LocalLogHost implements LogHost {
-    private static final long HEAP_BYTES_PER_SLICE = 4L << 30;
-    private static final int CORES_PER_SLICE = 4;
-
-    private final ClusterFile cluster;
     private final Function<String, Optional<ProcessHandle>> findProcess;
-    private final RetryPolicy retries;
-    private final Semaphore slicePermits = new Semaphore(Math.clamp(
-            Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SLICE,
-            1,
-            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_SLICE)));
+    private final SliceWorker slices;
 
     /** {@code findProcess} takes the name of a node. */
     public LocalLogHost(
             ClusterFile cluster, Function<String, Optional<ProcessHandle>> findProcess, Consumer<String> progress) {
         this.findProcess = findProcess;
-        this.cluster = cluster;
-        retries = RetryPolicy.createDefault(progress);
+        slices = new SliceWorker(cluster, progress);
     }
 
     @Override
@@ -45,12 +34,7 @@ public final class LocalLogHost implements LogHost {
 
     @Override
     public SliceResult verifySlice(LogNodeConfig replica, SliceTask task) throws IOException, InterruptedException {
-        slicePermits.acquire();
-        try {
-            return new SliceVerifier(task, cluster, replica, retries).run();
-        } finally {
-            slicePermits.release();
-        }
+        return slices.verifySlice(replica, task);
     }
 
     private ProcessHandle getProcess(LogNodeConfig node) throws IOException {

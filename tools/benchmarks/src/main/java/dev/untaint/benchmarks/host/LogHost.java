@@ -1,11 +1,11 @@
 package dev.untaint.benchmarks.host;
 
-import dev.untaint.benchmarks.verification.SlicedVerification;
+import dev.untaint.benchmarks.verification.SliceRunner;
 import dev.untaint.config.LogNodeConfig;
 import java.io.IOException;
 
 /** What the benchmark needs from the machine of a log node. Implementations are thread-safe. */
-public interface LogHost extends SlicedVerification.Runner {
+public interface LogHost extends SliceRunner {
     /**
      * Evicts the files of {@code node} from the page cache.
      *

@@ -1,8 +1,5 @@
 package dev.untaint.benchmarks.verification;
 
-import com.github.luben.zstd.Zstd;
-import dev.untaint.model.codec.ByteReader;
-import dev.untaint.model.codec.ByteWriter;
 import dev.untaint.oracle.Repair;
 import dev.untaint.oracle.RequestIds;
 import dev.untaint.oracle.Selector;
@@ -43,29 +40,13 @@ public final class Closure {
                 line -> RequestIds.parse(line.required("request_id").stringValue())));
     }
 
-    /** Returns a zstd frame of the two lists, with the differences between consecutive ids. */
     byte[] encode() {
-        var writer = new ByteWriter();
-        for (long[] ids : List.of(sortedMembers, marked)) {
-            writer.writeUnsigned(ids.length);
-            for (int index = 0; index < ids.length; index++) {
-                writer.writeSigned(ids[index] - (index == 0 ? 0 : ids[index - 1]));
-            }
-        }
-        return Zstd.compress(writer.toByteArray());
+        return IdLists.encode(List.of(sortedMembers, marked));
     }
 
     static Closure decode(byte[] encoded) {
-        var reader = new ByteReader(Zstd.decompress(encoded));
-        return new Closure(readIds(reader), readIds(reader));
-    }
-
-    private static long[] readIds(ByteReader reader) {
-        long[] ids = new long[reader.readLength()];
-        for (int index = 0; index < ids.length; index++) {
-            ids[index] = reader.readSigned() + (index == 0 ? 0 : ids[index - 1]);
-        }
-        return ids;
+        List<long[]> lists = IdLists.decode(encoded);
+        return new Closure(lists.getFirst(), lists.getLast());
     }
 
     public boolean contains(long requestId) {

@@ -29,6 +29,10 @@ final class GroupClient implements AutoCloseable {
         this.retries = retries;
     }
 
+    int getGroup() {
+        return group;
+    }
+
     /** Returns the body of a GET of {@code path} on this group. */
     byte[] download(String path) throws InterruptedException {
         String target = path + (path.contains("?") ? "&" : "?") + "group=" + group;

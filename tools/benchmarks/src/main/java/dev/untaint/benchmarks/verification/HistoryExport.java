@@ -10,6 +10,9 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Reads one log group's history in pages. A failure repeats one page, not the export. */
 final class HistoryExport {
+    static final String LEADER_ROUTE = "/v1/history";
+    static final String REPLICA_ROUTE = "/v1/history/replica";
+
     /** About 80,000 steps. */
     static final long PAGE_OFFSETS = 8 << 20;
 
@@ -20,23 +23,29 @@ final class HistoryExport {
 
     /** Passes the decompressed pages to {@code consumer} in order, and returns the number of bytes received. */
     static long readPages(GroupClient group, Consumer<byte[]> consumer) throws InterruptedException {
-        return readRoute(group, "/v1/history", "", consumer);
+        return readRoute(group, LEADER_ROUTE, "", consumer);
     }
 
-    /** Like {@link #readPages}, with all that the oracle of a replay needs. */
-    static long readDetailedPages(GroupClient group, Consumer<byte[]> consumer) throws InterruptedException {
-        return readRoute(group, "/v1/history", "&details=true", consumer);
-    }
-
-    /** Like {@link #readPages}, for some keys, from the replica that gets the calls instead of from the leader. */
-    static void readReplicaPages(GroupClient group, KeySlice slice, Consumer<byte[]> consumer)
+    /**
+     * Like {@link #readPages}, for some keys, from the replica that gets the calls instead of from the leader. The oracle
+     * of a replay needs the details.
+     */
+    static void readReplicaPages(GroupClient group, KeySlice slice, boolean hasDetails, Consumer<byte[]> consumer)
             throws InterruptedException {
-        readRoute(group, "/v1/history/replica", "&key_slice=" + slice, consumer);
+        readRoute(group, REPLICA_ROUTE, "&key_slice=" + slice + "&details=" + hasDetails, consumer);
+    }
+
+    static long readEndOffset(GroupClient group, String route) throws InterruptedException {
+        return readOffsets(group, route).required("to_offset").longValue();
+    }
+
+    private static JsonNode readOffsets(GroupClient group, String route) throws InterruptedException {
+        return JsonMapper.shared().readTree(group.download(route + "/offsets"));
     }
 
     private static long readRoute(GroupClient group, String route, String pageParameters, Consumer<byte[]> consumer)
             throws InterruptedException {
-        JsonNode range = JsonMapper.shared().readTree(group.download(route + "/offsets"));
+        JsonNode range = readOffsets(group, route);
         long nextOffset = range.required("from_offset").longValue();
         long endOffset = range.required("to_offset").longValue();
         long byteCount = 0;

@@ -1,15 +1,21 @@
 package dev.untaint.benchmarks.verification;
 
+import com.github.luben.zstd.ZstdInputStream;
 import dev.untaint.benchmarks.load.SampleLog;
 import dev.untaint.benchmarks.profile.Profile;
 import dev.untaint.benchmarks.workload.Workload;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.RepairStatus;
 import dev.untaint.config.ClusterFile;
+import dev.untaint.config.LogNodeConfig;
 import dev.untaint.examples.tamberlo.Tamberlo;
 import dev.untaint.oracle.Oracle;
+import dev.untaint.oracle.SliceCombiner;
 import dev.untaint.oracle.Verdict;
 import dev.untaint.oracle.Verification;
+import it.unimi.dsi.fastutil.io.FastBufferedInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -18,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Verifies the first repair of an idle cluster with the oracle: the exported history, the clients' acknowledgements,
@@ -28,14 +35,16 @@ public final class RepairVerifier implements AutoCloseable {
 
     private final List<GroupClient> groups;
     private final KeyReader reader;
-    private final Map<String, String> applicationSettings;
+    private final ClusterFile cluster;
+    private final RetryPolicy retries;
     private final Consumer<String> progress;
     private final Tasks tasks = new Tasks();
 
     /** {@code leaderNames} are the last known leaders, which are asked first. */
     public RepairVerifier(ClusterFile cluster, Set<String> leaderNames, KeyReader reader, RetryPolicy retries) {
         this.reader = reader;
-        applicationSettings = cluster.applicationSettings();
+        this.cluster = cluster;
+        this.retries = retries;
         this.progress = retries.log();
         groups = IntStream.range(0, cluster.getLogGroupCount())
                 .mapToObj(group -> new GroupClient(
@@ -58,8 +67,32 @@ public final class RepairVerifier implements AutoCloseable {
         return closure;
     }
 
-    /** {@code samples} holds the requests of every phase. */
-    public Outcome verify(RepairStatus status, Closure closure, Collection<SampleLog> samples)
+    /**
+     * Logs the findings, and returns them.
+     *
+     * @param samples the requests of every phase
+     * @param logHosts present exactly if the history is generated, and so may not fit one process
+     */
+    public Outcome verify(
+            RepairStatus status, Closure closure, Collection<SampleLog> samples, Profile profile, @Nullable SliceRunner logHosts)
+            throws InterruptedException {
+        Outcome outcome;
+        if (status.isReplay()) {
+            progress.accept("Verifying with the oracle, which runs the handlers serially");
+            var application = new ServiceApplication(new Tamberlo().services(cluster.applicationSettings()));
+            outcome = new ReplayVerifier(groups, createSlices(status, profile, logHosts), reader, application, progress)
+                    .verify(status, closure, samples, profile);
+        } else if (logHosts != null) {
+            progress.accept("Verifying with the oracle, in slices");
+            outcome = verifyRemovalInSlices(status, closure, samples, createSlices(status, profile, logHosts));
+        } else {
+            outcome = verifyRemoval(status, closure, samples);
+        }
+        progress.accept("  " + outcome.findings());
+        return outcome;
+    }
+
+    private Outcome verifyRemoval(RepairStatus status, Closure closure, Collection<SampleLog> samples)
             throws InterruptedException {
         progress.accept("Verifying with the oracle");
         var timer = new StageTimer(progress);
@@ -108,14 +141,30 @@ public final class RepairVerifier implements AutoCloseable {
         }
     }
 
-    /** Like {@link #verify}, for a history that does not fit one process. */
-    public Outcome verifyInSlices(
-            RepairStatus status, Closure closure, Collection<SampleLog> samples, SlicedVerification slices)
+    /** It does not count the key-level suspects, which needs all keys at once. */
+    private Outcome verifyRemovalInSlices(
+            RepairStatus status, Closure closure, Collection<SampleLog> samples, Slices slices)
             throws InterruptedException {
-        progress.accept("Verifying with the oracle, in slices");
+        var timer = new StageTimer(progress);
         Future<Map<String, Map<String, Long>>> effectCounts = tasks.start(
                 () -> ReportChecks.countEffects(Tasks.getResults(startDownloads(status.getId(), "effects"))));
-        Verdict verdict = slices.run(status.getId(), closure, samples);
+        byte[] encodedClosure = closure.encode();
+        var combiner = new SliceCombiner(List.of(closure.toRepair(Workload.ATTACKER)), ReportChecks::evaluateOperation);
+        slices.runStage(SliceTask.Stage.VERIFY_REMOVAL, _ -> encodedClosure, state -> {
+            try (var input = new DataInputStream(
+                    new FastBufferedInputStream(new ZstdInputStream(new ByteArrayInputStream(state))))) {
+                combiner.addSlice(input);
+            }
+        });
+        timer.finishCheck(
+                "checked the history and %,d keys of the shards, in %d slices,"
+                        .formatted(slices.getKeyCount(), slices.getCount()),
+                combiner.getViolationCount() + slices.getViolations().size());
+        ReportChecks.forEachAcknowledgement(
+                samples,
+                sample -> combiner.checkAcknowledgement(sample.requestId(), sample.callCount(), sample.epoch()));
+        Verdict verdict = combiner.finish();
+        timer.finishStage("checked the acknowledgements and each member's reason");
         List<String> violations = ReportChecks.findViolations(status, closure, verdict);
         violations.addAll(slices.getViolations());
         Verdict.RepairStatistics statistics = verdict.repairs().getFirst();
@@ -130,13 +179,11 @@ public final class RepairVerifier implements AutoCloseable {
         return new Outcome(findings, violations);
     }
 
-    /** Like {@link #verify}, for a replay. */
-    public Outcome verifyReplay(RepairStatus status, Closure closure, Collection<SampleLog> samples, Profile profile)
+    private Slices createSlices(RepairStatus status, Profile profile, @Nullable SliceRunner logHosts)
             throws InterruptedException {
-        progress.accept("Verifying with the oracle, which runs the handlers serially");
-        return new ReplayVerifier(
-                        groups, reader, new ServiceApplication(new Tamberlo().services(applicationSettings)), progress)
-                .verify(status, closure, samples, profile);
+        List<List<LogNodeConfig>> replicas = Tasks.getResults(
+                tasks.startAll(groups, group -> ReplicaProbe.listCurrentReplicas(cluster, group, retries)));
+        return new Slices(status.getId(), profile, cluster, replicas, logHosts, progress);
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.untaint.oracle.RequestIds;
 import dev.untaint.oracle.Value;
 import dev.untaint.oracle.Violations;
 import dev.untaint.oracle.replay.EffectPairing;
+import dev.untaint.oracle.replay.EffectPairing.Status;
 import dev.untaint.oracle.replay.Key;
 import dev.untaint.oracle.replay.RepairClaim;
 import dev.untaint.oracle.replay.RepairResult;
@@ -24,6 +25,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -39,28 +41,27 @@ final class ReplayLists {
 
     private record ResponseRow(long requestId, Reply reply) {}
 
-    private final Map<String, List<CompressedList>> listsByName = new HashMap<>();
+    private final Map<String, List<Future<CompressedList>>> downloadsByName = new HashMap<>();
 
-    ReplayLists(List<GroupClient> groups, String repairId, Tasks tasks) throws InterruptedException {
-        for (String name : List.of("replayed", "stopped", "changes", "effects")) {
+    /** Starts the downloads. */
+    ReplayLists(List<GroupClient> groups, String repairId, Tasks tasks) {
+        for (String name : List.of("replayed", "stopped", "effects")) {
             String path = AdminClient.getRepairPath(repairId) + "/" + name;
-            listsByName.put(
-                    name, Tasks.getResults(tasks.startAll(groups, group -> CompressedList.download(group, path))));
+            downloadsByName.put(name, tasks.startAll(groups, group -> CompressedList.download(group, path)));
         }
     }
 
     /** Returns the requests that ran again, and the senders of stopped children, whose sends can start new ones. */
-    LongSet parseScopeIds() {
-        LongSet ids = new LongOpenHashSet(parseRows("replayed", _ -> true, ReplayLists::parseRequestId));
-        ids.addAll(parseRows(
-                "stopped",
+    LongSet parseScopeIds() throws InterruptedException {
+        LongSet ids = new LongOpenHashSet(parseRows(getLists("replayed"), _ -> true, ReplayLists::parseRequestId));
+        ids.addAll(parseRows(getLists("stopped"),
                 row -> row.hasNonNull("parent_request_id"),
                 row -> RequestIds.parse(row.required("parent_request_id").stringValue())));
         return ids;
     }
 
-    Map<Long, RepairClaim.Stop> parseStops() {
-        return parseRows("stopped", row -> row.hasNonNull("pass"), row -> row).stream()
+    Map<Long, RepairClaim.Stop> parseStops() throws InterruptedException {
+        return parseRows(getLists("stopped"), row -> row.hasNonNull("pass"), row -> row).stream()
                 .collect(Collectors.toMap(
                         ReplayLists::parseRequestId,
                         row -> new RepairClaim.Stop(
@@ -68,11 +69,10 @@ final class ReplayLists {
                                 StopCause.listCauses(row.required("reason").stringValue()))));
     }
 
-    /** Returns the number of reported changes by service. */
-    Map<String, Long> checkChanges(RepairResult expected, Violations violations) {
-        List<RepairResult.FieldChange> changes = parseRows(
-                "changes",
-                _ -> true,
+    /** Returns the number of reported changes by service, of those that {@code filter} accepts. */
+    static Map<String, Long> checkChanges(
+            List<RepairResult.FieldChange> expected, CompressedList list, Predicate<JsonNode> filter, Violations violations) {
+        List<RepairResult.FieldChange> changes = parseRows(List.of(list), filter,
                 row -> new RepairResult.FieldChange(
                         new Key(
                                 row.required("service").stringValue(),
@@ -80,19 +80,18 @@ final class ReplayLists {
                         row.required("field").stringValue(),
                         JsonValues.parse(row.path("before")),
                         JsonValues.parse(row.path("after"))));
-        violations.compareRows(Check.CHANGES, expected.changes(), changes);
+        violations.compareRows(Check.CHANGES, expected, changes);
         return changes.stream()
                 .collect(Collectors.groupingBy(change -> change.key().service(), TreeMap::new, Collectors.counting()));
     }
 
-    void checkResponses(RepairResult expected, Violations violations) {
+    void checkResponses(RepairResult expected, Violations violations) throws InterruptedException {
         violations.compareRows(
                 Check.RESPONSES,
                 expected.responses().entrySet().stream()
                         .map(entry -> new ResponseRow(entry.getKey(), entry.getValue()))
                         .toList(),
-                parseRows(
-                        "replayed",
+                parseRows(getLists("replayed"),
                         row -> row.required("response_changed").booleanValue(),
                         ReplayLists::parseResponse));
     }
@@ -102,19 +101,23 @@ final class ReplayLists {
      * checked.
      */
     Map<String, Map<String, Long>> checkEffects(
-            EffectPairing expected, LongPredicate isAdopted, Violations violations) {
+            EffectPairing expected, LongPredicate isAdopted, Violations violations) throws InterruptedException {
         List<EffectRow> expectedRows = new ArrayList<>();
         expected.pairs().forEach((id, pair) -> expectedRows.add(new EffectRow(id, pair.status(), pair.payload())));
         expected.held().forEach(emit -> expectedRows.add(new EffectRow(emit.requestId(), null, emit.payload())));
-        List<EffectRow> reportedRows = parseRows("effects", row -> !isUnchanged(row), ReplayLists::parseEffect);
+        List<EffectRow> reportedRows = parseRows(getLists("effects"), row -> !isUnchanged(row), ReplayLists::parseEffect);
         List.of(expectedRows, reportedRows).forEach(rows -> rows.removeIf(row -> isAdopted.test(row.id)));
         violations.compareRows(Check.EFFECTS, expectedRows, reportedRows);
-        return ReportChecks.countEffects(Objects.requireNonNull(listsByName.get("effects")));
+        return ReportChecks.countEffects(getLists("effects"));
     }
 
-    private <T> List<T> parseRows(String name, Predicate<JsonNode> filter, Function<JsonNode, T> parser) {
+    private List<CompressedList> getLists(String name) throws InterruptedException {
+        return Tasks.getResults(Objects.requireNonNull(downloadsByName.get(name)));
+    }
+
+    private static <T> List<T> parseRows(List<CompressedList> lists, Predicate<JsonNode> filter, Function<JsonNode, T> parser) {
         List<T> rows = Collections.synchronizedList(new ArrayList<>());
-        for (CompressedList list : Objects.requireNonNull(listsByName.get(name))) {
+        for (CompressedList list : lists) {
             list.forEachBlock(lines ->
                     rows.addAll(lines.stream().filter(filter).map(parser).toList()));
         }

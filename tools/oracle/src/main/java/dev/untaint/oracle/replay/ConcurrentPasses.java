@@ -5,6 +5,7 @@ import java.util.Iterator;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Runs the passes of a scoped replay. The claim determines R of each, so the next few start ahead of their turn. */
@@ -13,13 +14,13 @@ final class ConcurrentPasses {
     private static final int MAX_RUNNING_PASSES = 3;
 
     private final Pass.Setup setup;
-    private final KeyLogs logs;
+    private final Supplier<ScopedState> createState;
     private final Iterator<Long> claimedPasses;
     private final Map<Set<Long>, CompletableFuture<Pass>> runningPasses = new HashMap<>();
 
-    ConcurrentPasses(Pass.Setup setup, KeyLogs logs) {
+    ConcurrentPasses(Pass.Setup setup, Supplier<ScopedState> createState) {
         this.setup = setup;
-        this.logs = logs;
+        this.createState = createState;
         claimedPasses = setup.claim().stops().values().stream()
                 .map(RepairClaim.Stop::pass)
                 .distinct()
@@ -46,7 +47,7 @@ final class ConcurrentPasses {
         RemovedRequests removed = new RemovedRequests();
         removed.beginRepair(setup.epoch(), setup.claim());
         stoppedIds.forEach(id -> removed.addStoppedRequest(id, setup));
-        Pass pass = new Pass(setup, removed, logs);
+        Pass pass = new Pass(setup, removed, createState.get());
         return CompletableFuture.supplyAsync(
                 pass::run, Thread.ofPlatform().name("oracle-pass").daemon()::start);
     }

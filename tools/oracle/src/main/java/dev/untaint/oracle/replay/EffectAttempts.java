@@ -3,14 +3,32 @@ package dev.untaint.oracle.replay;
 import dev.untaint.oracle.Check;
 import dev.untaint.oracle.ShardId;
 import dev.untaint.oracle.Violations;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
 
-/** Which effects were emitted, and which the shards have attempted before and after one repair. Thread-safe. */
+/**
+ * Which effects the keys of one slice have emitted, and which its shards have attempted before and after one repair. The
+ * record of an attempt has no key, so each slice of a shard gets all of them. Thread-safe.
+ */
 final class EffectAttempts {
+    /** Stands for a multiset of effect ids. */
+    record Checksum(long count, long hashSum) {
+        static final Checksum EMPTY = new Checksum(0, 0);
+
+        private static Checksum compute(LongStream ids) {
+            return ids.mapToObj(id -> new Checksum(1, HashCommon.murmurHash3(id)))
+                    .reduce(EMPTY, Checksum::plus);
+        }
+
+        Checksum plus(Checksum other) {
+            return new Checksum(count + other.count, hashSum + other.hashSum);
+        }
+    }
+
     private final Set<ShardId> activatedShards = new HashSet<>();
     private final LongSet emittedIds = new LongOpenHashSet();
     private final LongSet adoptedIds = new LongOpenHashSet();
@@ -39,26 +57,27 @@ final class EffectAttempts {
         return idsBeforeRepair.contains(effectId) || idsAfterRepair.contains(effectId);
     }
 
-    /** Returns whether the new run of an aborted request has taken over the effect. */
-    synchronized boolean isAdopted(long effectId) {
-        return adoptedIds.contains(effectId);
+    /** Returns the effects that the new run of an aborted request has taken over. */
+    synchronized LongSet getAdoptedIds() {
+        return adoptedIds;
     }
 
-    /** An idle cluster has attempted exactly the live emits that are not cancelled, and so no emit of a rerun. */
-    synchronized void checkAttempts(EffectPairing pairing, Violations violations) {
-        Stream.of(emittedIds, idsBeforeRepair, idsAfterRepair)
-                .flatMapToLong(LongSet::longStream)
-                .forEach(id -> {
-                    boolean isExpected =
-                            emittedIds.contains(id) && pairing.getStatus(id) != EffectPairing.Status.CANCELLED;
-                    if (isExpected != isAttempted(id)) {
-                        violations.add(
-                                Check.EFFECTS,
-                                "effect " + id
-                                        + (isExpected
-                                                ? " was never attempted"
-                                                : " was attempted, but is cancelled or has no live emit"));
-                    }
-                });
+    /** Covers the attempted effects of all keys of the slice's shards. */
+    synchronized Checksum sumAttempts() {
+        return Checksum.compute(LongStream.concat(
+                idsBeforeRepair.longStream(), idsAfterRepair.longStream().filter(id -> !idsBeforeRepair.contains(id))));
+    }
+
+    /** Covers the attempted effects that the slice's keys have emitted. */
+    synchronized Checksum sumAttemptedEmits() {
+        return Checksum.compute(emittedIds.longStream().filter(this::isAttempted));
+    }
+
+    /** An idle cluster has attempted exactly the live emits that are not cancelled. */
+    synchronized void checkEmits(LongSet cancelledIds, Violations violations) {
+        emittedIds.longStream().filter(id -> cancelledIds.contains(id) == isAttempted(id)).forEach(id -> {
+            String reason = isAttempted(id) ? " was attempted, but is cancelled" : " was never attempted";
+            violations.add(Check.EFFECTS, "effect " + id + reason);
+        });
     }
 }

@@ -81,6 +81,13 @@ final class KeyOverlay {
         return observations;
     }
 
+    /** Like {@link #runActions}, and then writes to {@code base}. */
+    List<Object> commitActions(List<Action> actions) {
+        List<Object> observations = runActions(actions);
+        writes.forEach((field, value) -> State.putField(base, field, value));
+        return observations;
+    }
+
     /** Returns the part of {@code base} from which {@code actions} get the same observations. Small adds apply to 0. */
     Map<String, Value> copyReadFields(List<Action> actions) {
         Map<String, Value> fields = new HashMap<>();

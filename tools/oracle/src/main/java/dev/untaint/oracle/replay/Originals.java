@@ -66,7 +66,9 @@ final class Originals {
                 rootRequests.add(entry);
             }
         }
-        byte[] bytes = codec.encodeStep(step, stepEntries.size());
+        codec.writeNumber(stepEntries.size());
+        codec.writeStep(step);
+        byte[] bytes = codec.takeBytes();
         stepEntries.add(entry);
         stepOffsets.add(entry.length);
         stepReadFields.add(Map.of());
@@ -113,7 +115,7 @@ final class Originals {
             Entry entry = stepEntries.get(number);
             ByteBuffer input = ByteBuffer.wrap(entry.bytes).position(stepOffsets.getInt(number));
             StepCodec.readInt(input);
-            action.accept(codec.decodeStep(entry.request, input), number);
+            action.accept(codec.readStep(entry.request, input), number);
         }
     }
 
@@ -140,7 +142,7 @@ final class Originals {
         OriginalBuilder builder = new OriginalBuilder();
         for (ByteBuffer input = ByteBuffer.wrap(entry.bytes, 0, entry.length); input.hasRemaining(); ) {
             int number = StepCodec.readInt(input);
-            RecordedStep step = codec.decodeStep(entry.request, input);
+            RecordedStep step = codec.readStep(entry.request, input);
             if (step.order().epoch() < epoch) {
                 builder.addStep(step, stepReadFields.get(number));
             }

@@ -66,7 +66,7 @@ final class Pass {
     final Map<Long, Set<StopCause>> stops = new LinkedHashMap<>();
     /** The root calls of the requests that did not repeat their originals. */
     final Map<Long, CallTrace> replays = new Long2ObjectOpenHashMap<>();
-    /** The keys of {@link #replays}, which stays empty in a pass with {@link KeyLogs}. */
+    /** The keys of {@link #replays}, which stays empty in a pass with a {@link ScopedState}. */
     final LongSet rerunIds = new LongOpenHashSet();
 
     /** By request, the replies of the root calls that differ from their originals'. */
@@ -99,9 +99,9 @@ final class Pass {
         this(setup, isReplay, removed, listener, new State(setup.evaluator));
     }
 
-    /** Creates a replay of some requests, in which {@code logs} supplies the steps of all others. */
-    Pass(Setup setup, RemovedRequests removed, KeyLogs logs) {
-        this(setup, true, removed, null, logs.createState());
+    /** Creates a replay of some requests, in which {@code state} supplies the writes of all others. */
+    Pass(Setup setup, RemovedRequests removed, ScopedState state) {
+        this(setup, true, removed, null, state);
     }
 
     private Pass(Setup setup, boolean isReplay, RemovedRequests removed, @Nullable StepListener listener, State state) {
@@ -112,7 +112,7 @@ final class Pass {
         causeEmits = setup.originals.causes.new PassEmits();
         application = setup.claim.application();
         this.state = state;
-        isScoped = state instanceof KeyLogs.ScopedState;
+        isScoped = state instanceof ScopedState;
     }
 
     Pass run() {

@@ -3,166 +3,192 @@ package dev.untaint.oracle.replay;
 import dev.untaint.oracle.Check;
 import dev.untaint.oracle.OperationEvaluator;
 import dev.untaint.oracle.RequestIds;
-import dev.untaint.oracle.ShardId;
 import dev.untaint.oracle.Value;
 import dev.untaint.oracle.Verdict;
 import dev.untaint.oracle.Violations;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BiConsumer;
-import java.util.stream.Stream;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Like {@link ReplayOracle}, for a history of 100 million steps whose only repair is a replay without pins.
+ * Like {@link ReplayOracle}, for a history of any size whose only repair is a replay without pins.
  *
- * <p>The <b>scope</b> has the requests that the repair claims to have removed or run again, and their children. Only
- * those run in the serial passes. The steps of all others are applied key by key, and must observe the same as their
- * originals, so a scope that is too small is a violation.
+ * <p>Only the requests of the {@link Scope} run in the serial passes, and this process gets only their steps. The keys
+ * are divided among {@link ReplaySlice slices}, which supply the writes of all other steps. They then get the last
+ * pass's writes, under which each of those steps must observe the same as its original. So a scope that is too small is
+ * a violation.
  *
- * <p>Add all records, call {@link #applyRepair}, and then the checks. Threads may add records, or check, at once.
+ * <p>Add all slices, call {@link #applyRepair}, and then the other methods. Threads may add slices, or check, at once.
  */
-public final class ScopedReplayOracle implements DetailedPageParser.Listener {
-    private static final int EPOCH = 1;
-    private static final int STRIPE_COUNT = 251;
+public final class ScopedReplayOracle {
+    private static final int STEPS_PER_BATCH = 1_024;
+
+    /** The slices, which must be disjoint and cover all keys. Thread-safe. */
+    public interface Slices {
+        int getCount();
+
+        int findSlice(Key key);
+
+        /** Returns the result of {@link ReplaySlice#readWrites}. */
+        byte[] readWrites(int slice, byte[] query);
+    }
 
     /** The start of a child request after the cutover. */
     private record Delivery(long senderId, Target target, Value.@Nullable Bytes input) {}
 
     private final OperationEvaluator evaluator;
     private final RepairClaim claim;
-    private final LongSet rerunIds;
+    private final Scope scope;
+    private final Slices slices;
     private final Violations violations;
     private final Originals originals = new Originals();
     private final Outbox outbox = new Outbox();
-    private final KeyLogs logs;
     private final EffectLedger effects = new EffectLedger();
-    private final EffectAttempts attempts = new EffectAttempts();
-    private final Queue<Delivery> deliveries = new ConcurrentLinkedQueue<>();
-    private final List<Long2IntOpenHashMap> stepCounts =
-            Stream.generate(Long2IntOpenHashMap::new).limit(STRIPE_COUNT).toList();
-    private final LongAdder stepCount = new LongAdder();
-    private KeyLogs.@Nullable ScopedState state;
+    private final Map<Key, WriteRuns> exportedRuns = new ConcurrentHashMap<>();
+    private final LongSet effectIdsAttemptedBeforeRepair = new LongOpenHashSet();
+    private final LongSet adoptedEffectIds = new LongOpenHashSet();
+    private final LongList cancelledEffectIds = new LongArrayList();
+    private final List<Delivery> deliveries = new ArrayList<>();
+    private final Long2IntOpenHashMap stepCounts = new Long2IntOpenHashMap();
+    private EffectAttempts.Checksum attempts = EffectAttempts.Checksum.EMPTY;
+    private EffectAttempts.Checksum attemptedEmits = EffectAttempts.Checksum.EMPTY;
+    private long stepCount;
+    private @Nullable ScopedState state;
 
-    /** {@code keyListener} gets each key once, at its first step. */
+    /** Each slice must have the scope of {@code claim} and {@code rerunIds}. */
     public ScopedReplayOracle(
-            OperationEvaluator evaluator,
-            RepairClaim claim,
-            LongSet rerunIds,
-            BiConsumer<ShardId, String> keyListener,
-            Violations violations) {
+            OperationEvaluator evaluator, RepairClaim claim, LongSet rerunIds, Slices slices, Violations violations) {
         this.evaluator = evaluator;
         this.claim = claim;
-        this.rerunIds = rerunIds;
+        this.slices = slices;
         this.violations = violations;
-        logs = new KeyLogs(evaluator, keyListener);
+        scope = new Scope(claim.removedIds(), rerunIds, claim.isMarked());
     }
 
-    @Override
-    public void addStep(ShardId shard, RecordedStep step) {
-        Request request = step.request();
-        int stepNumber = KeyLog.UNSCOPED;
-        if (step.order().epoch() >= EPOCH) {
-            addLaterStep(step);
-        } else if (isClaimed(request.id())
-                || isClaimed(request.senderId())
-                || claim.isMarked().test(request)) {
-            stepNumber = addScopedStep(step);
-        }
-        if (step.actions().isEmpty()) {
-            return;
-        }
-        logs.addStep(shard, step, stepNumber);
-        for (Action action : step.actions()) {
-            if (action instanceof Action.Emit emit) {
-                attempts.addEmit(emit.effectId());
+    /** Takes the result of {@link ReplaySlice#export}. */
+    public void addSlice(byte[] export) {
+        ByteBuffer input = ByteBuffer.wrap(export);
+        StepCodec codec = StepCodec.readNames(input);
+        IntList stepNumbers = readSteps(ByteBuffer.wrap(StepCodec.readArray(input)));
+        List<KeyLog.ScopedRead> reads = new ArrayList<>();
+        for (int keyCount = StepCodec.readInt(input); keyCount > 0; keyCount--) {
+            exportedRuns.put(codec.readKey(input), new WriteRuns(codec, StepCodec.readArray(input)));
+            for (int readCount = StepCodec.readInt(input); readCount > 0; readCount--) {
+                reads.add(new KeyLog.ScopedRead(stepNumbers.getInt(StepCodec.readInt(input)), codec.readFields(input)));
             }
         }
-        stepCount.increment();
-        Long2IntOpenHashMap counts = getStepCounts(request.id());
-        synchronized (counts) {
-            counts.addTo(request.id(), 1);
-        }
-    }
-
-    @Override
-    public void addActivation(ShardId shard) {
-        attempts.addActivation(shard);
-    }
-
-    @Override
-    public void addEffectAttempt(ShardId shard, long effectId) {
-        attempts.addAttempt(shard, effectId);
-    }
-
-    /** Checks R, the scope, the delivered children and the attempted effects, and returns all else that must hold. */
-    public RepairResult applyRepair() {
-        logs.computeReadFields(originals);
-        Pass.Setup setup = new Pass.Setup(originals, evaluator, claim, EPOCH, Map.of(), outbox, List.of());
-        outbox.addCutover(claim.cutoverTimestamp());
-        RemovedRequests removed = new RemovedRequests();
-        RepairRun run = new RepairRun(setup, removed, violations, new ConcurrentPasses(setup, logs)::runPass);
-        Pass pass = run.run();
-        state = (KeyLogs.ScopedState) pass.state;
-        List<RepairResult.FieldChange> changes = state.advanceToCutover(violations);
-        EffectPairing pairing = effects.pairEffects(
-                pass.emits, new EffectFacts(attempts::isAttemptedBeforeRepair, _ -> false), claim.application());
-        attempts.checkAttempts(pairing, violations);
-        checkDeliveries(pass.pendingChildren);
-        return pass.createResult(changes, Set.of(), run.stopCauses, pairing);
-    }
-
-    public void checkFinalValues(String service, String key, Map<String, Value> fields) {
-        Map<String, Value> expected =
-                Objects.requireNonNull(state, "applyRepair must run first").computeFinalValues(new Key(service, key));
-        if (!fields.equals(expected)) {
-            violations.add(Check.FINAL_VALUES, service + "/" + key + " has " + fields + ", expected " + expected);
+        synchronized (this) {
+            reads.forEach(read -> originals.setReadFields(read.stepNumber(), read.fields()));
+            effectIdsAttemptedBeforeRepair.addAll(StepCodec.readIds(input));
+            adoptedEffectIds.addAll(StepCodec.readIds(input));
+            attempts = attempts.plus(readChecksum(input));
+            attemptedEmits = attemptedEmits.plus(readChecksum(input));
+            stepCount += StepCodec.readLong(input);
+            while (input.hasRemaining()) {
+                stepCounts.addTo(StepCodec.readLong(input), StepCodec.readInt(input));
+            }
         }
     }
 
     /**
+     * Checks R and the delivered children, and that each attempted effect has a live emit. Returns all else that must
+     * hold, but for the changes, which the slices compute.
+     */
+    public RepairResult applyRepair() {
+        if (!attempts.equals(attemptedEmits)) {
+            violations.add(
+                    Check.EFFECTS,
+                    "the attempted effects are " + attempts + ", but those with a live emit are " + attemptedEmits);
+        }
+        Pass.Setup setup = new Pass.Setup(originals, evaluator, claim, Scope.EPOCH, Map.of(), outbox, List.of());
+        outbox.addCutover(claim.cutoverTimestamp());
+        var passes = new ConcurrentPasses(setup, () -> new ScopedState(evaluator, exportedRuns, this::fetchRuns));
+        RepairRun run = new RepairRun(setup, new RemovedRequests(), violations, passes::runPass);
+        Pass pass = run.run();
+        state = (ScopedState) pass.state;
+        EffectPairing pairing = effects.pairEffects(
+                pass.emits, new EffectFacts(effectIdsAttemptedBeforeRepair::contains, _ -> false), claim.application());
+        pairing.pairs().forEach((id, pair) -> {
+            if (pair.status() == EffectPairing.Status.CANCELLED) {
+                cancelledEffectIds.add(id.longValue());
+            }
+        });
+        checkDeliveries(pass.pendingChildren);
+        return pass.createResult(List.of(), Set.of(), run.stopCauses, pairing);
+    }
+
+    /** Returns for each slice the argument of {@link ReplaySlice#applyCorrections}. */
+    public List<byte[]> encodeCorrections() {
+        StepCodec codec = new StepCodec();
+        List<byte[]> messages = new ArrayList<>();
+        for (byte[] writes : Objects.requireNonNull(state, "applyRepair must run first")
+                .encodeCorrections(slices.getCount(), slices::findSlice)) {
+            codec.writeIds(cancelledEffectIds);
+            codec.writeArray(writes);
+            messages.add(codec.takeBytes());
+        }
+        return messages;
+    }
+
+    /**
      * Checks a command that was answered with status 200, and has at least {@code minStepCount} steps with
-     * operations.
+     * operations. Its id must be at least the slices' {@code minAcknowledgedId}.
      */
     public void checkAcknowledgement(long requestId, int minStepCount, int responseEpoch) {
-        int count = getStepCounts(requestId).get(requestId);
+        int count = stepCounts.get(requestId);
         if (count < minStepCount) {
             violations.add(
                     Check.ACKNOWLEDGEMENT,
                     RequestIds.format(requestId) + " has " + count + " steps, expected " + minStepCount);
         }
-        if (responseEpoch >= EPOCH && claim.removedIds().contains(requestId)) {
+        if (responseEpoch >= Scope.EPOCH && claim.removedIds().contains(requestId)) {
             violations.add(Check.ACKNOWLEDGEMENT, RequestIds.format(requestId) + " succeeded after its removal");
         }
     }
 
-    public boolean isAttempted(long effectId) {
-        return attempts.isAttempted(effectId);
-    }
-
     /** Returns whether the new run of an aborted request has taken over the effect, which then has a second status. */
     public boolean isAdopted(long effectId) {
-        return attempts.isAdopted(effectId);
+        return adoptedEffectIds.contains(effectId);
     }
 
     public Verdict finish() {
-        return violations.createVerdict(stepCount.sum(), List.of());
+        return violations.createVerdict(stepCount, List.of());
     }
 
-    private boolean isClaimed(long requestId) {
-        return rerunIds.contains(requestId) || claim.removedIds().contains(requestId);
+    /** Returns the number in {@link Originals} of each step of {@code message}. It decodes them outside the lock. */
+    private IntList readSteps(ByteBuffer message) {
+        StepCodec codec = StepCodec.readNames(message);
+        IntList stepNumbers = new IntArrayList();
+        while (message.hasRemaining()) {
+            List<RecordedStep> steps = new ArrayList<>();
+            while (message.hasRemaining() && steps.size() < STEPS_PER_BATCH) {
+                steps.add(codec.readStep(codec.readRequest(message), message));
+            }
+            synchronized (this) {
+                steps.forEach(step -> stepNumbers.add(addStep(step)));
+            }
+        }
+        return stepNumbers;
     }
 
-    private synchronized int addScopedStep(RecordedStep step) {
+    private int addStep(RecordedStep step) {
         long id = step.request().id();
+        if (step.order().epoch() >= Scope.EPOCH) {
+            deliveries.add(new Delivery(step.request().senderId(), step.target(), step.input()));
+            return KeyLog.UNSCOPED;
+        }
         for (Action action : step.actions()) {
             if (action instanceof Action.Emit emit) {
                 effects.addEffect(
@@ -171,22 +197,21 @@ public final class ScopedReplayOracle implements DetailedPageParser.Listener {
                                 id, step.target().key(), emit.type(), emit.payload(), emit.delayMillis()));
             } else if (action instanceof Action.Send send) {
                 outbox.addSend(send);
-                if (!isClaimed(id)) {
+                if (!scope.isClaimed(id)) {
                     violations.add(Check.CHILDREN, "the scope has " + RequestIds.format(id) + ", but not its children");
                 }
             }
         }
-        return originals.addStep(step, !isClaimed(step.request().senderId()));
+        return originals.addStep(step, !scope.isClaimed(step.request().senderId()));
     }
 
-    private void addLaterStep(RecordedStep step) {
-        Request request = step.request();
-        if (claim.removedIds().contains(request.id()) && !step.actions().isEmpty()) {
-            violations.add(Check.LATE_STEP, "a removed request has " + step);
-        }
-        if (request.isChild() && step.callPath().isEmpty() && step.input() != null) {
-            deliveries.add(new Delivery(request.senderId(), step.target(), step.input()));
-        }
+    private static EffectAttempts.Checksum readChecksum(ByteBuffer input) {
+        return new EffectAttempts.Checksum(StepCodec.readLong(input), StepCodec.readLong(input));
+    }
+
+    private WriteRuns fetchRuns(WriteQuery query) {
+        ByteBuffer input = ByteBuffer.wrap(slices.readWrites(slices.findSlice(query.key()), query.encode()));
+        return new WriteRuns(StepCodec.readNames(input), StepCodec.readArray(input));
     }
 
     private void checkDeliveries(List<RepairResult.Child> children) {
@@ -198,11 +223,7 @@ public final class ScopedReplayOracle implements DetailedPageParser.Listener {
                 Check.CHILDREN,
                 expected,
                 deliveries.stream()
-                        .filter(delivery -> isClaimed(delivery.senderId) || senderIds.contains(delivery.senderId))
+                        .filter(delivery -> scope.isClaimed(delivery.senderId) || senderIds.contains(delivery.senderId))
                         .toList());
-    }
-
-    private Long2IntOpenHashMap getStepCounts(long requestId) {
-        return stepCounts.get(Math.floorMod(requestId, STRIPE_COUNT));
     }
 }

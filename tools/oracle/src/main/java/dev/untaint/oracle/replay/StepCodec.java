@@ -4,7 +4,13 @@ import dev.untaint.oracle.RequestIds;
 import dev.untaint.oracle.Value;
 import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongCollection;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,7 +19,11 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes steps without their requests, in a few dozen bytes each: names become indexes, and numbers varints. */
+/**
+ * Encodes steps without their requests, in a few dozen bytes each: names become indexes, and numbers varints. The write
+ * methods append to one buffer. Only the same codec can read it, unless it is taken as a <b>message</b>, which starts
+ * with the names.
+ */
 final class StepCodec {
     private static final Reply.Status[] STATUSES = Reply.Status.values();
     private static final Tag[] TAGS = Tag.values();
@@ -34,9 +44,105 @@ final class StepCodec {
     private final List<Object> names = new ArrayList<>();
     private final FastByteArrayOutputStream output = new FastByteArrayOutputStream();
 
-    byte[] encodeStep(RecordedStep step, int number) {
+    /** Returns the codec for the rest of {@code message}. */
+    static StepCodec readNames(ByteBuffer message) {
+        StepCodec codec = new StepCodec();
+        codec.names.addAll(readList(
+                message,
+                input -> readInt(input) == 0
+                        ? readText(input)
+                        : Target.of(readText(input).intern(), readText(input), readText(input).intern())));
+        return codec;
+    }
+
+    /** Returns and clears the buffer. */
+    byte[] takeBytes() {
+        byte[] bytes = Arrays.copyOf(output.array, output.length);
         output.reset();
-        writeNumber(number);
+        return bytes;
+    }
+
+    /** Like {@link #takeBytes}, for {@link #readNames}. */
+    byte[] takeMessage() {
+        byte[] body = takeBytes();
+        writeList(names, name -> {
+            writeNumber(name instanceof Target ? 1 : 0);
+            if (name instanceof Target(Key key, String handler)) {
+                List.of(key.service(), key.name(), handler).forEach(this::writeText);
+            } else {
+                writeText((String) name);
+            }
+        });
+        output.write(body, 0, body.length);
+        return takeBytes();
+    }
+
+    void writeRequest(Request request) {
+        writeNumber(request.id());
+        writeNumber(request.senderId());
+        writeName(request.principal());
+        writeName(request.traceId());
+    }
+
+    Request readRequest(ByteBuffer input) {
+        return new Request(readLong(input), readLong(input), readString(input), readString(input));
+    }
+
+    void writeKey(Key key) {
+        writeName(key.service());
+        writeText(key.name());
+    }
+
+    Key readKey(ByteBuffer input) {
+        return new Key(readString(input), readText(input));
+    }
+
+    void writeFields(Map<String, Value> fields) {
+        writeNumber(fields.size());
+        fields.forEach((field, value) -> {
+            writeName(field);
+            writeValue(value);
+        });
+    }
+
+    Map<String, Value> readFields(ByteBuffer input) {
+        Map<String, Value> fields = new HashMap<>();
+        for (int count = readInt(input); count > 0; count--) {
+            fields.put(readString(input), readValue(input));
+        }
+        return Map.copyOf(fields);
+    }
+
+    void writeIds(LongCollection ids) {
+        writeNumber(ids.size());
+        ids.forEach(this::writeNumber);
+    }
+
+    static LongList readIds(ByteBuffer input) {
+        LongList ids = new LongArrayList();
+        for (int count = readInt(input); count > 0; count--) {
+            ids.add(readLong(input));
+        }
+        return ids;
+    }
+
+    void writeArray(byte[] bytes) {
+        writeBytes(new Value.Bytes(bytes));
+    }
+
+    static byte[] readArray(ByteBuffer input) {
+        return readBytes(input).bytes();
+    }
+
+    private void writeText(String text) {
+        writeArray(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static String readText(ByteBuffer input) {
+        return new String(readArray(input), StandardCharsets.UTF_8);
+    }
+
+    void writeStep(RecordedStep step) {
         writeName(step.callPath());
         writeName(step.target());
         writeNumber(step.stepIndex());
@@ -51,11 +157,9 @@ final class StepCodec {
         }
         writeList(step.actions(), this::writeAction);
         writeList(step.end() == null ? List.of() : List.of(step.end()), this::writeReply);
-        return Arrays.copyOf(output.array, output.length);
     }
 
-    /** Reads what follows the step's number. */
-    RecordedStep decodeStep(Request request, ByteBuffer input) {
+    RecordedStep readStep(Request request, ByteBuffer input) {
         return new RecordedStep(
                 request,
                 readString(input),
@@ -70,17 +174,11 @@ final class StepCodec {
                 readInt(input) == 0 ? null : readReply(input));
     }
 
-    /** Encodes {@code numbers}, for {@link #readLong}, and then {@code actions}. */
-    byte[] encodeActions(List<Action> actions, long... numbers) {
-        output.reset();
-        for (long number : numbers) {
-            writeNumber(number);
-        }
+    void writeActions(List<Action> actions) {
         writeList(actions, this::writeAction);
-        return Arrays.copyOf(output.array, output.length);
     }
 
-    List<Action> decodeActions(ByteBuffer input) {
+    List<Action> readActions(ByteBuffer input) {
         return readList(input, this::readAction);
     }
 
@@ -224,7 +322,7 @@ final class StepCodec {
         return (Target) names.get(readInt(input));
     }
 
-    private void writeNumber(long number) {
+    void writeNumber(long number) {
         long bits = number << 1 ^ number >> 63;
         for (; bits >>> 7 != 0; bits >>>= 7) {
             output.write((byte) (bits | 0x80));
