@@ -10,6 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.oracle.Check;
 import dev.untaint.oracle.Value;
+import dev.untaint.oracle.Verdict;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,13 +40,17 @@ class PlantedErrorTest {
         system.replay();
 
         assertViolates(Check.MARKED);
+        assertViolatesInSlices(Check.MARKED);
     }
 
     @Test
     void rejectsTheRemovalOfARequestThatCanRunAgain() {
-        system.replay(forgery, runCopy());
+        long copy = runCopy();
+
+        system.replay(forgery, copy);
 
         assertViolates(Check.JUSTIFIED);
+        assertViolatesInSlices(Check.JUSTIFIED, forgery, copy);
     }
 
     @ParameterizedTest
@@ -51,9 +58,12 @@ class PlantedErrorTest {
     void rejectsTheRemovalOfAnUnreplayableRequestWithoutADifference(RepairClaim.Kind kind) {
         system.unreplayableHandlers.add("get");
 
-        system.applyRepair(kind, 0, forgery, system.runCommand("k", "get", "other"));
+        long reader = system.runCommand("k", "get", "other");
+
+        system.applyRepair(kind, 0, forgery, reader);
 
         assertViolates(Check.JUSTIFIED);
+        assertViolatesInSlices(Check.JUSTIFIED, forgery, reader);
     }
 
     @Test
@@ -73,6 +83,7 @@ class PlantedErrorTest {
         system.replay(forgery, first.request.id(), second.request.id());
 
         assertViolates(Check.JUSTIFIED);
+        assertViolatesInSlices(Check.JUSTIFIED, forgery, first.request.id(), second.request.id());
     }
 
     @ParameterizedTest
@@ -84,6 +95,7 @@ class PlantedErrorTest {
         system.applyRepair(kind, 0, forgery);
 
         assertViolates(Check.CLOSED_UNDER_OBSERVATION);
+        assertThat(verifyInSlices(forgery).examples()).anyMatch(example -> example.contains("NOT_REPLAYABLE"));
     }
 
     @Test
@@ -96,6 +108,7 @@ class PlantedErrorTest {
         system.replay(forgery);
 
         assertThat(system.oracle.finish().examples()).singleElement().asString().contains("NOT_REPRODUCIBLE");
+        assertThat(verifyInSlices(forgery).examples()).singleElement().asString().contains("NOT_REPRODUCIBLE");
     }
 
     @Test
@@ -107,6 +120,7 @@ class PlantedErrorTest {
         system.replay(forgery);
 
         assertThat(system.oracle.finish().examples()).singleElement().asString().contains("INTERRUPTED");
+        assertThat(verifyInSlices(forgery).examples()).singleElement().asString().contains("INTERRUPTED");
     }
 
     @Test
@@ -118,6 +132,7 @@ class PlantedErrorTest {
         system.replay(forgery, copy);
 
         assertViolates(Check.JUSTIFIED);
+        assertViolatesInSlices(Check.JUSTIFIED, forgery, copy);
     }
 
     @Test
@@ -209,6 +224,17 @@ class PlantedErrorTest {
 
     private long runCopy() {
         return system.runCommand("k", "copy", "");
+    }
+
+    private void assertViolatesInSlices(Check check, long... removedIds) {
+        assertThat(verifyInSlices(removedIds).violationCounts()).containsOnlyKeys(check);
+    }
+
+    /** Claims a replay that has run every request again. */
+    private Verdict verifyInSlices(long... removedIds) {
+        LongSet rerunIds =
+                LongOpenHashSet.toSet(system.steps.stream().mapToLong(step -> step.request().id()));
+        return new SlicedReplay(system, LongOpenHashSet.of(removedIds), rerunIds).finish();
     }
 
     private void assertViolates(Check check) {

@@ -1,25 +1,26 @@
 package dev.untaint.oracle.replay;
 
+import static dev.untaint.oracle.replay.LiveSystem.call;
 import static dev.untaint.oracle.replay.LiveSystem.encodeText;
 import static dev.untaint.oracle.replay.LiveSystem.getNumber;
 import static dev.untaint.oracle.replay.LiveSystem.setNumber;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.oracle.Check;
-import dev.untaint.oracle.OperationEvaluator;
-import dev.untaint.oracle.ShardId;
 import dev.untaint.oracle.Value;
-import dev.untaint.oracle.Violations;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A forgery sets x to 9. An honest command sets sum to x + y and emits it, between two untainted writes of y. */
 class ScopedReplayOracleTest {
-    private static final ShardId SHARD = new ShardId("s", 0);
+    private static final Key KEY = new Key("s", "k");
 
     private final LiveSystem system = new LiveSystem();
     private final long forgery = system.runForgery("k", "set", "x=9");
@@ -41,14 +42,14 @@ class ScopedReplayOracleTest {
     @Test
     void rerunSeesOnlyTheEarlierWritesOutsideTheScope() {
         rerunIds.add(reader);
-        ScopedReplayOracle oracle = createOracle();
+        SlicedReplay oracle = verifyReplay();
 
-        RepairResult result = oracle.applyRepair();
-        oracle.checkFinalValues("s", "k", Map.of("y", Value.of(5), "sum", Value.of(2)));
+        RepairResult result = oracle.result;
+        oracle.checkFinalValues(KEY, Map.of("y", Value.of(5), "sum", Value.of(2)));
 
         assertThat(oracle.finish().examples()).isEmpty();
         assertThat(result.responses()).isEqualTo(Map.of(reader, LiveSystem.reply(2)));
-        assertThat(result.changes()).extracting(RepairResult.FieldChange::field).containsExactlyInAnyOrder("x", "sum");
+        assertThat(oracle.changes).extracting(RepairResult.FieldChange::field).containsExactlyInAnyOrder("x", "sum");
         assertThat(result.effects().getStatus(system.effectIds.getFirst())).isEqualTo(EffectPairing.Status.CHANGED);
     }
 
@@ -65,10 +66,9 @@ class ScopedReplayOracleTest {
     @Test
     void rejectsAnUncorrectedValue() {
         rerunIds.add(reader);
-        ScopedReplayOracle oracle = createOracle();
+        SlicedReplay oracle = verifyReplay();
 
-        oracle.applyRepair();
-        oracle.checkFinalValues("s", "k", Map.of("y", Value.of(5), "sum", Value.of(11)));
+        oracle.checkFinalValues(KEY, Map.of("y", Value.of(5), "sum", Value.of(11)));
 
         assertThat(oracle.finish().violationCounts()).containsOnlyKeys(Check.FINAL_VALUES);
     }
@@ -112,31 +112,98 @@ class ScopedReplayOracleTest {
         assertThat(listFailedChecks()).containsExactly(Check.CHILDREN);
     }
 
+    @Test
+    void rejectsAnEffectThatIsNeverAttempted() {
+        rerunIds.add(reader);
+        system.defineHandler("notify", (step, _) -> LiveSystem.reply(step.emit("email", encodeText(""), 0)));
+        system.runCommand("other", "notify", "");
+        system.effectIds.removeLast();
+
+        assertThat(listFailedChecks()).containsExactly(Check.EFFECTS);
+    }
+
+    @Test
+    void acceptsACancelledEffectThatIsNeverAttempted() {
+        rerunIds.add(reader);
+        system.pendingEffectIds.addAll(system.effectIds);
+
+        assertThat(listFailedChecks()).isEmpty();
+    }
+
+    @Test
+    void sumsTheStepsOfAnAcknowledgedRequestOverTheSlices() {
+        rerunIds.add(reader);
+        system.defineHandler("chain", (_, _) -> call("a", "set", "x=1"), (step, _) -> setNumber(step, "x", 1));
+        long id = system.runCommand("b", "chain", "");
+        SlicedReplay oracle = verifyReplay();
+
+        oracle.checkAcknowledgement(id, 2);
+        assertThat(oracle.finish().examples()).isEmpty();
+        oracle.checkAcknowledgement(id, 3);
+        assertThat(oracle.finish().violationCounts()).containsOnlyKeys(Check.ACKNOWLEDGEMENT);
+    }
+
+    @Test
+    void rejectsARequestOutsideTheScopeThatReadsANewWriteToAKeyOutsideIt() {
+        system.defineHandler(
+                "branch", (step, _) -> call("key" + getNumber(step, "x"), "set", "z=1"), (_, _) -> LiveSystem.reply(""));
+        rerunIds.addAll(LongSet.of(reader, system.runCommand("k", "branch", "")));
+        system.runCommand("key0", "get", "z");
+
+        assertThat(listFailedChecks()).containsExactly(Check.CLOSED_UNDER_OBSERVATION);
+    }
+
+    /** Reruns read and write other keys than their originals, between blind writes that fill several chunks. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void agreesWithTheUnscopedOracle(int seed) {
+        system.defineHandler("count", (step, frame) -> {
+            step.write(new Action.Add("n", Long.parseLong(frame.input)));
+            return LiveSystem.reply("");
+        });
+        system.defineHandler(
+                "copy",
+                (step, frame) -> call("c" + (getNumber(step, "x") + Long.parseLong(frame.input)) % 4, "get", "n"),
+                (step, _) -> call("c" + Math.floorMod(LiveSystem.getRepliedNumber(step), 4), "count", 100),
+                (_, _) -> LiveSystem.reply(""));
+        var random = new Random(seed);
+        for (int index = 0; index < 20_000; index++) {
+            String counter = "c" + Math.max(0, random.nextInt(-12, 4));
+            switch (random.nextInt(1_000)) {
+                case 0, 1 -> system.runCommand("k", "copy", "" + random.nextInt(3));
+                case 2 -> system.runCommand(counter, "set", "n=" + random.nextInt(100));
+                default -> system.runCommand(counter, "count", "" + random.nextInt(-5, 10));
+            }
+        }
+        RepairResult expected = system.replay(forgery);
+        rerunIds.addAll(expected.rerunIds());
+
+        SlicedReplay oracle = verifyReplay();
+        system.oracle.copyCorrectedState().forEach(oracle::checkFinalValues);
+
+        assertThat(oracle.finish().examples()).isEmpty();
+        assertThat(oracle.changes).containsExactlyInAnyOrderElementsOf(expected.changes());
+        assertThat(oracle.result.rerunIds()).isEqualTo(expected.rerunIds());
+        assertThat(oracle.queryCount).isGreaterThan(10);
+    }
+
+    @Test
+    void rerunOnTheKeysOfItsOriginalNeedsNoQuery() {
+        rerunIds.add(reader);
+
+        assertThat(verifyReplay().queryCount).isZero();
+    }
+
     private void claimStop(long requestId, long pass) {
         removedIds.add(requestId);
         system.claimedStops.put(requestId, new RepairClaim.Stop(pass, Set.of(StopCause.NOT_REPLAYABLE)));
     }
 
     private Set<Check> listFailedChecks() {
-        ScopedReplayOracle oracle = createOracle();
-        oracle.applyRepair();
-        return oracle.finish().violationCounts().keySet();
+        return verifyReplay().finish().violationCounts().keySet();
     }
 
-    private ScopedReplayOracle createOracle() {
-        var claim = new RepairClaim(
-                RepairClaim.Kind.REPLAY,
-                0,
-                Long.MAX_VALUE,
-                request -> request.id() == forgery,
-                (_, _) -> false,
-                system,
-                removedIds,
-                system.claimedStops);
-        var oracle = new ScopedReplayOracle(OperationEvaluator.NONE, claim, rerunIds, (_, _) -> {}, new Violations());
-        system.steps.forEach(step -> oracle.addStep(SHARD, step));
-        system.effectIds.forEach(id -> oracle.addEffectAttempt(SHARD, id));
-        oracle.addActivation(SHARD);
-        return oracle;
+    private SlicedReplay verifyReplay() {
+        return new SlicedReplay(system, removedIds, rerunIds);
     }
 }
