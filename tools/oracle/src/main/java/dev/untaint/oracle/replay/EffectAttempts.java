@@ -75,9 +75,12 @@ final class EffectAttempts {
 
     /** An idle cluster has attempted exactly the live emits that are not cancelled. */
     synchronized void checkEmits(LongSet cancelledIds, Violations violations) {
-        emittedIds.longStream().filter(id -> cancelledIds.contains(id) == isAttempted(id)).forEach(id -> {
-            String reason = isAttempted(id) ? " was attempted, but is cancelled" : " was never attempted";
-            violations.add(Check.EFFECTS, "effect " + id + reason);
-        });
+        emittedIds
+                .longStream()
+                .filter(id -> cancelledIds.contains(id) == isAttempted(id))
+                .forEach(id -> {
+                    String reason = isAttempted(id) ? " was attempted, but is cancelled" : " was never attempted";
+                    violations.add(Check.EFFECTS, "effect " + id + reason);
+                });
     }
 }

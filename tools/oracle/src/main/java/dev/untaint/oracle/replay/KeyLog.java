@@ -31,7 +31,10 @@ final class KeyLog {
      *
      * @param difference describes the first step outside the scope that observes a difference between the histories
      */
-    record Outcome(List<RepairResult.FieldChange> changes, Map<String, Value> finalFields, @Nullable String difference) {}
+    record Outcome(
+            List<RepairResult.FieldChange> changes,
+            Map<String, Value> finalFields,
+            @Nullable String difference) {}
 
     @SuppressWarnings("ArrayRecordComponent")
     private record Chunk(byte[] bytes, long lastTimestamp) {}

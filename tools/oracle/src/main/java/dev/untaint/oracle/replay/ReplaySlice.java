@@ -73,7 +73,8 @@ public final class ReplaySlice implements DetailedPageParser.Listener {
         if (step.actions().isEmpty()) {
             return;
         }
-        ShardSteps steps = shards.computeIfAbsent(shard, _ -> new ShardSteps(new StepCodec(), new Long2IntOpenHashMap()));
+        ShardSteps steps =
+                shards.computeIfAbsent(shard, _ -> new ShardSteps(new StepCodec(), new Long2IntOpenHashMap()));
         Key key = step.target().key();
         KeyLog log = logs.get(key);
         if (log == null) {
@@ -129,9 +130,10 @@ public final class ReplaySlice implements DetailedPageParser.Listener {
      */
     public synchronized byte[] export(boolean isFirstOfItsShards) {
         StepCodec codec = new StepCodec();
-        List<KeyLog.Summary> summaries = logs.values().stream().filter(log -> log.hasScopedStep).toList().parallelStream()
-                .map(log -> log.summarize(evaluator))
-                .toList();
+        List<KeyLog.Summary> summaries =
+                logs.values().stream().filter(log -> log.hasScopedStep).toList().parallelStream()
+                        .map(log -> log.summarize(evaluator))
+                        .toList();
         List<byte[]> runs = summaries.stream()
                 .map(summary -> WriteRuns.encode(summary.runs(), codec))
                 .toList();
@@ -184,8 +186,8 @@ public final class ReplaySlice implements DetailedPageParser.Listener {
 
     public void checkFinalValues(String service, String name, Map<String, Value> fields) {
         Key key = new Key(service, name);
-        Map<String, Value> expected =
-                Objects.requireNonNullElseGet(correctedFields.get(key), () -> getLog(key).computeRecordedFields(evaluator));
+        Map<String, Value> expected = Objects.requireNonNullElseGet(
+                correctedFields.get(key), () -> getLog(key).computeRecordedFields(evaluator));
         if (!fields.equals(expected)) {
             violations.add(Check.FINAL_VALUES, key + " has " + fields + ", expected " + expected);
         }

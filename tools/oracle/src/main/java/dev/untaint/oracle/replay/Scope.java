@@ -16,6 +16,8 @@ public record Scope(LongSet removedIds, LongSet rerunIds, Predicate<Request> isM
     }
 
     boolean contains(Request request) {
-        return isClaimed(request.id()) || (request.isChild() && isClaimed(request.senderId())) || isMarked.test(request);
+        return isClaimed(request.id())
+                || (request.isChild() && isClaimed(request.senderId()))
+                || isMarked.test(request);
     }
 }

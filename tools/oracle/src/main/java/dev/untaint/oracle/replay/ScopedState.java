@@ -68,7 +68,8 @@ final class ScopedState extends State {
                 .toList();
         cursors.entrySet().stream()
                 .filter(entry -> entry.getValue().corrections.size() > 0)
-                .forEach(entry -> cursorsBySlice.get(findSlice.applyAsInt(entry.getKey())).add(entry));
+                .forEach(entry ->
+                        cursorsBySlice.get(findSlice.applyAsInt(entry.getKey())).add(entry));
         List<byte[]> messages = new ArrayList<>();
         for (List<Map.Entry<Key, Cursor>> entries : cursorsBySlice) {
             for (Map.Entry<Key, Cursor> entry : entries) {

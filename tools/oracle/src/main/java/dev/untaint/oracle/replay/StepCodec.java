@@ -3,17 +3,17 @@ package dev.untaint.oracle.replay;
 import dev.untaint.oracle.RequestIds;
 import dev.untaint.oracle.Value;
 import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -51,7 +51,10 @@ final class StepCodec {
                 message,
                 input -> readInt(input) == 0
                         ? readText(input)
-                        : Target.of(readText(input).intern(), readText(input), readText(input).intern())));
+                        : Target.of(
+                                readText(input).intern(),
+                                readText(input),
+                                readText(input).intern())));
         return codec;
     }
 

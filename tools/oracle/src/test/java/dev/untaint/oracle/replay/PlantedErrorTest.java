@@ -108,7 +108,10 @@ class PlantedErrorTest {
         system.replay(forgery);
 
         assertThat(system.oracle.finish().examples()).singleElement().asString().contains("NOT_REPRODUCIBLE");
-        assertThat(verifyInSlices(forgery).examples()).singleElement().asString().contains("NOT_REPRODUCIBLE");
+        assertThat(verifyInSlices(forgery).examples())
+                .singleElement()
+                .asString()
+                .contains("NOT_REPRODUCIBLE");
     }
 
     @Test
@@ -120,7 +123,10 @@ class PlantedErrorTest {
         system.replay(forgery);
 
         assertThat(system.oracle.finish().examples()).singleElement().asString().contains("INTERRUPTED");
-        assertThat(verifyInSlices(forgery).examples()).singleElement().asString().contains("INTERRUPTED");
+        assertThat(verifyInSlices(forgery).examples())
+                .singleElement()
+                .asString()
+                .contains("INTERRUPTED");
     }
 
     @Test
@@ -232,8 +238,8 @@ class PlantedErrorTest {
 
     /** Claims a replay that has run every request again. */
     private Verdict verifyInSlices(long... removedIds) {
-        LongSet rerunIds =
-                LongOpenHashSet.toSet(system.steps.stream().mapToLong(step -> step.request().id()));
+        LongSet rerunIds = LongOpenHashSet.toSet(
+                system.steps.stream().mapToLong(step -> step.request().id()));
         return new SlicedReplay(system, LongOpenHashSet.of(removedIds), rerunIds).finish();
     }
 

@@ -146,7 +146,9 @@ class ScopedReplayOracleTest {
     @Test
     void rejectsARequestOutsideTheScopeThatReadsANewWriteToAKeyOutsideIt() {
         system.defineHandler(
-                "branch", (step, _) -> call("key" + getNumber(step, "x"), "set", "z=1"), (_, _) -> LiveSystem.reply(""));
+                "branch",
+                (step, _) -> call("key" + getNumber(step, "x"), "set", "z=1"),
+                (_, _) -> LiveSystem.reply(""));
         rerunIds.addAll(LongSet.of(reader, system.runCommand("k", "branch", "")));
         system.runCommand("key0", "get", "z");
 

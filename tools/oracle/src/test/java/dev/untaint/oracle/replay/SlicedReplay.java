@@ -26,7 +26,8 @@ final class SlicedReplay implements ScopedReplayOracle.Slices {
     private final ScopedReplayOracle oracle;
 
     SlicedReplay(LiveSystem system, LongSet removedIds, LongSet rerunIds) {
-        var scope = new Scope(removedIds, rerunIds, request -> request.principal().equals(LiveSystem.FORGER));
+        var scope =
+                new Scope(removedIds, rerunIds, request -> request.principal().equals(LiveSystem.FORGER));
         slices = Stream.generate(() -> new ReplaySlice(OperationEvaluator.NONE, scope, 0, (_, _) -> {}, violations))
                 .limit(SLICE_COUNT)
                 .toList();
