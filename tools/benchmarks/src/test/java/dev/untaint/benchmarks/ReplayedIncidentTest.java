@@ -55,8 +55,11 @@ class ReplayedIncidentTest {
             assertThat(result.violations()).isEmpty();
             JsonNode json = JsonMapper.shared().readTree(result.toJson());
             assertThat(json.requiredAt("/honest_requests/corrected").asLong()).isGreaterThan(200);
-            assertThat(json.requiredAt("/honest_requests/lost_share").asDouble()).isBetween(0.0, 0.1);
-            assertThat(logHost.openCount).as("each of the 3 slices is opened twice").hasValue(6);
+            assertThat(json.requiredAt("/honest_requests/lost_share").asDouble())
+                    .isBetween(0.0, 0.1);
+            assertThat(logHost.openCount)
+                    .as("each of the 3 slices is opened twice")
+                    .hasValue(6);
             assertThat(json.requiredAt("/seller_money/without_repair/error_cents")
                             .asLong())
                     .isPositive();

@@ -27,8 +27,8 @@ final class HistoryExport {
     }
 
     /**
-     * Like {@link #readPages}, for some keys, from the replica that gets the calls instead of from the leader. The oracle
-     * of a replay needs the details.
+     * Like {@link #readPages}, for some keys, from the replica that gets the calls instead of from the leader. The
+     * oracle of a replay needs the details.
      */
     static void readReplicaPages(GroupClient group, KeySlice slice, boolean hasDetails, Consumer<byte[]> consumer)
             throws InterruptedException {

@@ -9,8 +9,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Computes sellers' money from the {@link MoneyRecords} of all slices alone, without Tamberlo's handlers or the corrected
- * history. Thread-safe.
+ * Computes sellers' money from the {@link MoneyRecords} of all slices alone, without Tamberlo's handlers or the
+ * corrected history. Thread-safe.
  */
 final class MoneyAudit {
     private final Map<String, MoneyRecords.SellerTotals> totalsBySeller = new ConcurrentHashMap<>();
@@ -29,8 +29,12 @@ final class MoneyAudit {
     /** {@code books} has the ledger's key of each of {@code sellers}. */
     SellerMoney computeMoney(List<String> sellers, List<Audit.KeyExport> books) {
         return SellerMoney.compute(
-                sellers.stream().map(seller -> getTotals(seller).attackFreeCents()).toList(),
-                sellers.stream().map(seller -> getTotals(seller).withoutRepairCents()).toList(),
+                sellers.stream()
+                        .map(seller -> getTotals(seller).attackFreeCents())
+                        .toList(),
+                sellers.stream()
+                        .map(seller -> getTotals(seller).withoutRepairCents())
+                        .toList(),
                 books.stream()
                         .map(book -> LedgerCheck.getCents(book, Ledger.PAID_OUT)
                                 + LedgerCheck.getCents(book, Ledger.PAYABLE))

@@ -23,8 +23,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
 
 /**
- * The recorded rates, sales and transfers of one slice's keys, for {@link MoneyAudit}. A seller has each of the three in
- * another service, and so perhaps in another slice. Threads may add the steps of different shards at once.
+ * The recorded rates, sales and transfers of one slice's keys, for {@link MoneyAudit}. A seller has each of the three
+ * in another service, and so perhaps in another slice. Threads may add the steps of different shards at once.
  */
 final class MoneyRecords {
     /** A seller's payout rate without the attacker's writes, and with them. */
@@ -67,13 +67,16 @@ final class MoneyRecords {
                     && field.equals(Seller.PAYOUT_RATE.name())) {
                 boolean isForged = step.request().principal().equals(Workload.ATTACKER);
                 presentRates.put(
-                        seller, new Rates(isForged ? presentRates.getOrDefault(seller, NO_RATES).attackFree : rate, rate));
+                        seller,
+                        new Rates(isForged ? presentRates.getOrDefault(seller, NO_RATES).attackFree : rate, rate));
             } else if (action instanceof Action.Get(String field) && field.equals(Seller.PAYOUT_RATE.name())) {
                 ratesBySale
                         .computeIfAbsent(seller, _ -> new Long2ObjectOpenHashMap<>(1))
                         .put(saleId, presentRates.getOrDefault(seller, NO_RATES));
             } else if (action instanceof Action.Add(String field, long delta) && field.equals(Ledger.SALES.name())) {
-                pricesBySale.computeIfAbsent(seller, _ -> new Long2LongOpenHashMap(1)).put(saleId, -delta);
+                pricesBySale
+                        .computeIfAbsent(seller, _ -> new Long2LongOpenHashMap(1))
+                        .put(saleId, -delta);
             } else if (action instanceof Action.Emit emit && emit.type().equals(Payout.TRANSFER.name())) {
                 centsByTransfer
                         .computeIfAbsent(seller, _ -> new Long2LongOpenHashMap(1))
@@ -118,9 +121,11 @@ final class MoneyRecords {
         history.changes.forEach(change -> ratesByFirstSale.put(change.firstSaleId, change.rates));
         long attackFreeCents = 0;
         long withoutRepairCents = 0;
-        for (Long2LongMap.Entry sale :
-                pricesBySale.getOrDefault(history.seller, Long2LongMaps.EMPTY_MAP).long2LongEntrySet()) {
-            Rates rates = Objects.requireNonNull(ratesByFirstSale.floorEntry(sale.getLongKey())).getValue();
+        for (Long2LongMap.Entry sale : pricesBySale
+                .getOrDefault(history.seller, Long2LongMaps.EMPTY_MAP)
+                .long2LongEntrySet()) {
+            Rates rates = Objects.requireNonNull(ratesByFirstSale.floorEntry(sale.getLongKey()))
+                    .getValue();
             attackFreeCents += sale.getLongValue() * rates.attackFree / Seller.FULL_RATE;
             withoutRepairCents += sale.getLongValue() * rates.withoutRepair / Seller.FULL_RATE;
         }

@@ -15,8 +15,8 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /**
- * Verifies a removal on one slice of a log group's keys: every step, every reported change, and the final value of every
- * key. Its memory is that of the slice and the closure.
+ * Verifies a removal on one slice of a log group's keys: every step, every reported change, and the final value of
+ * every key. Its memory is that of the slice and the closure.
  */
 final class RemovalSliceVerifier {
     private RemovalSliceVerifier() {}

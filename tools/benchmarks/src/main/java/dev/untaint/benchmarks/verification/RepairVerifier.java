@@ -74,7 +74,11 @@ public final class RepairVerifier implements AutoCloseable {
      * @param logHosts present exactly if the history is generated, and so may not fit one process
      */
     public Outcome verify(
-            RepairStatus status, Closure closure, Collection<SampleLog> samples, Profile profile, @Nullable SliceRunner logHosts)
+            RepairStatus status,
+            Closure closure,
+            Collection<SampleLog> samples,
+            Profile profile,
+            @Nullable SliceRunner logHosts)
             throws InterruptedException {
         Outcome outcome;
         if (status.isReplay()) {

@@ -9,7 +9,6 @@ import dev.untaint.oracle.RequestIds;
 import dev.untaint.oracle.Value;
 import dev.untaint.oracle.Violations;
 import dev.untaint.oracle.replay.EffectPairing;
-import dev.untaint.oracle.replay.EffectPairing.Status;
 import dev.untaint.oracle.replay.Key;
 import dev.untaint.oracle.replay.RepairClaim;
 import dev.untaint.oracle.replay.RepairResult;
@@ -54,7 +53,8 @@ final class ReplayLists {
     /** Returns the requests that ran again, and the senders of stopped children, whose sends can start new ones. */
     LongSet parseScopeIds() throws InterruptedException {
         LongSet ids = new LongOpenHashSet(parseRows(getLists("replayed"), _ -> true, ReplayLists::parseRequestId));
-        ids.addAll(parseRows(getLists("stopped"),
+        ids.addAll(parseRows(
+                getLists("stopped"),
                 row -> row.hasNonNull("parent_request_id"),
                 row -> RequestIds.parse(row.required("parent_request_id").stringValue())));
         return ids;
@@ -71,8 +71,13 @@ final class ReplayLists {
 
     /** Returns the number of reported changes by service, of those that {@code filter} accepts. */
     static Map<String, Long> checkChanges(
-            List<RepairResult.FieldChange> expected, CompressedList list, Predicate<JsonNode> filter, Violations violations) {
-        List<RepairResult.FieldChange> changes = parseRows(List.of(list), filter,
+            List<RepairResult.FieldChange> expected,
+            CompressedList list,
+            Predicate<JsonNode> filter,
+            Violations violations) {
+        List<RepairResult.FieldChange> changes = parseRows(
+                List.of(list),
+                filter,
                 row -> new RepairResult.FieldChange(
                         new Key(
                                 row.required("service").stringValue(),
@@ -91,7 +96,8 @@ final class ReplayLists {
                 expected.responses().entrySet().stream()
                         .map(entry -> new ResponseRow(entry.getKey(), entry.getValue()))
                         .toList(),
-                parseRows(getLists("replayed"),
+                parseRows(
+                        getLists("replayed"),
                         row -> row.required("response_changed").booleanValue(),
                         ReplayLists::parseResponse));
     }
@@ -100,12 +106,13 @@ final class ReplayLists {
      * Returns the number of reported effects by type and status. The statuses of {@code isAdopted} ones are not
      * checked.
      */
-    Map<String, Map<String, Long>> checkEffects(
-            EffectPairing expected, LongPredicate isAdopted, Violations violations) throws InterruptedException {
+    Map<String, Map<String, Long>> checkEffects(EffectPairing expected, LongPredicate isAdopted, Violations violations)
+            throws InterruptedException {
         List<EffectRow> expectedRows = new ArrayList<>();
         expected.pairs().forEach((id, pair) -> expectedRows.add(new EffectRow(id, pair.status(), pair.payload())));
         expected.held().forEach(emit -> expectedRows.add(new EffectRow(emit.requestId(), null, emit.payload())));
-        List<EffectRow> reportedRows = parseRows(getLists("effects"), row -> !isUnchanged(row), ReplayLists::parseEffect);
+        List<EffectRow> reportedRows =
+                parseRows(getLists("effects"), row -> !isUnchanged(row), ReplayLists::parseEffect);
         List.of(expectedRows, reportedRows).forEach(rows -> rows.removeIf(row -> isAdopted.test(row.id)));
         violations.compareRows(Check.EFFECTS, expectedRows, reportedRows);
         return ReportChecks.countEffects(getLists("effects"));
@@ -115,7 +122,8 @@ final class ReplayLists {
         return Tasks.getResults(Objects.requireNonNull(downloadsByName.get(name)));
     }
 
-    private static <T> List<T> parseRows(List<CompressedList> lists, Predicate<JsonNode> filter, Function<JsonNode, T> parser) {
+    private static <T> List<T> parseRows(
+            List<CompressedList> lists, Predicate<JsonNode> filter, Function<JsonNode, T> parser) {
         List<T> rows = Collections.synchronizedList(new ArrayList<>());
         for (CompressedList list : lists) {
             list.forEachBlock(lines ->

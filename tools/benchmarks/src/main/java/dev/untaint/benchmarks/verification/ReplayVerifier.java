@@ -86,7 +86,8 @@ final class ReplayVerifier {
                     lists.checkEffects(expected.effects(), oracle::isAdopted, violations);
             finishStage("checked the acknowledgements, responses and effects");
             List<String> messages = checkStatus(status, closure, expected, Tasks.getResult(changeCount));
-            finishStage("checked all other steps, the changes and %,d keys of the shards".formatted(slices.getKeyCount()));
+            finishStage(
+                    "checked all other steps, the changes and %,d keys of the shards".formatted(slices.getKeyCount()));
             expected.effects().held().forEach(audit::addHeldEmit);
             if (profile.repair().reconcilePayouts()) {
                 checkTransfers(sellers, Tasks.getResult(books), samples);
@@ -121,18 +122,24 @@ final class ReplayVerifier {
                 new LongOpenHashSet(removedIds),
                 lists.parseStops());
         var oracle = new ScopedReplayOracle(ReportChecks::evaluateOperation, claim, rerunIds, slices, violations);
-        byte[] ids = IdLists.encode(List.of(removedIds, rerunIds.longStream().sorted().toArray()));
+        byte[] ids = IdLists.encode(
+                List.of(removedIds, rerunIds.longStream().sorted().toArray()));
         timer.finishStage("read the lists, with %,d stops in %d passes,"
                 .formatted(
                         claim.stops().size(),
-                        claim.stops().values().stream().map(RepairClaim.Stop::pass).distinct().count()));
+                        claim.stops().values().stream()
+                                .map(RepairClaim.Stop::pass)
+                                .distinct()
+                                .count()));
         var byteCount = new LongAdder();
         slices.runStage(SliceTask.Stage.OPEN_REPLAY, _ -> ids, message -> {
             byteCount.add(message.length);
             var export = ReplaySliceVerifier.decode(ReplaySliceVerifier.Export.class, message);
             oracle.addSlice(export.oracleExport());
             for (MoneyRecords.RateHistory rates : export.rates()) {
-                ratesByLedgerSlice.get(slices.findSlice(new Key(Ledger.NAME, rates.seller()))).add(rates);
+                ratesByLedgerSlice
+                        .get(slices.findSlice(new Key(Ledger.NAME, rates.seller())))
+                        .add(rates);
             }
         });
         finishStage("read the scope from %d slices, %,d MiB,".formatted(slices.getCount(), byteCount.sum() >> 20));
@@ -158,7 +165,8 @@ final class ReplayVerifier {
     }
 
     private void finishStage(String description) {
-        timer.finishCheck(description, violations.getCount() + slices.getViolations().size());
+        timer.finishCheck(
+                description, violations.getCount() + slices.getViolations().size());
     }
 
     private static List<String> checkStatus(
@@ -166,7 +174,11 @@ final class ReplayVerifier {
         List<String> messages = new ArrayList<>();
         ReportChecks.checkCount(messages, "marked_requests", status.getMarkedRequests(), closure.getMarkedCount());
         ReportChecks.checkCount(messages, "changed_fields", status.getChangedFields(), changeCount);
-        ReportChecks.checkCount(messages, "rerun_requests", status.getRerunRequests(), expected.rerunIds().size());
+        ReportChecks.checkCount(
+                messages,
+                "rerun_requests",
+                status.getRerunRequests(),
+                expected.rerunIds().size());
         Set<ApplyOption> expectedOptions = expected.listRisks().stream()
                 .map(risk -> switch (risk) {
                     case KEEPS_PINNED_WRITE -> ApplyOption.KEEP_PINNED_WRITES;

@@ -26,7 +26,8 @@ final class ReplicaProbe {
         return retries.run("finding a current replica of group " + group.getGroup(), _ -> {
             try (var tasks = new Tasks()) {
                 List<Boolean> results = Tasks.getResults(tasks.startAll(
-                        replicas, replica -> waitForOffset(cluster, group.getGroup(), replica, endOffset, retries.log())));
+                        replicas,
+                        replica -> waitForOffset(cluster, group.getGroup(), replica, endOffset, retries.log())));
                 if (!results.contains(true)) {
                     throw new IOException("no replica has offset " + endOffset);
                 }

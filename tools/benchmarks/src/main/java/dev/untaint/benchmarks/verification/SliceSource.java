@@ -86,7 +86,10 @@ final class SliceSource implements AutoCloseable {
         if (checkedKeyCount != getExpectedCount.getAsLong() || foreignKeyCount.sum() > 0) {
             violations.add("%s has %d keys, of which %d were read and %d belong elsewhere"
                     .formatted(
-                            task.describeSlice(), getExpectedCount.getAsLong(), checkedKeyCount, foreignKeyCount.sum()));
+                            task.describeSlice(),
+                            getExpectedCount.getAsLong(),
+                            checkedKeyCount,
+                            foreignKeyCount.sum()));
         }
         return checkedKeyCount;
     }

@@ -97,7 +97,9 @@ final class Slices implements ScopedReplayOracle.Slices {
     public byte[] readWrites(int slice, byte[] query) {
         queryCount.increment();
         try {
-            return slices.get(slice).runStage(SliceTask.Stage.READ_WRITES, query).oracleState();
+            return slices.get(slice)
+                    .runStage(SliceTask.Stage.READ_WRITES, query)
+                    .oracleState();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new BenchmarkException("the query of slice " + slice + " was interrupted", e);

@@ -33,7 +33,8 @@ final class StageTimer {
                         description,
                         (endNanos - startNanos) / 1e9,
                         endCpuTime.minus(startCpuTime).toMillis() / 1e3,
-                        (runtime.totalMemory() - runtime.freeMemory()) >> 20, verdict));
+                        (runtime.totalMemory() - runtime.freeMemory()) >> 20,
+                        verdict));
         startNanos = endNanos;
         startCpuTime = endCpuTime;
     }

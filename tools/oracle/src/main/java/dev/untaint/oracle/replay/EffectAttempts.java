@@ -11,8 +11,8 @@ import java.util.Set;
 import java.util.stream.LongStream;
 
 /**
- * Which effects the keys of one slice have emitted, and which its shards have attempted before and after one repair. The
- * record of an attempt has no key, so each slice of a shard gets all of them. Thread-safe.
+ * Which effects the keys of one slice have emitted, and which its shards have attempted before and after one repair.
+ * The record of an attempt has no key, so each slice of a shard gets all of them. Thread-safe.
  */
 final class EffectAttempts {
     /** Stands for a multiset of effect ids. */

@@ -3,8 +3,8 @@ package dev.untaint.oracle.replay;
 import java.nio.ByteBuffer;
 
 /**
- * Asks a slice for the writes to {@code key} outside the scope, from {@code firstTimestamp} to {@code lastTimestamp}, in
- * runs of which each is either before {@code splitTimestamp}, or at and after it.
+ * Asks a slice for the writes to {@code key} outside the scope, from {@code firstTimestamp} to {@code lastTimestamp},
+ * in runs of which each is either before {@code splitTimestamp}, or at and after it.
  */
 record WriteQuery(Key key, long firstTimestamp, long lastTimestamp, long splitTimestamp) {
     byte[] encode() {
