@@ -193,8 +193,8 @@ public final class LogGroup implements ReplicatedStateMachine, GroupView {
     }
 
     /** Returns what this replica has recorded of the latest repairs, whether or not it still leads. */
-    public RepairTimeline.Page listTimelines() {
-        return timelines.createPage();
+    public List<RepairTimeline> listTimelines() {
+        return timelines.listTimelines();
     }
 
     /** Returns whether and why the group has stopped. */

@@ -8,9 +8,6 @@ public record RepairTimeline(long repairId, List<Phase> phases) {
     /** The name of the phase that follows the commit. The others have that of their {@code RunPhase}. */
     public static final String FINISH_PHASE = "FINISH";
 
-    /** The timelines of a node, with a reading of its clock. */
-    public record Page(long nowMillis, List<RepairTimeline> timelines) {}
-
     /**
      * One round, the commit, or what follows the commit.
      *

@@ -37,11 +37,11 @@ final class TimelineRecorder {
         this.state = state;
     }
 
-    RepairTimeline.Page createPage() {
+    List<RepairTimeline> listTimelines() {
         List<RepairTimeline> timelines = new ArrayList<>();
         phasesByRepair.forEach((repairId, phases) -> timelines.add(new RepairTimeline(
                 repairId, phases.stream().map(PhaseRecorder::createPhase).toList())));
-        return new RepairTimeline.Page(node.getMonotonicMillis(), timelines);
+        return timelines;
     }
 
     /** Takes the times of the round that {@code run} is about to leave. */
@@ -129,7 +129,7 @@ final class TimelineRecorder {
             phase.recordStep(Step.EXECUTED, session, !run.awaitsShard(session), 0);
         }
         ShardFeed feed = session.getFeed();
-        if (run.isStaging() && feed != null) {
+        if (run.isStaging() && directive.phase() != RunPhase.TRACE_AND_STAGE && feed != null) {
             phase.recordStep(Step.STAGED, session, session.hasWholeFeed(), feed.getByteCount());
         }
     }

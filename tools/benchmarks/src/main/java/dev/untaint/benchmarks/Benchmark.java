@@ -1,6 +1,8 @@
 package dev.untaint.benchmarks;
 
 import dev.untaint.benchmarks.BenchmarkResult.RepairResult;
+import dev.untaint.benchmarks.breakdown.BreakdownRecorder;
+import dev.untaint.benchmarks.breakdown.LocalMachine;
 import dev.untaint.benchmarks.generation.NodeDataGenerator;
 import dev.untaint.benchmarks.host.LocalLogHost;
 import dev.untaint.benchmarks.host.LogHost;
@@ -309,6 +311,14 @@ public final class Benchmark implements AutoCloseable {
     private RepairResult measureRepair(Consumer<RepairResult> saveUnverified) throws InterruptedException {
         Profile.Timing timing = profile.timing();
         ColdCostMeter meter = logHosts == null ? null : new ColdCostMeter(logHosts, cluster, progress);
+        BreakdownRecorder recorder = listener.createRecorder(
+                cluster,
+                managedCluster == null
+                        ? null
+                        : new LocalMachine(cluster, managedCluster.getLocalCluster()::findProcess));
+        if (recorder != null) {
+            recorder.measureHardware();
+        }
         LoadRun load = startLiveLoad(Phase.REPAIR);
         Thread.sleep(workload.getRampDuration(Phase.REPAIR));
         RepairRequest request = profile.repair().createRequest(Workload.ATTACKER);
@@ -318,17 +328,15 @@ public final class Benchmark implements AutoCloseable {
             progress.accept("Planning the repair, and waiting for its summary");
             review = PlanReview.run(admin, request, timing, progress);
         }
+        if (recorder != null) {
+            recorder.startSampling(admin);
+        }
         long startNanos = runLeadIn(meter, true);
         progress.accept("Undoing everything that " + Workload.ATTACKER + " did, under live traffic, at "
                 + Instant.now().truncatedTo(ChronoUnit.MILLIS));
         CompletableFuture<?> faults =
                 FaultInjector.start(profile.faults(), profile.seed(), managedCluster, admin, progress);
-        RepairRun repair = RepairRun.run(
-                admin,
-                request,
-                profile.repair().listConfirmations(),
-                Duration.ofSeconds(timing.repairTimeoutSeconds()),
-                progress);
+        RepairRun repair = runRepair(request, recorder);
         progress.accept("Not verified yet: " + repair.describeTimings());
         // A process that is killed loses its counters.
         BenchmarkResult.ColdCost cost = meter == null || profile.faults().killsAnyNode()
@@ -337,6 +345,12 @@ public final class Benchmark implements AutoCloseable {
                         repair.status().getTaintedRequests() + repair.status().getRerunRequests());
         if (cost != null) {
             progress.accept("Not verified yet: " + cost);
+        }
+        if (recorder != null) {
+            recorder.finish(
+                    repair.interval().startNanos(),
+                    repair.interval().endNanos(),
+                    repair.sweptInterval().endNanos());
         }
         faults.join();
         Thread.sleep(Duration.ofSeconds(timing.cooldownSeconds()));
@@ -376,6 +390,21 @@ public final class Benchmark implements AutoCloseable {
                     retries.run("reading the summary", _ -> repair.readHonestRequests(admin));
             progress.accept("Not verified yet: " + honest);
             return result.complete(honest, verifyRepair(verifier, status, closure));
+        }
+    }
+
+    /** A repair that fails has a breakdown too, which shows what it waited for. */
+    private RepairRun runRepair(RepairRequest request, @Nullable BreakdownRecorder recorder)
+            throws InterruptedException {
+        long submittedNanos = System.nanoTime();
+        Duration timeout = Duration.ofSeconds(profile.timing().repairTimeoutSeconds());
+        try {
+            return RepairRun.run(admin, request, profile.repair().listConfirmations(), timeout, progress);
+        } catch (RuntimeException e) {
+            if (recorder != null) {
+                recorder.finish(submittedNanos, null, System.nanoTime());
+            }
+            throw e;
         }
     }
 

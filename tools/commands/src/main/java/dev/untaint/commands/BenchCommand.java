@@ -2,8 +2,8 @@ package dev.untaint.commands;
 
 import dev.untaint.benchmarks.Benchmark;
 import dev.untaint.benchmarks.BenchmarkResult;
-import dev.untaint.benchmarks.RunListener;
 import dev.untaint.benchmarks.RunResult;
+import dev.untaint.benchmarks.breakdown.RemoteMachines;
 import dev.untaint.benchmarks.generation.NodeDataGenerator;
 import dev.untaint.benchmarks.host.RemoteLogHosts;
 import dev.untaint.benchmarks.layout.BalancedLayout;
@@ -72,6 +72,12 @@ public final class BenchCommand implements Callable<Integer> {
     @Nullable Integer logAgentPort;
 
     @Option(
+            names = "--sample-agent-port",
+            paramLabel = "PORT",
+            description = "With --cluster: the port of bench-agent sample on each service and log host.")
+    @Nullable Integer sampleAgentPort;
+
+    @Option(
             names = "--submit-time-file",
             paramLabel = "FILE",
             description = "Waits under live traffic for a line of epoch milliseconds, and submits the repair then.")
@@ -129,22 +135,29 @@ public final class BenchCommand implements Callable<Integer> {
         if (clusterFile == null && !generatorUrls.isEmpty()) {
             throw new ParameterException(command.commandLine(), "--generators needs --cluster");
         }
+        if (clusterFile == null && sampleAgentPort != null) {
+            throw new ParameterException(command.commandLine(), "--sample-agent-port needs --cluster");
+        }
         if ((logAgentPort != null) != (clusterFile != null && profile.history().generated())) {
             throw new ParameterException(
                     command.commandLine(),
                     "--log-agent-port must be given exactly with --cluster and history.generated");
         }
         var printer = new BenchmarkPrinter(out);
-        var listener = new FileRunListener(printer, output, submitTimeFile);
         BenchmarkResult result = clusterFile == null
-                ? options.runLocally(profile, !noTracking, listener)
-                : runOnCluster(profile, readCluster(clusterFile), listener);
+                ? options.runLocally(profile, !noTracking, new FileRunListener(printer, output, submitTimeFile, null))
+                : runOnCluster(profile, readCluster(clusterFile), printer, output);
         printer.printResult(result);
         return writeResult(result, output);
     }
 
     private int runOrdinary() throws IOException, InterruptedException {
-        if (hosts != null || clusterFile != null || noTracking || logAgentPort != null || !generatorUrls.isEmpty()) {
+        if (hosts != null
+                || clusterFile != null
+                || noTracking
+                || logAgentPort != null
+                || sampleAgentPort != null
+                || !generatorUrls.isEmpty()) {
             throw new ParameterException(
                     command.commandLine(),
                     profileFile + " runs only on a local cluster that bench starts, with tracking");
@@ -177,9 +190,13 @@ public final class BenchCommand implements Callable<Integer> {
         return result.verified() ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 
-    private BenchmarkResult runOnCluster(Profile profile, ClusterFile cluster, RunListener listener)
+    private BenchmarkResult runOnCluster(Profile profile, ClusterFile cluster, BenchmarkPrinter printer, Path output)
             throws InterruptedException {
-        try (RemoteLogHosts logHosts = logAgentPort == null ? null : new RemoteLogHosts(cluster, logAgentPort)) {
+        try (RemoteLogHosts logHosts = logAgentPort == null ? null : new RemoteLogHosts(cluster, logAgentPort);
+                RemoteMachines machines = sampleAgentPort == null
+                        ? null
+                        : new RemoteMachines(cluster.readAdminToken(), sampleAgentPort)) {
+            var listener = new FileRunListener(printer, output, submitTimeFile, machines);
             return Benchmark.runOn(profile, cluster, generatorUrls, logHosts, listener);
         }
     }

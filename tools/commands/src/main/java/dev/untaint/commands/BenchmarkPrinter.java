@@ -28,6 +28,12 @@ final class BenchmarkPrinter {
         out.printf("[%5.1f s] %s%n", (System.nanoTime() - startNanos) / 1e9, TerminalText.escape(message));
     }
 
+    void printText(String text) {
+        out.println();
+        text.lines().map(TerminalText::escape).forEach(out::println);
+        out.println();
+    }
+
     void printResult(BenchmarkResult result) {
         RepairResult repair = result.repair();
         if (repair != null) {

@@ -2,7 +2,11 @@ package dev.untaint.commands;
 
 import dev.untaint.benchmarks.BenchmarkResult;
 import dev.untaint.benchmarks.RunListener;
+import dev.untaint.benchmarks.breakdown.Breakdown;
+import dev.untaint.benchmarks.breakdown.BreakdownRecorder;
+import dev.untaint.benchmarks.breakdown.Machines;
 import dev.untaint.benchmarks.profile.BenchmarkException;
+import dev.untaint.config.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,9 +15,15 @@ import java.time.Instant;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the unverified result to {@code outputFile}, and reads epoch milliseconds from {@code submitTimeFile}. */
+/**
+ * Writes the unverified result to {@code outputFile} and the breakdown beside it, and reads epoch milliseconds from
+ * {@code submitTimeFile}.
+ */
 record FileRunListener(
-        BenchmarkPrinter printer, Path outputFile, @Nullable Path submitTimeFile) implements RunListener {
+        BenchmarkPrinter printer,
+        Path outputFile,
+        @Nullable Path submitTimeFile,
+        @Nullable Machines remoteMachines) implements RunListener {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
     @Override
@@ -28,6 +38,26 @@ record FileRunListener(
             printProgress("Wrote the unverified figures to " + outputFile);
         } catch (IOException e) {
             printProgress("Cannot write the unverified figures to " + outputFile + ": " + e);
+        }
+    }
+
+    @Override
+    public BreakdownRecorder createRecorder(ClusterFile cluster, @Nullable Machines localMachine) {
+        return new BreakdownRecorder(
+                cluster, localMachine != null ? localMachine : remoteMachines, this::saveBreakdown);
+    }
+
+    private void saveBreakdown(Breakdown breakdown) {
+        String prefix = outputFile.toString().replaceFirst("\\.json$", "") + ".breakdown";
+        try {
+            Files.writeString(Path.of(prefix + ".json"), breakdown.toJson());
+            String markdown = breakdown.toMarkdown();
+            Files.writeString(Path.of(prefix + ".md"), markdown);
+            printer.printText(markdown);
+            printProgress("Wrote " + prefix + ".json and " + prefix + ".md");
+        } catch (IOException | RuntimeException e) {
+            // The run goes on to its verdict.
+            printProgress("Cannot write the breakdown to " + prefix + ".*: " + e);
         }
     }
 

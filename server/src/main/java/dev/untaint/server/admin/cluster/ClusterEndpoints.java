@@ -89,6 +89,9 @@ public final class ClusterEndpoints {
         routes.get(
                 AccessControl.INTERNAL_PATH + "repair-timelines",
                 context -> Json.respond(context, local.readReplica(LogGroup::listTimelines)));
+        routes.get(
+                AccessControl.INTERNAL_PATH + "monotonic-millis",
+                context -> Json.respond(context, replicas.getContext().getMonotonicMillis()));
         routes.post(AccessControl.INTERNAL_PATH + "drop-history-caches", context -> {
             replicas.dropHistoryCaches();
             Json.respond(context, Map.of());

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -20,14 +21,16 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Measures one repair for its {@link Breakdown}. A node or machine that fails or does not respond costs one timeout per
- * method, and is listed among the failures. Owned by one thread.
+ * Measures one repair for its {@link Breakdown}. A node or machine that fails or does not respond costs a timeout,
+ * and is listed among the failures. Owned by one thread.
  */
 public final class BreakdownRecorder {
     private static final String TIMELINES_PATH = "/v1/internal/repair-timelines";
+    private static final String CLOCK_PATH = "/v1/internal/monotonic-millis";
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final int CONNECTION_COUNT = 9;
 
@@ -37,6 +40,7 @@ public final class BreakdownRecorder {
 
     private final ClusterFile cluster;
     private final @Nullable Machines machines;
+    private final Consumer<Breakdown> consumer;
     private final Map<String, NodeConfig> nodesByHost = new TreeMap<>();
     private final Map<String, String> hosts = new TreeMap<>();
     private final List<String> logNodes;
@@ -46,7 +50,8 @@ public final class BreakdownRecorder {
     private Collection<String> sampledHosts = List.of();
 
     /** Without {@code machines}, the breakdown has only the leaders' timelines. */
-    public BreakdownRecorder(ClusterFile cluster, @Nullable Machines machines) {
+    public BreakdownRecorder(ClusterFile cluster, @Nullable Machines machines, Consumer<Breakdown> consumer) {
+        this.consumer = consumer;
         this.cluster = cluster;
         this.machines = machines;
         cluster.nodes().forEach(node -> nodesByHost.putIfAbsent(node.host(), node));
@@ -85,14 +90,15 @@ public final class BreakdownRecorder {
         }
     }
 
-    /** Collects the measurements of the cluster's latest repair. All times are those of {@link System#nanoTime}. */
-    public Breakdown finish(long submittedNanos, @Nullable Long doneNanos, long endNanos) throws InterruptedException {
+    /** Passes the breakdown of the latest repair to the consumer. All times are those of {@link System#nanoTime}. */
+    public void finish(long submittedNanos, @Nullable Long doneNanos, long endNanos) throws InterruptedException {
+        long fromMicros = submittedNanos / 1_000 + 1_000 * Recording.BASELINE.startMillis();
         Map<String, Samples> samples = machines == null
                 ? Map.of()
                 : callAll(
                         "samples",
                         sampledHosts,
-                        host -> machines.stopSampling(host).shiftTimes(-submittedNanos / 1_000));
+                        host -> machines.stopSampling(host, fromMicros).shiftTimes(-submittedNanos / 1_000));
         Map<String, List<RepairTimeline>> timelines =
                 callAll("timeline", logNodes, name -> readTimelines(cluster.getLogNode(name), submittedNanos));
         long repairId = timelines.values().stream()
@@ -104,7 +110,7 @@ public final class BreakdownRecorder {
         timelines.forEach((name, list) -> list.stream()
                 .filter(timeline -> timeline.repairId() == repairId)
                 .forEach(timeline -> phases.put(name, timeline.phases())));
-        return new Breakdown(new Recording(
+        consumer.accept(new Breakdown(new Recording(
                 doneNanos == null ? null : (doneNanos - submittedNanos) / 1_000_000,
                 (endNanos - submittedNanos) / 1_000_000,
                 phases,
@@ -113,19 +119,16 @@ public final class BreakdownRecorder {
                 samples,
                 disks,
                 roundTripMicros,
-                failures));
+                List.copyOf(failures))));
     }
 
     private List<RepairTimeline> readTimelines(LogNodeConfig node, long submittedNanos)
             throws IOException, InterruptedException {
         try (AdminClient admin = AdminClient.createForNode(cluster, node)) {
-            long offsetMicros = ClockOffset.measureMicros(() ->
-                    1_000 * admin.get(TIMELINES_PATH).required("now_millis").longValue());
+            long offsetMicros = ClockOffset.measureMicros(
+                    () -> 1_000 * admin.get(CLOCK_PATH).longValue());
             long offsetMillis = (offsetMicros - submittedNanos / 1_000) / 1_000;
-            return Breakdown.MAPPER
-                    .treeToValue(admin.get(TIMELINES_PATH), RepairTimeline.Page.class)
-                    .timelines()
-                    .stream()
+            return Arrays.stream(Breakdown.MAPPER.treeToValue(admin.get(TIMELINES_PATH), RepairTimeline[].class))
                     .map(timeline -> new RepairTimeline(
                             timeline.repairId(),
                             timeline.phases().stream()

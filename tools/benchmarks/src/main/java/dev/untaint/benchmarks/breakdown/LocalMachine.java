@@ -40,12 +40,12 @@ public final class LocalMachine implements Machines {
     }
 
     @Override
-    public Samples stopSampling(String host) throws IOException, InterruptedException {
+    public Samples stopSampling(String host, long fromMicros) throws IOException, InterruptedException {
         Sampler sampler = samplers.remove(host);
         if (sampler == null) {
             throw new IOException("host " + host + " is not being sampled");
         }
-        return sampler.stop();
+        return sampler.stop().selectSince(fromMicros);
     }
 
     private List<NodeConfig> listNodes(String host) {

@@ -12,11 +12,14 @@ import tools.jackson.databind.json.JsonMapper;
 public final class MachineServer implements AutoCloseable {
     static final String DISK_PATH = "/disk";
     static final String START_PATH = "/start";
+
+    /** Its query is the first time of interest, on the clock of {@link #CLOCK_PATH}. */
     static final String STOP_PATH = "/stop";
+
     static final String CLOCK_PATH = "/clock";
 
     private interface Route {
-        Object respond() throws IOException, InterruptedException;
+        Object respond(String query) throws IOException, InterruptedException;
     }
 
     private final HttpServer server;
@@ -25,13 +28,13 @@ public final class MachineServer implements AutoCloseable {
     public MachineServer(String host, int port, String adminToken, Machines machines) throws IOException {
         this.adminToken = adminToken;
         server = HttpServer.create(new InetSocketAddress(host, port), 0);
-        addRoute(DISK_PATH, () -> machines.measureDisk(host));
-        addRoute(START_PATH, () -> {
+        addRoute(DISK_PATH, _ -> machines.measureDisk(host));
+        addRoute(START_PATH, _ -> {
             machines.startSampling(host);
             return true;
         });
-        addRoute(STOP_PATH, () -> machines.stopSampling(host));
-        addRoute(CLOCK_PATH, () -> System.nanoTime() / 1_000);
+        addRoute(STOP_PATH, query -> machines.stopSampling(host, Long.parseLong(query)));
+        addRoute(CLOCK_PATH, _ -> System.nanoTime() / 1_000);
         server.start();
     }
 
@@ -48,7 +51,9 @@ public final class MachineServer implements AutoCloseable {
         server.createContext(path, AgentAccess.requireToken(adminToken, exchange -> {
             byte[] body;
             try {
-                body = JsonMapper.shared().writeValueAsBytes(route.respond());
+                body = JsonMapper.shared()
+                        .writeValueAsBytes(route.respond(
+                                String.valueOf(exchange.getRequestURI().getQuery())));
                 exchange.sendResponseHeaders(HttpURLConnection.HTTP_OK, body.length);
             } catch (IOException | InterruptedException e) {
                 body = e.toString().getBytes(StandardCharsets.UTF_8);

@@ -10,6 +10,6 @@ public interface Machines {
     /** Discards any earlier samples. */
     void startSampling(String host) throws IOException, InterruptedException;
 
-    /** Returns the samples, with times on this process's {@link System#nanoTime}. */
-    Samples stopSampling(String host) throws IOException, InterruptedException;
+    /** Returns the samples since {@code fromMicros}. All times are on this process's {@link System#nanoTime}. */
+    Samples stopSampling(String host, long fromMicros) throws IOException, InterruptedException;
 }

@@ -38,7 +38,7 @@ record PhaseTables(Recording recording, List<ClusterPhase> phases) {
         return table.formatSection(
                 "Phases",
                 "Milliseconds since the submission at which half, 90% and all of the groups or shards had ended a step"
-                        + " for the last time. `pending` is how long they spent in it: the median and the longest."
+                        + " for the last time. `pending` is how long they spent in it: median, 90% and longest."
                         + " A group has its leader's name. The shares are those of its machine's cores in the phase.");
     }
 
@@ -102,7 +102,8 @@ record PhaseTables(Recording recording, List<ClusterPhase> phases) {
                 formatEnd(getQuantile(subjects, 0.5)),
                 formatEnd(getQuantile(subjects, 0.9)),
                 formatEnd(subjects.getLast()),
-                formatNumber(getQuantile(pendingMillis, 0.5)) + "; " + formatNumber(pendingMillis.getLast()),
+                formatNumber(getQuantile(pendingMillis, 0.5)) + "; " + formatNumber(getQuantile(pendingMillis, 0.9))
+                        + "; " + formatNumber(pendingMillis.getLast()),
                 step.getWorkUnit().isEmpty() ? "" : formatNumber(getQuantile(work, 0.5)) + " " + step.getWorkUnit(),
                 last.stream()
                         .map(subject -> describeSubject(window, step, subject))

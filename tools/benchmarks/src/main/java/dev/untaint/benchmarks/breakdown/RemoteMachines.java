@@ -35,9 +35,10 @@ public final class RemoteMachines implements Machines, AutoCloseable {
     }
 
     @Override
-    public Samples stopSampling(String host) throws IOException, InterruptedException {
+    public Samples stopSampling(String host, long fromMicros) throws IOException, InterruptedException {
         long offsetMicros = ClockOffset.measureMicros(() -> callAgent(host, MachineServer.CLOCK_PATH, Long.class));
-        return callAgent(host, MachineServer.STOP_PATH, Samples.class).shiftTimes(offsetMicros);
+        return callAgent(host, MachineServer.STOP_PATH + "?" + (fromMicros - offsetMicros), Samples.class)
+                .shiftTimes(offsetMicros);
     }
 
     @Override

@@ -2,6 +2,9 @@ package dev.untaint.benchmarks.breakdown;
 
 import java.util.Arrays;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Readings of one machine's {@link Counters}.
@@ -10,6 +13,23 @@ import java.util.Map;
  * @param counters each has a cumulative value for each time
  */
 public record Samples(int coreCount, long[] timesMicros, Map<String, long[]> counters) {
+    /** It bounds the response of each of hundreds of machines. A longer repair is sampled less densely. */
+    private static final int MAX_INTERVALS = 400;
+
+    /** Returns evenly spaced samples, from the last one before {@code fromMicros} to the last of all. */
+    Samples selectSince(long fromMicros) {
+        int found = Arrays.binarySearch(timesMicros, fromMicros);
+        int first = Math.max(0, found >= 0 ? found : -found - 2);
+        int span = timesMicros.length - 1 - first;
+        int intervalCount = Math.clamp(span, 1, MAX_INTERVALS);
+        UnaryOperator<long[]> select = values -> IntStream.rangeClosed(0, intervalCount)
+                .mapToLong(index -> values[first + index * span / intervalCount])
+                .toArray();
+        Map<String, long[]> selected = new TreeMap<>();
+        counters.forEach((name, values) -> selected.put(name, select.apply(values)));
+        return new Samples(coreCount, select.apply(timesMicros), selected);
+    }
+
     Samples shiftTimes(long offsetMicros) {
         return new Samples(
                 coreCount,

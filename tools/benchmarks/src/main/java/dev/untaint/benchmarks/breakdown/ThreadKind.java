@@ -7,12 +7,12 @@ import java.util.Locale;
 enum ThreadKind {
     EVENT_LOOP(),
     /** On a log node the tracer, the replay engine and reports; on a shard its feeds and its store's reads. */
-    BACKGROUND("background-", "ForkJoinPool-"),
+    BACKGROUND("background-"),
     REPLAYED_HANDLERS("replay-"),
     COMPILER("C1 Compiler", "C2 Compiler"),
     GC("GC Thread", "G1 ", "VM Thread", "ZWorker", "ZDriver", "Shenandoah"),
-    STORAGE("history-", "rocksdb", "store-"),
-    /** On a log node, mostly Raft. */
+    STORAGE("history-", "rocksdb"),
+    /** On a log node, Raft and the admin API. */
     OTHER();
 
     private final List<String> prefixes;

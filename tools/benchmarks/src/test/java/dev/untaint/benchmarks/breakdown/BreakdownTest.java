@@ -61,7 +61,7 @@ class BreakdownTest {
                         "samples of b: timeout",
                         "| creation | 0 | 20 |",
                         "| round 1 | 20 | 2,010 |",
-                        "| staged | 10 | 500 | 900 | 2,000 | 480; 1,980 | 35 feed bytes | shard-10 (work 70, ",
+                        "| staged | 10 | 500 | 900 | 2,000 | 480; 880; 1,980 | 35 feed bytes | shard-10 (work 70, ",
                         "| prepared | 1 | never | never | never |",
                         "| round 1 | `fold` | 1,500 | 1,500 | 1,500 | log-0-0 |",
                         "| round 1: 20-900 | 1 | 75% | 0% | 0% | 0% | 0% | 25% | 75% | 500.0 |",
