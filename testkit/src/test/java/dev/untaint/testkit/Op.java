@@ -18,6 +18,11 @@ record Op(Map<String, Object> members) {
         return new Op(Map.of("op", "get_all"));
     }
 
+    /** Skips the call's remaining operations unless {@code field} is at least {@code value}. */
+    static Op requireAtLeast(String field, long value) {
+        return new Op(Map.of("op", "at_least", "field", field, "value", value, "stop_if_false", true));
+    }
+
     static Op set(String field, Object value) {
         return new Op(Map.of("op", "set", "field", field, "value", value));
     }

@@ -3,6 +3,7 @@ package dev.untaint.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.client.AdminClient;
+import dev.untaint.client.RepairRequest;
 import dev.untaint.client.RepairStatus;
 import dev.untaint.client.Selector;
 import dev.untaint.config.ClusterFile;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -56,6 +58,21 @@ class StoredDataTest {
     void opensWhatAReleaseWrote(String version) throws InterruptedException {
         runJarTool("--extract", "--file", getArchive(version), "--dir", directory.toString());
         verifyData();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0.1.0, eve, k, 1101", "bc612d4, eve-checkpoint, planned-checkpoint, 1100", "bc612d4, eve-log, planned-log, 1100"})
+    @Timeout(180)
+    void replaysWhatAReleaseWrote(String version, String attacker, String key, int expectedTotal) throws InterruptedException {
+        runJarTool("--extract", "--file", getArchive(version), "--dir", directory.toString());
+        try (ScriptCluster script = startCluster(Map.of())) {
+            RepairStatus replay = script.cluster().repair(RepairRequest.replay(Selector.ofPrincipal(attacker)));
+
+            assertThat(script.getList(replay, "stopped")).isEmpty();
+            assertThat(replay.getRerunRequests()).isEqualTo(1);
+            assertThat(script.getFields("s0", key)).containsEntry("rate", 80);
+            assertThat(script.getFields("s1", key)).isEqualTo(Map.of("total", expectedTotal));
+        }
     }
 
     @ParameterizedTest

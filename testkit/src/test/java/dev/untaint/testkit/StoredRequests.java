@@ -5,7 +5,6 @@ import static org.awaitility.Awaitility.await;
 
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.ApiException;
-import dev.untaint.client.RepairStatus;
 import dev.untaint.client.Selector;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.examples.script.ScriptApplication;
@@ -28,8 +27,11 @@ import tools.jackson.databind.SerializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Writes a cluster's data with unfinished work of each kind. It uses only what the release {@code 346f68fe} has: copy
- * it into a checkout of a release, and run {@link #main} on the test class path of {@code testkit}.
+ * Writes a cluster's data with unfinished work of each kind. Copy it, {@link StoredReplays} and {@link Op} into a
+ * checkout of a release, and run {@link #main} on the test class path of {@code testkit}.
+ *
+ * <p>The data of the releases before replay has no {@link StoredReplays}. Its repair 1 has removed {@link #writeOrder},
+ * and has resubmitted it. In {@code 4a12fc92-resubmission.zip}, that resubmission is paused before its first request.
  */
 final class StoredRequests implements AutoCloseable {
     static final String JOINED_NAME = "joined";
@@ -39,7 +41,7 @@ final class StoredRequests implements AutoCloseable {
     /** Interrupted after its first step. */
     static final Op[] TRANSFER = {Op.add("debit", 5), Op.call("transfer", Op.add("credit", 5)), Op.add("settled", 5)};
 
-    /** Undone by repair 2 after its email was executed, and before its end. */
+    /** Undone by a repair after its email was executed, and before its end. */
     static final Op[] PAYOUT = {Op.get("rate"), Op.emit("email", 0), Op.call("payout", Op.add("paid", 7))};
 
     final EffectSink sink = new EffectSink();
@@ -76,17 +78,13 @@ final class StoredRequests implements AutoCloseable {
         return new TestCluster(InProcessCluster.start(files, new ScriptApplication()));
     }
 
-    /** Writes {@code PREFIX-log.zip}, {@code -checkpoint.zip} and {@code -resubmission.zip}, for the argument. */
+    /** Writes {@code PREFIX-log.zip} and {@code PREFIX-checkpoint.zip}, for the argument. */
     static void main(String[] arguments) throws Exception {
-        for (String variant : List.of("log", "checkpoint", "resubmission")) {
+        for (String variant : List.of("log", "checkpoint")) {
             Path directory = Files.createTempDirectory("stored-requests");
             try (StoredRequests cluster = new StoredRequests(directory)) {
                 cluster.joinProcess();
-                if (variant.equals("resubmission")) {
-                    cluster.writePausedResubmission();
-                } else {
-                    cluster.writeData(variant.equals("checkpoint"));
-                }
+                cluster.writeData(variant.equals("checkpoint"));
             }
             Files.delete(directory.resolve("data").resolve(JOINED_NAME).resolve("joined-cluster.json"));
             String archive = arguments[0] + "-" + variant + ".zip";
@@ -133,18 +131,17 @@ final class StoredRequests implements AutoCloseable {
 
     private void writeData(boolean takesCheckpoints) throws Exception {
         assertThat(runKeyedCommand("ended", TIMEOUT, Op.add("count", 1))).isEqualTo(200);
-        writeResubmission();
+        new StoredReplays(this).writeData();
         script.runCommand("ada", "planned", Op.set("rate", 80));
         script.runCommand("eve", "planned", Op.set("rate", 900));
         script.runCommand("bob", "planned", Op.get("rate"), Op.call("planned", Op.add("total", 100)));
+        script.cluster().plan(Selector.ofPrincipal("eve"));
 
         script.cluster().getNodes().stopNode("s1-0");
         writeAbortedRun();
         script.runCommand("ada", "sender", createSend("s0", "child", Duration.ZERO, TRANSFER));
         assertThat(runKeyedCommand("keyed", Duration.ZERO, TRANSFER)).isEqualTo(500);
         assertThat(script.getFields("s0", "child")).isEqualTo(Map.of("debit", 5));
-        admin.createRepair(Selector.ofPrincipal("eve"), false);
-        admin.awaitRepair("3", RepairStatus::isPlanned);
         script.runCommand("oscar", "contained", Op.set("rate", 700), Op.emit("email", 5_000));
         admin.post("/v1/containments", Map.of("principal", "oscar"));
         admin.pollUntil(
@@ -158,41 +155,22 @@ final class StoredRequests implements AutoCloseable {
         }
     }
 
-    /** Repair 1 undoes an order whose email was executed. Its resubmission has sent a child that is not yet due. */
-    private void writeResubmission() throws InterruptedException {
-        script.runCommand("ada", "order", Op.set("rate", 80));
-        script.runCommand("mallory", "order", Op.set("rate", 500));
+    /** Bob's order reads the rate, emits an email, and sends a child that is not yet due. */
+    void writeOrder() throws InterruptedException {
         script.runCommand(
                 "bob",
                 "order",
                 Op.get("rate"),
                 Op.emit("email", 0),
                 createSend("s1", "order", CHILD_DELAY, Op.add("total", 10), Op.emit("email", 0)));
-        await().atMost(TIMEOUT).until(() -> sink.executedIds.size() == 1);
-        String id = script.cluster().repair(Selector.ofPrincipal("mallory")).getId();
-        String path = AdminClient.getRepairPath(id) + "/resubmission";
-        admin.post(path, Map.of());
-        admin.pollUntil(path, status -> status.path("state").asString().equals("done"));
-    }
-
-    /** Repair 1 undoes Bob's order, and its resubmission is paused before it has run that. */
-    private void writePausedResubmission() throws InterruptedException {
-        script.runCommand("mallory", "order", Op.set("rate", 500));
-        script.runCommand("bob", "order", Op.get("rate"), Op.add("total", 10));
-        String path = AdminClient.getRepairPath(
-                        script.cluster().repair(Selector.ofPrincipal("mallory")).getId()) + "/resubmission";
-        admin.post(path, Map.of("requests_per_second", 0));
-        // The containment is in force only once every log group has the policy, which includes the resubmission.
-        admin.post("/v1/containments", Map.of("principal", "mallory"));
-        await().atMost(TIMEOUT)
-                .until(() -> admin.get("/v1/containments").path("waiting_for").isEmpty());
     }
 
     private void writeAbortedRun() throws Exception {
+        int executedCount = sink.executedIds.size();
         script.runCommand("trudy", "payout", Op.set("rate", 600));
         FutureTask<Integer> run = new FutureTask<>(() -> runKeyedCommand("payout", Duration.ZERO, PAYOUT));
         Thread.startVirtualThread(run);
-        await().atMost(TIMEOUT).until(() -> sink.executedIds.size() == 2);
+        await().atMost(TIMEOUT).until(() -> sink.executedIds.size() == executedCount + 1);
         script.cluster().repair(Selector.ofPrincipal("trudy"));
         assertThat(run.get()).isIn(409, 500);
     }

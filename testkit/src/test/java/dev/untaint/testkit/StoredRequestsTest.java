@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.untaint.client.Placement;
+import dev.untaint.client.RepairRequest;
 import dev.untaint.client.RepairStatus;
 import dev.untaint.client.Selector;
 import dev.untaint.examples.script.ScriptApplication;
@@ -30,6 +31,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Finishes the work that {@link StoredRequests} has left in the data of a release. */
 class StoredRequestsTest {
+    /** The plan that removes eve's request. */
+    private static final String PLAN_ID = "3";
 
     /** At {@code openingTime}, the delayed child is due, and no Idempotency-Key has expired. */
     @ParameterizedTest
@@ -47,16 +50,49 @@ class StoredRequestsTest {
         extractArchive(archive, extractedPrefix, directory);
         try (var _ = WallClockOverride.setTime(openingTime);
                 StoredRequests cluster = new StoredRequests(directory)) {
-            assertThat(cluster.admin.getPlacement().processes())
-                    .extracting(Placement.ServiceProcess::name)
-                    .contains(StoredRequests.JOINED_NAME);
-            cluster.joinProcess();
-            verifyContainment(cluster);
-            verifyPlan(cluster.script);
-            verifyKeyedCommands(cluster);
-            cluster.script.cluster().awaitQuiescence();
-            verifyChildren(cluster);
+            finishRequests(cluster);
             verifyRestoredTimer(cluster, archive.startsWith("346f68fe"));
+            verifyResubmit(cluster.script);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "ea9fb750-log, data",
+        "ea9fb750-checkpoint, data",
+        "ea9fb750-checkpoint, data/log-",
+        "b885a990-log, data",
+        "b885a990-checkpoint, data",
+        "b885a990-checkpoint, data/log-"
+    })
+    @Timeout(240)
+    void continuesTheReplaysOfARelease(String archive, String extractedPrefix, @TempDir Path directory)
+            throws Exception {
+        extractArchive(archive, extractedPrefix, directory);
+        try (var _ = WallClockOverride.setTime(Instant.parse("2027-01-10T08:00:00Z"));
+                StoredRequests cluster = new StoredRequests(directory)) {
+            StoredReplays replays = new StoredReplays(cluster);
+            finishRequests(cluster);
+            verifyRestoredTimer(cluster, false);
+            replays.verifyFinishedReplay();
+            replays.releaseHeldEffect();
+            replays.applyPlan();
+            replays.revertFinishedReplay();
+            verifyResubmit(cluster.script);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"346f68fe-checkpoint, 2027-01-08T18:00:00Z", "4a12fc92-checkpoint, 2027-01-09T22:00:00Z"})
+    @Timeout(240)
+    void replaysTheRequestsOfAReleaseWithoutReplay(String archive, Instant openingTime, @TempDir Path directory)
+            throws Exception {
+        extractArchive(archive, "data", directory);
+        try (var _ = WallClockOverride.setTime(openingTime);
+                StoredRequests cluster = new StoredRequests(directory)) {
+            RepairStatus replay = cluster.script.cluster().repair(RepairRequest.replay(Selector.ofPrincipal("eve")));
+
+            verifyBobsRequestIsKept(cluster.script, replay);
         }
     }
 
@@ -105,6 +141,29 @@ class StoredRequestsTest {
         StoredRequests.runJarTool("--extract", "--file", file.toString(), "--dir", directory.toString(), prefix);
     }
 
+    private static void finishRequests(StoredRequests cluster) throws InterruptedException {
+        assertThat(cluster.admin.getPlacement().processes())
+                .extracting(Placement.ServiceProcess::name)
+                .contains(StoredRequests.JOINED_NAME);
+        cluster.joinProcess();
+        verifyContainment(cluster);
+        verifyPlan(cluster.script);
+        verifyKeyedCommands(cluster);
+        cluster.script.cluster().awaitQuiescence();
+        verifyChildren(cluster);
+    }
+
+    private static void verifyResubmit(ScriptCluster script) throws InterruptedException {
+        verifyBobsRequestIsKept(script, script.cluster().repair(RepairRequest.resubmit(PLAN_ID)));
+    }
+
+    private static void verifyBobsRequestIsKept(ScriptCluster script, RepairStatus replay) throws InterruptedException {
+        assertThat(script.getList(replay, "stopped")).isEmpty();
+        assertThat(replay.getRerunRequests()).isEqualTo(1);
+        assertThat(script.getFields("s0", "planned")).isEqualTo(Map.of("rate", 80));
+        assertThat(script.getFields("s1", "planned")).isEqualTo(Map.of("total", 100));
+    }
+
     private static void verifyContainment(StoredRequests cluster) throws InterruptedException {
         ScriptCluster script = cluster.script;
         assertThat(script.tryCommand("oscar", "k", Op.set("rate", 1)).getError())
@@ -120,7 +179,7 @@ class StoredRequestsTest {
     private static void verifyPlan(ScriptCluster script) throws InterruptedException {
         assertThat(script.getFields("s1", "planned")).isEqualTo(Map.of("total", 100));
 
-        script.cluster().apply("3");
+        script.cluster().apply(PLAN_ID);
 
         assertThat(script.getFields("s0", "planned")).isEqualTo(Map.of("rate", 80));
         assertThat(script.getFields("s1", "planned")).isEmpty();
