@@ -60,18 +60,28 @@ class StoredDataTest {
         verifyData();
     }
 
+    /** Bob's old request has records of format version 1, so it cannot run again. Carol's new one can. */
     @ParameterizedTest
-    @CsvSource({"0.1.0, eve, k, 1101", "bc612d4, eve-checkpoint, planned-checkpoint, 1100", "bc612d4, eve-log, planned-log, 1100"})
+    @CsvSource({"0.1.0, eve, k, 1001", "bc612d4, eve-checkpoint, planned-checkpoint, 1000"})
     @Timeout(180)
-    void replaysWhatAReleaseWrote(String version, String attacker, String key, int expectedTotal) throws InterruptedException {
+    void replaysWhatAReleaseWrote(String version, String attacker, String key, int untaintedTotal)
+            throws InterruptedException {
         runJarTool("--extract", "--file", getArchive(version), "--dir", directory.toString());
         try (ScriptCluster script = startCluster(Map.of())) {
+            script.runCommand("carol", key, Op.get("rate"), Op.call(key, Op.add("total", 20)));
+
             RepairStatus replay = script.cluster().repair(RepairRequest.replay(Selector.ofPrincipal(attacker)));
 
-            assertThat(script.getList(replay, "stopped")).isEmpty();
-            assertThat(replay.getRerunRequests()).isEqualTo(1);
             assertThat(script.getFields("s0", key)).containsEntry("rate", 80);
-            assertThat(script.getFields("s1", key)).isEqualTo(Map.of("total", expectedTotal));
+            assertThat(script.getFields("s1", key)).isEqualTo(Map.of("total", untaintedTotal + 20));
+            assertThat(StoredIncident.countBy(script.getList(replay, "replayed"), "/principal"))
+                    .isEqualTo(Map.of("carol", 1L));
+            assertThat(StoredIncident.countBy(script.getList(replay, "stopped"), "/reason"))
+                    .isEqualTo(Map.of("old_record_format", 1L));
+            assertThat(script.getList(replay, "undone")).singleElement().satisfies(row -> {
+                assertThat(row.path("principal").asString()).isEqualTo("bob");
+                assertThat(row.at("/input/ops/0/field").asString()).isEqualTo("rate");
+            });
         }
     }
 

@@ -56,46 +56,6 @@ class StoredRequestsTest {
         }
     }
 
-    @ParameterizedTest
-    @CsvSource({
-        "ea9fb750-log, data",
-        "ea9fb750-checkpoint, data",
-        "ea9fb750-checkpoint, data/log-",
-        "b885a990-log, data",
-        "b885a990-checkpoint, data",
-        "b885a990-checkpoint, data/log-"
-    })
-    @Timeout(240)
-    void continuesTheReplaysOfARelease(String archive, String extractedPrefix, @TempDir Path directory)
-            throws Exception {
-        extractArchive(archive, extractedPrefix, directory);
-        try (var _ = WallClockOverride.setTime(Instant.parse("2027-01-10T08:00:00Z"));
-                StoredRequests cluster = new StoredRequests(directory)) {
-            StoredReplays replays = new StoredReplays(cluster);
-            finishRequests(cluster);
-            verifyRestoredTimer(cluster, false);
-            replays.verifyFinishedReplay();
-            replays.releaseHeldEffect();
-            replays.applyPlan();
-            replays.revertFinishedReplay();
-            verifyResubmit(cluster.script);
-        }
-    }
-
-    @ParameterizedTest
-    @CsvSource({"346f68fe-checkpoint, 2027-01-08T18:00:00Z", "4a12fc92-checkpoint, 2027-01-09T22:00:00Z"})
-    @Timeout(240)
-    void replaysTheRequestsOfAReleaseWithoutReplay(String archive, Instant openingTime, @TempDir Path directory)
-            throws Exception {
-        extractArchive(archive, "data", directory);
-        try (var _ = WallClockOverride.setTime(openingTime);
-                StoredRequests cluster = new StoredRequests(directory)) {
-            RepairStatus replay = cluster.script.cluster().repair(RepairRequest.replay(Selector.ofPrincipal("eve")));
-
-            verifyBobsRequestIsKept(cluster.script, replay);
-        }
-    }
-
     @Test
     @Timeout(240)
     void refusesAnUnfinishedResubmissionUntilItIsAbandoned(@TempDir Path directory) throws Exception {
@@ -136,12 +96,12 @@ class StoredRequestsTest {
         return contents;
     }
 
-    private static void extractArchive(String archive, String prefix, Path directory) {
+    static void extractArchive(String archive, String prefix, Path directory) {
         Path file = Path.of("src/test/resources/stored-data", archive + ".zip").toAbsolutePath();
         StoredRequests.runJarTool("--extract", "--file", file.toString(), "--dir", directory.toString(), prefix);
     }
 
-    private static void finishRequests(StoredRequests cluster) throws InterruptedException {
+    static void finishRequests(StoredRequests cluster) throws InterruptedException {
         assertThat(cluster.admin.getPlacement().processes())
                 .extracting(Placement.ServiceProcess::name)
                 .contains(StoredRequests.JOINED_NAME);
@@ -153,11 +113,11 @@ class StoredRequestsTest {
         verifyChildren(cluster);
     }
 
-    private static void verifyResubmit(ScriptCluster script) throws InterruptedException {
+    static void verifyResubmit(ScriptCluster script) throws InterruptedException {
         verifyBobsRequestIsKept(script, script.cluster().repair(RepairRequest.resubmit(PLAN_ID)));
     }
 
-    private static void verifyBobsRequestIsKept(ScriptCluster script, RepairStatus replay) throws InterruptedException {
+    static void verifyBobsRequestIsKept(ScriptCluster script, RepairStatus replay) throws InterruptedException {
         assertThat(script.getList(replay, "stopped")).isEmpty();
         assertThat(replay.getRerunRequests()).isEqualTo(1);
         assertThat(script.getFields("s0", "planned")).isEqualTo(Map.of("rate", 80));
@@ -204,7 +164,7 @@ class StoredRequestsTest {
     }
 
     /** Without the sites of effects, the timer's email may be the one that was executed, so the timer is listed. */
-    private static void verifyRestoredTimer(StoredRequests cluster, boolean lacksSites) throws InterruptedException {
+    static void verifyRestoredTimer(StoredRequests cluster, boolean lacksSites) throws InterruptedException {
         List<JsonNode> children = cluster.admin.getList("/v1/children");
         assertThat(cluster.script.getFields("s1", "order")).isEqualTo(lacksSites ? Map.of() : Map.of("total", 10));
         assertThat(children).hasSize(lacksSites ? 1 : 0).allSatisfy(child -> {

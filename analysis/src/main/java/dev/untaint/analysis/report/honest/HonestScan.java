@@ -82,12 +82,16 @@ public final class HonestScan {
                 && (changes.resultChanged() || hasChangedResponse(changes))) {
             writer.addRequestId(Category.of(Kind.CORRECTED), id);
         }
+        Removal removal = changes.removal();
         if (!call.path().isEmpty()) {
+            // Each record of format version 1 is a call of its own, so its request has no root call.
+            if (kinds.contains(Kind.STOPPED) && removal != null && removal.stopReason() == StopReason.OLD_RECORD_FORMAT) {
+                writer.addRequestId(Category.of(Kind.UNDESCRIBED_STOPPED, StopReason.OLD_RECORD_FORMAT.name()), id);
+            }
             return;
         }
         FoundRequest request = key.describeRequest(call);
         String service = key.getShard().service();
-        Removal removal = changes.removal();
         CallChanges.NewChild child = changes.newChild();
         if (child != null && child.added()) {
             if (kinds.contains(Kind.NEW_CHILD)) {

@@ -11,6 +11,7 @@ import dev.untaint.model.id.Ids;
 import dev.untaint.model.replay.StopReason;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 
 /** Completes the stopped requests of all groups with those whose root call no group has. */
@@ -37,17 +38,25 @@ public final class StoppedList {
                     sink.accept(block);
                 });
                 RowBlockWriter writer = new PartOutput(encoder, sink).createWriter();
+                // An id can be in several blocks, and RECORD_INCOMPLETE is only the default reason.
+                idBlocks.sort(Comparator.comparing(block -> getReason(block) == StopReason.RECORD_INCOMPLETE));
                 for (RowBlock block : idBlocks) {
-                    StopReason reason = StopReason.valueOf(block.getLabel(0));
-                    Arrays.stream(block.requestIds())
-                            .filter(id -> !listedIds.contains(id))
-                            .forEach(id -> writer.addStopped(
+                    StopReason reason = getReason(block);
+                    for (long id : block.requestIds()) {
+                        if (listedIds.add(id)) {
+                            writer.addStopped(
                                     RowBlock.Category.of(RowBlock.Kind.STOPPED, "", "", reason.name(), ""),
                                     Ids.isDerived(id) ? 0 : Ids.getTimeMillis(id),
-                                    new ReportRow.Stopped(id, null, reason, 0, null)));
+                                    new ReportRow.Stopped(id, null, reason, 0, null));
+                        }
+                    }
                 }
                 writer.flush();
             }
         };
+    }
+
+    private static StopReason getReason(RowBlock idBlock) {
+        return StopReason.valueOf(idBlock.getLabel(0));
     }
 }
