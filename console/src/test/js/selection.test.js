@@ -111,7 +111,7 @@ describe("a selection in the console", () => {
     await tab.getField("Mode").selectOption("remove");
     await tab.clickButton("Plan the repair");
     await tab.waitForMetric("Requests to undo", "4");
-    await tab.waitForText("except 1 request ids (resolved to 2 request ids)");
+    await tab.waitForText("except 1 request id (resolved to 2 request ids)");
     await tab.waitForText("and 2 added ids");
   });
 

@@ -160,7 +160,7 @@ class IncidentWorkflowTest extends MarketplaceTestBase {
                 .doesNotContain(Files.readString(bob).strip());
         cluster.run("token revoke", "bob").requireSuccess();
         assertThat(cluster.run("repair list", "--token-file", bob).requireFailure())
-                .contains("HTTP 401");
+                .contains("HTTP 401", "unknown or revoked");
         assertThat(cluster.runForJson("repair status", id)
                         .getFirst()
                         .path("state")

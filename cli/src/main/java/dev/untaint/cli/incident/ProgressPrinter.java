@@ -35,9 +35,9 @@ final class ProgressPrinter {
 
     private static String describeCounts(RepairStatus status) {
         return status.isReplay()
-                ? ", %,d requests removed, %,d run again"
-                        .formatted(status.getTaintedRequests(), status.getRerunRequests())
-                : ", %,d tainted requests".formatted(status.getTaintedRequests());
+                ? ", %s removed, %,d run again"
+                        .formatted(TerminalText.formatQuantity(status.getTaintedRequests(), "request"), status.getRerunRequests())
+                : ", " + TerminalText.formatQuantity(status.getTaintedRequests(), "tainted request");
     }
 
     private static String describeProgress(RepairStatus status) {

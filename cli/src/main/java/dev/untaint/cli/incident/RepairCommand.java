@@ -53,7 +53,7 @@ public final class RepairCommand {
                     ? admin.checkSelection(selector).path("undone_requests").asLong()
                     : 0;
             if (undoneCount > 0) {
-                options.printNote("All %,d selected commands are already undone. ".formatted(undoneCount)
+                options.printNote("All selected commands (%,d) are already undone. ".formatted(undoneCount)
                         + "Applying the plan marks them, so that no resubmit or revert restores them.");
             } else if (marksNothingLive) {
                 boolean isKept = status.json().path("starts_at_retention").asBoolean(false);
@@ -169,7 +169,7 @@ public final class RepairCommand {
             } else {
                 String reviewed = new ReportPrinter(options, admin, id).printReport(status.isDone(), !status.isDone());
                 if (status.isPlanned()) {
-                    options.printNote("To undo: " + options.formatCommand("repair apply", reviewed + " " + id));
+                    options.printNote("To apply this plan: " + options.formatCommand("repair apply", reviewed + " " + id));
                 }
             }
             int exitStatus = checkWorklist(options, admin, status);
@@ -224,7 +224,7 @@ public final class RepairCommand {
     }
 
     private static void printApplyHint(ConnectionOptions options, RepairStatus status) {
-        options.printNote("Nothing has changed. To undo: " + options.formatCommand("repair apply", status.getId()));
+        options.printNote("Nothing has changed. To apply this plan: " + options.formatCommand("repair apply", status.getId()));
     }
 
     /** Returns the exit status that says whether a finished repair may have open items. */

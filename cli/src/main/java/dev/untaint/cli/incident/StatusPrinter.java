@@ -73,8 +73,18 @@ final class StatusPrinter {
     private static String describeSelector(JsonNode selector) {
         return selector.properties().stream()
                 .filter(member -> !member.getValue().isNull())
-                .map(member -> member.getKey() + " " + member.getValue())
+                .map(member -> describeTerm(member.getKey(), member.getValue()))
                 .collect(Collectors.joining(", "));
+    }
+
+    private static String describeTerm(String name, JsonNode value) {
+        return switch (name) {
+            case "request_id_count" -> TerminalText.formatQuantity(value.asLong(), "request id");
+            case "trace_id_count" -> TerminalText.formatQuantity(value.asLong(), "trace id");
+            case "included_id_count" -> TerminalText.formatQuantity(value.asLong(), "added id");
+            case "criteria" -> value.asString();
+            default -> name + " " + value;
+        };
     }
 
     private static void printCount(PrintWriter out, String name, String format, JsonNode count) {

@@ -17,6 +17,11 @@ public final class TerminalText {
         out.println("  ".repeat(depth) + escape(text));
     }
 
+    /** Returns the count with {@code noun}, which gets an "s" unless the count is 1. */
+    public static String formatQuantity(long count, String noun) {
+        return "%,d %s%s".formatted(count, noun, count == 1 ? "" : "s");
+    }
+
     /** Replaces each unsafe character with its JSON escape sequence, so one line of JSON stays valid. */
     public static String escape(String text) {
         return UNSAFE.matcher(text)

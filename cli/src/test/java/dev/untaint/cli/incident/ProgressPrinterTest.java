@@ -23,6 +23,13 @@ class ProgressPrinterTest {
                 """)).isEqualTo("Repair 1: done, blocked on s1-0 (down), 2 tainted requests");
     }
 
+    @Test
+    void usesTheSingularForOneRequest() {
+        assertThat(formatProgress("""
+                {"id": "1", "state": "done", "blocked_on": [], "tainted_requests": 1}
+                """)).isEqualTo("Repair 1: done, 1 tainted request");
+    }
+
     private static String formatProgress(String statusJson) {
         var output = new StringWriter();
         new ProgressPrinter(new PrintWriter(output))

@@ -57,14 +57,14 @@ public record SelectorJson(
                         service == null ? "" : "service " + service,
                         handler == null ? "" : "handler " + handler,
                         exclusions.getHandlers().isEmpty() ? "" : "except handlers " + exclusions.getHandlers(),
-                        exclusions.getRequestIds().isEmpty()
-                                ? ""
-                                : "except " + exclusions.getRequestIds().size() + " request ids",
-                        exclusions.getTraceIds().isEmpty()
-                                ? ""
-                                : "except " + exclusions.getTraceIds().size() + " trace ids")
+                        describeExcludedIds(exclusions.getRequestIds().size(), "request id"),
+                        describeExcludedIds(exclusions.getTraceIds().size(), "trace id"))
                 .filter(term -> !term.isEmpty())
                 .collect(Collectors.joining(", "));
+    }
+
+    private static String describeExcludedIds(int count, String noun) {
+        return count == 0 ? "" : "except " + count + " " + noun + (count == 1 ? "" : "s");
     }
 
     /** Validates all members. {@code to} is at most {@code nowMillis}. */

@@ -97,7 +97,10 @@ public final class AccessControl {
         return new ApiException(
                 HttpStatus.UNAUTHORIZED,
                 "unauthorized",
-                "the call needs the header Authorization: Bearer TOKEN, with a valid token");
+                context.header(Header.AUTHORIZATION) == null
+                        ? "the call needs the header Authorization: Bearer TOKEN"
+                        : "the bearer token is unknown or revoked; use the content of the cluster's admin_token_file,"
+                                + " or a token from `untaint token create`");
     }
 
     private static @Nullable Identity findOwner(List<AdminToken> tokens, String secretHash) {
