@@ -1,6 +1,6 @@
 # Redesigns towards a repair in 5 seconds
 
-**Problem.** The cold incident [planned in 5.78 s and was repaired in 8.43 s](incident-benchmark.md#the-verified-runs). The targets are 2.5 and 5 s. The chain and the
+**Problem.** The cold incident planned in 5.78 s and was repaired in 8.43 s, with `507e7431`. The targets are 2.5 and 5 s. The chain and the
 scaling missed theirs too, and four redesigns had only been [judged from a profile](bulk-reads.md#not-built).
 
 **Result.** One fix is in the product, and a second change, a warm-up of the sweep, was reverted. The four redesigns exist only as prototypes, which are not in the repository. The incident has not run on real machines since, so **every target

@@ -39,7 +39,10 @@ record StoredReplays(StoredRequests cluster) {
                 new Op(Map.of("op", "emit", "type", "email", "payload", "sold")));
         await().atMost(TIMEOUT).until(() -> cluster.sink.executedIds.size() == 3);
         script.cluster().repair(RepairRequest.replay(Selector.ofPrincipal("mallory")));
-        String effectId = listWorklist("?status=irreversible").getFirst().path("effect_id").asString();
+        String effectId = listWorklist("?status=irreversible")
+                .getFirst()
+                .path("effect_id")
+                .asString();
         cluster.admin.post(WORKLIST_PATH + "/sign-offs", Map.of("effect_ids", List.of(effectId), "note", "apologized"));
 
         script.runCommand("ada", "stocked", Op.set("stock", 5));

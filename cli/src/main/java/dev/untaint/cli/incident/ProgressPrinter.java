@@ -36,7 +36,9 @@ final class ProgressPrinter {
     private static String describeCounts(RepairStatus status) {
         return status.isReplay()
                 ? ", %s removed, %,d run again"
-                        .formatted(TerminalText.formatQuantity(status.getTaintedRequests(), "request"), status.getRerunRequests())
+                        .formatted(
+                                TerminalText.formatQuantity(status.getTaintedRequests(), "request"),
+                                status.getRerunRequests())
                 : ", " + TerminalText.formatQuantity(status.getTaintedRequests(), "tainted request");
     }
 

@@ -169,7 +169,8 @@ public final class RepairCommand {
             } else {
                 String reviewed = new ReportPrinter(options, admin, id).printReport(status.isDone(), !status.isDone());
                 if (status.isPlanned()) {
-                    options.printNote("To apply this plan: " + options.formatCommand("repair apply", reviewed + " " + id));
+                    options.printNote(
+                            "To apply this plan: " + options.formatCommand("repair apply", reviewed + " " + id));
                 }
             }
             int exitStatus = checkWorklist(options, admin, status);
@@ -224,7 +225,8 @@ public final class RepairCommand {
     }
 
     private static void printApplyHint(ConnectionOptions options, RepairStatus status) {
-        options.printNote("Nothing has changed. To apply this plan: " + options.formatCommand("repair apply", status.getId()));
+        options.printNote(
+                "Nothing has changed. To apply this plan: " + options.formatCommand("repair apply", status.getId()));
     }
 
     /** Returns the exit status that says whether a finished repair may have open items. */

@@ -85,7 +85,9 @@ public final class HonestScan {
         Removal removal = changes.removal();
         if (!call.path().isEmpty()) {
             // Each record of format version 1 is a call of its own, so its request has no root call.
-            if (kinds.contains(Kind.STOPPED) && removal != null && removal.stopReason() == StopReason.OLD_RECORD_FORMAT) {
+            if (kinds.contains(Kind.STOPPED)
+                    && removal != null
+                    && removal.stopReason() == StopReason.OLD_RECORD_FORMAT) {
                 writer.addRequestId(Category.of(Kind.UNDESCRIBED_STOPPED, StopReason.OLD_RECORD_FORMAT.name()), id);
             }
             return;
