@@ -29,6 +29,16 @@ public final class RecordTemplate {
     private static final int MAX_TEXT_NUMBERS = 4;
     private static final int MAX_DIGITS = 18;
 
+    private static final int KEY_SLOT_COUNT = 64;
+
+    /** A template costs about as much as this many copies of a key. */
+    private static final int MIN_SHARED_KEY_USES = 8;
+
+    /** A direct-mapped table of the last keys without a number, and how often each has followed itself in its slot. */
+    private final long[] keyHashes = new long[KEY_SLOT_COUNT];
+
+    private final int[] keyUseCounts = new int[KEY_SLOT_COUNT];
+
     private final ByteWriter template = new ByteWriter();
     private final ByteWriter values = new ByteWriter();
     private final ByteWriter literals = new ByteWriter();
@@ -132,6 +142,24 @@ public final class RecordTemplate {
         } else {
             addText(name, numberCount);
         }
+    }
+
+    /** Like {@link #addText}, but a hot key without a number, like that of a global counter, joins the template. */
+    void addKey(ByteSlice key) {
+        int numberCount = findNumbers(key);
+        if (numberCount == 0 && countKeyUse(key) >= MIN_SHARED_KEY_USES) {
+            key.writeTo(literals);
+        } else {
+            addText(key, numberCount);
+        }
+    }
+
+    private int countKeyUse(ByteSlice key) {
+        long hash = key.computeHash(0);
+        int slot = (int) hash & (KEY_SLOT_COUNT - 1);
+        keyUseCounts[slot] = keyHashes[slot] == hash ? Math.min(keyUseCounts[slot] + 1, MIN_SHARED_KEY_USES) : 1;
+        keyHashes[slot] = hash;
+        return keyUseCounts[slot];
     }
 
     void finish() {

@@ -90,7 +90,7 @@ public final class WriteProjection {
             output.addText(step.getPrincipal());
         }
         omitComponents(keepsRequest ? 1 : 2, output);
-        output.addText(step.getKey());
+        output.addKey(step.getKey());
         step.getHandler().writeTo(output.getLiterals());
         omitComponents(hasInput ? 1 : 0, output);
     }

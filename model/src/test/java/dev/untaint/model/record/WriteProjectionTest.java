@@ -50,6 +50,19 @@ class WriteProjectionTest {
     }
 
     @Test
+    void hotKeyWithoutANumberMovesToTheTemplate() {
+        RecordTemplate row = new RecordTemplate();
+        for (int index = 0; index < 20; index++) {
+            for (String key : List.of("x".repeat(index + 1), "platform")) {
+                assertThat(projectStep(createStep(key, new Op.Add("a", Value.ABSENT, 1)), StepColumn.WRITES, row).key())
+                        .isEqualTo(key);
+            }
+        }
+
+        assertThat(row.getValues().size()).isEqualTo(1);
+    }
+
+    @Test
     void stepWithASendKeepsItsRequest() {
         StreamRecord.Step step = createStep(
                 "k",
@@ -82,8 +95,11 @@ class WriteProjectionTest {
     }
 
     private static StreamRecord.Step projectStep(StreamRecord.Step step, StepColumn column) {
+        return projectStep(step, column, new RecordTemplate());
+    }
+
+    private static StreamRecord.Step projectStep(StreamRecord.Step step, StepColumn column, RecordTemplate row) {
         byte[] bytes = StreamRecord.CODEC.encode(step);
-        RecordTemplate row = new RecordTemplate();
         WriteProjection.projectStep(new RecordView().wrap(bytes, 0, bytes.length), column, row);
         ByteWriter expanded = new ByteWriter();
         RecordTemplate.expand(
