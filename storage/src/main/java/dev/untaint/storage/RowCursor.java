@@ -1,5 +1,6 @@
 package dev.untaint.storage;
 
+import dev.untaint.model.id.IdCodec;
 import dev.untaint.model.codec.ByteReader;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,6 @@
 package dev.untaint.storage;
 
+import dev.untaint.model.id.IdCodec;
 import dev.untaint.model.codec.ByteWriter;
 import dev.untaint.model.record.ByteSlice;
 import it.unimi.dsi.fastutil.ints.IntArrayList;

@@ -1,5 +1,6 @@
 package dev.untaint.storage;
 
+import dev.untaint.model.id.IdCodec;
 import dev.untaint.model.record.RecordTemplate;
 import it.unimi.dsi.fastutil.HashCommon;
 

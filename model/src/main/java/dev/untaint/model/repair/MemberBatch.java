@@ -1,9 +1,6 @@
 package dev.untaint.model.repair;
 
-import dev.untaint.model.codec.ByteReader;
-import dev.untaint.model.codec.ByteWriter;
 import dev.untaint.model.codec.Codec;
-import dev.untaint.model.codec.Codecs;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.spill.SpillArena;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -22,21 +19,7 @@ import java.util.stream.IntStream;
  * <p>The content can move from the heap to a spill file, which changes no result. Thread-safe.
  */
 public final class MemberBatch {
-    /** The encoding is that of a record with the components {@code long[] ids, long[] causes}. */
-    public static final Codec<MemberBatch> CODEC = new Codec<>() {
-        private final Codec<long[]> arrays = Codecs.get(long[].class);
-
-        @Override
-        public void write(ByteWriter writer, MemberBatch batch) {
-            arrays.write(writer, batch.ids());
-            arrays.write(writer, batch.causes());
-        }
-
-        @Override
-        public MemberBatch read(ByteReader reader) {
-            return new MemberBatch(arrays.read(reader), arrays.read(reader));
-        }
-    };
+    public static final Codec<MemberBatch> CODEC = new MemberBatchCodec();
 
     public static final long MARKED = 0;
 

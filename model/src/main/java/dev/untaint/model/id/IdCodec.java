@@ -1,4 +1,4 @@
-package dev.untaint.storage;
+package dev.untaint.model.id;
 
 import dev.untaint.model.codec.ByteReader;
 import dev.untaint.model.codec.ByteWriter;
@@ -10,7 +10,7 @@ import dev.untaint.model.codec.ByteWriter;
  * | signed: milliseconds since the previous id * 4 + min(sequence, 3) | shard id | [sequence, if it is at least 3] |
  * </pre>
  */
-final class IdCodec {
+public final class IdCodec {
     private static final int TIME_SHIFT = 23;
     private static final int SHARD_SHIFT = 10;
     private static final int SHORT_SEQUENCE_BITS = 2;
@@ -18,7 +18,7 @@ final class IdCodec {
 
     private IdCodec() {}
 
-    static void writeId(ByteWriter writer, long id, long previousId) {
+    public static void writeId(ByteWriter writer, long id, long previousId) {
         long sequence = id & ((1 << SHARD_SHIFT) - 1);
         long elapsedMillis = (id >>> TIME_SHIFT) - (previousId >>> TIME_SHIFT);
         writer.writeSigned((elapsedMillis << SHORT_SEQUENCE_BITS) | Math.min(sequence, LONG_SEQUENCE));
@@ -28,7 +28,7 @@ final class IdCodec {
         }
     }
 
-    static long readId(ByteReader reader, long previousId) {
+    public static long readId(ByteReader reader, long previousId) {
         long code = reader.readSigned();
         long shardId = reader.readUnsigned();
         long sequence = (code & LONG_SEQUENCE) == LONG_SEQUENCE ? reader.readUnsigned() : code & LONG_SEQUENCE;
