@@ -28,7 +28,7 @@ final class RangeCache {
     /** It comes from the part of the heap that the tracers' budget leaves. */
     private static final long CAPACITY_BYTES = Long.getLong(
             "untaint.history.rangeCacheBytes",
-            Math.clamp((Runtime.getRuntime().maxMemory() - (1L << 30)) / 4, 0, 2L << 30));
+            Math.clamp((Runtime.getRuntime().maxMemory() - (1L << 30)) / 3, 0, 2L << 30));
 
     private static final long LIFETIME_SECONDS = 15;
 
@@ -60,6 +60,16 @@ final class RangeCache {
                     .execute(current::clear);
         }
         return cache;
+    }
+
+    /** A quarter of the cache stays for the reads that are certainly needed. */
+    static boolean hasRoomForPrefetch() {
+        RangeCache cache = current.get();
+        return (cache == null ? 0 : cache.getAllocatedBytes()) + SLAB_BYTES <= CAPACITY_BYTES / 4 * 3;
+    }
+
+    private synchronized long getAllocatedBytes() {
+        return allocatedBytes;
     }
 
     static void clear() {

@@ -75,6 +75,11 @@ final class SegmentReader implements HistoryReader {
     }
 
     @Override
+    public void prefetchWrites(long firstId, long lastId, long requestCount) {
+        ColumnPrefetcher.startReads(catalog.getVersion().getIndexRuns(), firstId, lastId, requestCount);
+    }
+
+    @Override
     public void summarizeField(
             long term, long fromOffset, long toOffset, int maxCount, LongArrayList offsets, SummaryConsumer consumer) {
         lookup.setResult(offsets, maxCount, false, consumer);

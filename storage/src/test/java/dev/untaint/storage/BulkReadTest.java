@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -75,6 +76,22 @@ class BulkReadTest {
             long[] ids = listRequestIds(0, interval);
             assertThat(findRowIds(ids)).isEqualTo(ids);
         }
+    }
+
+    @Test
+    @Timeout(60)
+    void prefetchMovesThePartitionsToTheRangeCache() throws Exception {
+        reopenCold(-1);
+        long[] ids = listRequestIds(0, 1);
+        WritePartition partition = getLastPartition();
+        // One lookup is direct only in a cached range. A prefetch ends early on a slow disk, so it is repeated.
+        while (getLargestColumns().file.selectReadMode(partition.position(), partition.getEndPosition(), 1)
+                != DirectReads.Mode.DIRECT) {
+            history.createReader().prefetchWrites(ids[0], ids[ids.length - 1], ids.length);
+            Thread.sleep(20);
+        }
+
+        assertThat(findRowIds(ids)).isEqualTo(ids);
     }
 
     @Test

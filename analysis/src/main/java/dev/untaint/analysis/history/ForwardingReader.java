@@ -36,6 +36,11 @@ public abstract class ForwardingReader implements HistoryReader {
     }
 
     @Override
+    public void prefetchWrites(long firstId, long lastId, long requestCount) {
+        delegate.prefetchWrites(firstId, lastId, requestCount);
+    }
+
+    @Override
     public void prefetchTimelines(LongArrayList terms, LongArrayList fromOffsets, boolean summarizes) {
         delegate.prefetchTimelines(terms, fromOffsets, summarizes);
     }

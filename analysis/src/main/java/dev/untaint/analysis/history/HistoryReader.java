@@ -72,6 +72,12 @@ public interface HistoryReader {
         return new IndexedWriteCursor(this, column, requestIds, fromOffset, toOffset);
     }
 
+    /**
+     * Announces calls of {@link #findWrites} for at least {@code requestCount} ids from {@code firstId} to {@code
+     * lastId}. It does not wait for the disk, and changes no result.
+     */
+    default void prefetchWrites(long firstId, long lastId, long requestCount) {}
+
     /** Calls {@link #findSteps} for the steps that write, send or emit. */
     default WriteCursor findWrites(long[] requestIds, long fromOffset, long toOffset) {
         return findSteps(StepColumn.WRITES, requestIds, fromOffset, toOffset);

@@ -56,6 +56,11 @@ public final class MemberLoader {
     private long[] passIds = NO_IDS;
     private int passIndex;
     private int batchSize;
+    /** The range of the ids of all passes. */
+    private long firstId = Long.MAX_VALUE;
+
+    private long lastId = Long.MIN_VALUE;
+    private long prefetchedMemberCount;
 
     /** The first tasks have results of this pass that are not merged yet. */
     private int unmergedTaskCount;
@@ -93,6 +98,7 @@ public final class MemberLoader {
             workers.enterPhase(TracePhase.ADD_MEMBERS);
             passIds = context.members.takePending(limits.getMaxPassMembers(), workers);
             retention.addRequests(passIds);
+            prefetchColumn();
         }
         workers.enterPhase(TracePhase.LOAD_MEMBERS);
         int remainingCount = passIds.length - passIndex;
@@ -123,6 +129,17 @@ public final class MemberLoader {
         unmergedTaskCount = Math.max(unmergedTaskCount, taskCount);
         return count
                 + (isInPass() && 2 * unmergedOpCount < limits.getBatchWrites() ? 0 : mergeResults(unmergedTaskCount));
+    }
+
+    /** A large closure mostly keeps growing within its range of ids, so later passes will need that whole column. */
+    private void prefetchColumn() {
+        firstId = Math.min(firstId, passIds[0]);
+        lastId = Math.max(lastId, passIds[passIds.length - 1]);
+        long memberCount = context.members.getCount();
+        if (partitions.isBulk() && memberCount >= 2 * prefetchedMemberCount) {
+            prefetchedMemberCount = memberCount;
+            context.history.createReader().prefetchWrites(firstId, lastId, memberCount);
+        }
     }
 
     /** Among many groups, few members have a step in this one, so a batch can have many more. */
