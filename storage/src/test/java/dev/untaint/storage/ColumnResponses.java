@@ -30,8 +30,8 @@ final class ColumnResponses {
     /** Returns the projected steps by request id. */
     static Map<Long, List<String>> listRows(WriteCursor steps, StepColumn column, LongUnaryOperator offsetMapping) {
         Map<Long, List<String>> rowsById = new TreeMap<>();
-        RecordTemplate row = new RecordTemplate();
         for (RecordView step; (step = steps.readNext()) != null; ) {
+            RecordTemplate row = new RecordTemplate(); // A reused one depends on the order of the rows.
             WriteProjection.projectStep(step, column, row);
             rowsById.computeIfAbsent(step.getRequestId(), _ -> new ArrayList<>())
                     .add("%d %d %s %s"

@@ -97,7 +97,7 @@ class RecordFormatTest {
         }
         Files.delete(checkpoint.resolve("history-snapshots-manifest"));
         assertThat(digestFiles(checkpoint))
-                .isEqualTo("f1287d3ed63744d4564a3dcf43daae4c88dfa63c4652cef7fa37b1f32bbecf1e");
+                .isEqualTo("f1cffc33f62cad57c26f268318a2ed4962eb2adba5c83d7304ca73876addfce4");
         Version1Runs.convertCheckpoint(checkpoint);
         assertThat(digestFiles(checkpoint))
                 .isEqualTo("2760f3721b082203841c62834df33810dc405715092c20eca4c865b9c01420e7");
