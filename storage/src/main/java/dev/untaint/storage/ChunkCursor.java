@@ -1,9 +1,9 @@
 package dev.untaint.storage;
 
-import dev.untaint.model.id.IdCodec;
 import dev.untaint.analysis.history.CounterSummary;
 import dev.untaint.model.codec.ByteReader;
 import dev.untaint.model.codec.ByteWriter;
+import dev.untaint.model.id.IdCodec;
 import dev.untaint.model.record.ByteSlice;
 import dev.untaint.model.record.FieldEvent;
 import dev.untaint.model.record.RecordView;

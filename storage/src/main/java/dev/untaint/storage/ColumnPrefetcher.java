@@ -29,9 +29,9 @@ final class ColumnPrefetcher {
 
     /**
      * Starts reading the partitions from {@code firstId} to {@code lastId}, unless they outnumber {@code requestCount}.
-     * So a wrong guess costs each request as much as about a dozen page reads.
+     * So a wrong guess costs each request as much as about a dozen page reads. Returns the threads.
      */
-    static void startReads(List<IndexRun> runs, long firstId, long lastId, long requestCount) {
+    static List<Thread> startReads(List<IndexRun> runs, long firstId, long lastId, long requestCount) {
         List<Partition> partitions = new ArrayList<>();
         for (IndexRun run : runs) {
             Columns columns = run.getColumns();
@@ -39,13 +39,15 @@ final class ColumnPrefetcher {
                 addPartitions(columns.getSteps(StepColumn.WRITES), firstId, lastId, partitions);
             }
             if (partitions.size() > requestCount) {
-                return;
+                return List.of();
             }
         }
         var queue = new ConcurrentLinkedDeque<>(partitions);
-        for (int count = Math.min(partitions.size(), THREAD_COUNT); count > 0 && PERMITS.tryAcquire(); count--) {
-            Thread.ofPlatform().daemon().name("background-prefetch").start(() -> readPartitions(queue));
+        List<Thread> threads = new ArrayList<>();
+        while (threads.size() < Math.min(partitions.size(), THREAD_COUNT) && PERMITS.tryAcquire()) {
+            threads.add(Thread.ofPlatform().daemon().name("background-prefetch").start(() -> readPartitions(queue)));
         }
+        return threads;
     }
 
     private static void addPartitions(Columns.Steps column, long firstId, long lastId, List<Partition> partitions) {
@@ -58,19 +60,18 @@ final class ColumnPrefetcher {
     }
 
     private static void readPartitions(ConcurrentLinkedDeque<Partition> queue) {
-        long deadlineNanos = System.nanoTime() + TOLERATED_DELAY_NANOS;
+        long delayNanos = 0;
         try {
             for (Partition partition;
-                    System.nanoTime() - deadlineNanos < 0
+                    delayNanos < TOLERATED_DELAY_NANOS
                             && RangeCache.hasRoomForPrefetch()
                             && (partition = queue.pollLast()) != null; ) {
+                long dueNanos = System.nanoTime() + MAX_NANOS_PER_BYTE * (partition.limit - partition.position);
                 if (partition.file.selectReadMode(partition.position, partition.limit, Integer.MAX_VALUE)
                         == Mode.DIRECT) {
                     partition.file.readDirect(partition.position, partition.limit);
                 }
-                deadlineNanos = Math.min(
-                        deadlineNanos + MAX_NANOS_PER_BYTE * (partition.limit - partition.position),
-                        System.nanoTime() + TOLERATED_DELAY_NANOS);
+                delayNanos = Math.max(0, delayNanos + System.nanoTime() - dueNanos);
             }
         } catch (IllegalStateException _) {
             queue.clear(); // A merge has closed the run.

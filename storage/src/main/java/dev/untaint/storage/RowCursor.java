@@ -1,7 +1,7 @@
 package dev.untaint.storage;
 
-import dev.untaint.model.id.IdCodec;
 import dev.untaint.model.codec.ByteReader;
+import dev.untaint.model.id.IdCodec;
 import org.jspecify.annotations.Nullable;
 
 /** Searches the directory of a {@link WritePartition}, and decodes the rows of its blocks. Not thread-safe. */

@@ -21,7 +21,7 @@ final class Scrubber {
     private static final long PASS_INTERVAL_NANOS = TimeUnit.HOURS.toNanos(1);
 
     /** For benchmarks that count the reads of many groups in one process (journal/incident-benchmark.md). */
-    private static final long FIRST_PASS_DELAY_SECONDS = Long.getLong("untaint.scrubDelaySeconds", 0);
+    static final String DELAY_PROPERTY = "untaint.scrubDelaySeconds";
 
     private final Catalog catalog;
     private final List<BaseStore> stores;
@@ -29,7 +29,7 @@ final class Scrubber {
     private final Deque<BaseStore> remainingStores = new ArrayDeque<>();
     private long position;
     private byte[] storeCursor = new byte[0];
-    private long nextSliceNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(FIRST_PASS_DELAY_SECONDS);
+    private long nextSliceNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(Long.getLong(DELAY_PROPERTY, 0));
 
     Scrubber(Catalog catalog, List<BaseStore> stores) {
         this.catalog = catalog;

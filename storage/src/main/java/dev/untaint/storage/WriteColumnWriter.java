@@ -1,7 +1,7 @@
 package dev.untaint.storage;
 
-import dev.untaint.model.id.IdCodec;
 import dev.untaint.model.codec.ByteWriter;
+import dev.untaint.model.id.IdCodec;
 import dev.untaint.model.record.ByteSlice;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

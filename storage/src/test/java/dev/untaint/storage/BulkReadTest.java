@@ -36,7 +36,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,6 +57,7 @@ class BulkReadTest {
     @BeforeEach
     void writeHistory() throws Exception {
         System.setProperty(DirectReads.MIN_FILE_BYTES_PROPERTY, "0");
+        System.setProperty(Scrubber.DELAY_PROPERTY, "3600"); // It would fill the page cache.
         history = openHistory(null);
         appendSteps(STEP_COUNT);
         checkpoint = sealAll();
@@ -66,6 +66,7 @@ class BulkReadTest {
     @AfterEach
     void closeHistory() {
         System.clearProperty(DirectReads.MIN_FILE_BYTES_PROPERTY);
+        System.clearProperty(Scrubber.DELAY_PROPERTY);
         history.close();
     }
 
@@ -79,18 +80,20 @@ class BulkReadTest {
     }
 
     @Test
-    @Timeout(60)
     void prefetchMovesThePartitionsToTheRangeCache() throws Exception {
         reopenCold(-1);
         long[] ids = listRequestIds(0, 1);
         WritePartition partition = getLastPartition();
-        // One lookup is direct only in a cached range. A prefetch ends early on a slow disk, so it is repeated.
-        while (getLargestColumns().file.selectReadMode(partition.position(), partition.getEndPosition(), 1)
-                != DirectReads.Mode.DIRECT) {
-            history.createReader().prefetchWrites(ids[0], ids[ids.length - 1], ids.length);
-            Thread.sleep(20);
+        List<IndexRun> runs = List.of(getLargestRun());
+        assertThat(ColumnPrefetcher.startReads(runs, ids[0], ids[ids.length - 1], 0))
+                .isEmpty();
+        for (Thread thread : ColumnPrefetcher.startReads(runs, ids[0], ids[ids.length - 1], ids.length)) {
+            thread.join();
         }
 
+        // One lookup is direct only in a cached range.
+        assertThat(getLargestColumns().file.selectReadMode(partition.position(), partition.getEndPosition(), 1))
+                .isEqualTo(DirectReads.Mode.DIRECT);
         assertThat(findRowIds(ids)).isEqualTo(ids);
     }
 
@@ -168,10 +171,13 @@ class BulkReadTest {
     }
 
     private Columns getLargestColumns() {
-        return Objects.requireNonNull(history.getVersion().getIndexRuns().stream()
+        return Objects.requireNonNull(getLargestRun().getColumns());
+    }
+
+    private IndexRun getLargestRun() {
+        return history.getVersion().getIndexRuns().stream()
                 .max(Comparator.comparingLong(run -> run.getFile().getFileBytes()))
-                .orElseThrow()
-                .getColumns());
+                .orElseThrow();
     }
 
     private WritePartition getLastPartition() {

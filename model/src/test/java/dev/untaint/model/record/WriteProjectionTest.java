@@ -54,7 +54,8 @@ class WriteProjectionTest {
         RecordTemplate row = new RecordTemplate();
         for (int index = 0; index < 20; index++) {
             for (String key : List.of("x".repeat(index + 1), "platform")) {
-                assertThat(projectStep(createStep(key, new Op.Add("a", Value.ABSENT, 1)), StepColumn.WRITES, row).key())
+                assertThat(projectStep(createStep(key, new Op.Add("a", Value.ABSENT, 1)), StepColumn.WRITES, row)
+                                .key())
                         .isEqualTo(key);
             }
         }

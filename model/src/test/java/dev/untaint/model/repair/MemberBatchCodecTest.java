@@ -8,9 +8,9 @@ import dev.untaint.model.id.Ids;
 import java.util.HexFormat;
 import java.util.Random;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
 
 class MemberBatchCodecTest {
     private final Random random = new Random(1);
@@ -21,15 +21,17 @@ class MemberBatchCodecTest {
         long[] ids = random.longs(size).sorted().toArray();
         long[] frequentCauses = LongStream.concat(LongStream.of(0, 6, -1, Long.MIN_VALUE), random.longs(400))
                 .toArray();
-        long[] causes = LongStream.generate(() ->
-                        random.nextBoolean() ? random.nextLong() : frequentCauses[random.nextInt(frequentCauses.length)])
+        long[] causes = LongStream.generate(() -> random.nextBoolean()
+                        ? random.nextLong()
+                        : frequentCauses[random.nextInt(frequentCauses.length)])
                 .limit(size)
                 .toArray();
         ByteWriter schema10 = new ByteWriter();
         Codecs.get(long[].class).write(schema10, ids);
         Codecs.get(long[].class).write(schema10, causes);
 
-        for (byte[] bytes : new byte[][] {MemberBatch.CODEC.encode(new MemberBatch(ids, causes)), schema10.toByteArray()}) {
+        for (byte[] bytes :
+                new byte[][] {MemberBatch.CODEC.encode(new MemberBatch(ids, causes)), schema10.toByteArray()}) {
             MemberBatch decoded = MemberBatch.CODEC.decode(bytes);
             assertThat(decoded.ids()).isEqualTo(ids);
             assertThat(decoded.causes()).isEqualTo(causes);
