@@ -76,7 +76,10 @@ final class ReplayVerifier {
             ScopedReplayOracle oracle = openSlices(closure, lists);
             RepairResult expected = oracle.applyRepair();
             finishStage("ran %,d requests again and stopped %,d, with %,d queries of slices,"
-                    .formatted(expected.rerunIds().size(), expected.stopCauses().size(), slices.getQueryCount()));
+                    .formatted(
+                            expected.countRerunOriginals(),
+                            expected.stopCauses().size(),
+                            slices.getQueryCount()));
             Future<Long> changeCount = tasks.start(() -> finishSlices(oracle.encodeCorrections()));
             ReportChecks.forEachAcknowledgement(
                     samples,
@@ -86,6 +89,10 @@ final class ReplayVerifier {
                     lists.checkEffects(expected.effects(), oracle::isAdopted, violations);
             finishStage("checked the acknowledgements, responses and effects");
             List<String> messages = checkStatus(status, closure, expected, Tasks.getResult(changeCount));
+            if (status.getStoppedRequests() < oracle.getLostCount()) {
+                messages.add("the repair's status has stopped_requests %d, expected at least %d"
+                        .formatted(status.getStoppedRequests(), oracle.getLostCount()));
+            }
             finishStage(
                     "checked all other steps, the changes and %,d keys of the shards".formatted(slices.getKeyCount()));
             expected.effects().held().forEach(audit::addHeldEmit);
@@ -174,11 +181,7 @@ final class ReplayVerifier {
         List<String> messages = new ArrayList<>();
         ReportChecks.checkCount(messages, "marked_requests", status.getMarkedRequests(), closure.getMarkedCount());
         ReportChecks.checkCount(messages, "changed_fields", status.getChangedFields(), changeCount);
-        ReportChecks.checkCount(
-                messages,
-                "rerun_requests",
-                status.getRerunRequests(),
-                expected.rerunIds().size());
+        ReportChecks.checkCount(messages, "rerun_requests", status.getRerunRequests(), expected.countRerunOriginals());
         Set<ApplyOption> expectedOptions = expected.listRisks().stream()
                 .map(risk -> switch (risk) {
                     case KEEPS_PINNED_WRITE -> ApplyOption.KEEP_PINNED_WRITES;

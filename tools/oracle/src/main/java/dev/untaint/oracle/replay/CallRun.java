@@ -152,13 +152,9 @@ final class CallRun {
     }
 
     private CallSite createSite() {
-        Target target = Objects.requireNonNull(trace.findTarget());
-        if (caller == null) {
-            return CallSite.create(request.request, null, trace, 0);
-        }
-        int occurrence =
-                caller.trace.groupCallees().getOrDefault(target, List.of()).indexOf(trace);
-        return CallSite.create(request.request, caller.createSite(), trace, occurrence);
+        return caller == null
+                ? CallSite.create(request.request, null, trace, 0)
+                : CallSite.create(request.request, caller.createSite(), trace, caller.trace.countOccurrences(trace));
     }
 
     private void rerunStep(Rerun running, Order order, long timeMillis) {

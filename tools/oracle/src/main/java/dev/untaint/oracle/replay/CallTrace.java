@@ -3,11 +3,9 @@ package dev.untaint.oracle.replay;
 import dev.untaint.oracle.Value;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Stream;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a call, with its callees: the original, or that of a pass. */
@@ -60,15 +58,25 @@ final class CallTrace {
         return index < steps.size() ? steps.get(index) : null;
     }
 
-    Stream<CallTrace> streamCallees() {
-        return steps.stream().flatMap(step -> step.callees().stream());
+    /** The result may be a step's own list. */
+    List<CallTrace> listCallees() {
+        List<CallTrace> callees = List.of();
+        for (StepTrace step : steps) {
+            if (callees.isEmpty()) {
+                callees = step.callees();
+            } else if (!step.callees().isEmpty()) {
+                callees = new ArrayList<>(callees);
+                callees.addAll(step.callees());
+            }
+        }
+        return callees;
     }
 
     /** Returns this call and all below it. */
     List<CallTrace> listTree() {
         List<CallTrace> calls = new ArrayList<>(List.of(this));
         for (int index = 0; index < calls.size(); index++) {
-            calls.get(index).streamCallees().forEach(calls::add);
+            calls.addAll(calls.get(index).listCallees());
         }
         return calls;
     }
@@ -76,19 +84,33 @@ final class CallTrace {
     /** Returns the nth call to each target, at index n. */
     Map<Target, List<CallTrace>> groupCallees() {
         Map<Target, List<CallTrace>> callees = new HashMap<>();
-        streamCallees()
-                .forEach(callee -> callees.computeIfAbsent(callee.findTarget(), _ -> new ArrayList<>())
-                        .add(callee));
+        for (CallTrace callee : listCallees()) {
+            callees.computeIfAbsent(callee.findTarget(), _ -> new ArrayList<>(1))
+                    .add(callee);
+        }
         return callees;
     }
 
+    /** Returns the number of this call's earlier calls to the target of {@code callee}. */
+    int countOccurrences(CallTrace callee) {
+        int count = 0;
+        for (CallTrace other : listCallees()) {
+            if (other == callee) {
+                break;
+            }
+            count += Objects.equals(other.findTarget(), callee.findTarget()) ? 1 : 0;
+        }
+        return count;
+    }
+
     /** Returns the targets of all calls and sends below this call. */
-    Set<Target> listTargets() {
-        Set<Target> targets = new HashSet<>();
+    List<Target> listTargets() {
+        List<Target> targets = new ArrayList<>();
         for (CallTrace call : listTree()) {
-            call.streamCallees()
-                    .flatMap(callee -> Stream.ofNullable(callee.findTarget()))
-                    .forEach(targets::add);
+            Target callTarget = call.findTarget();
+            if (call != this && callTarget != null) {
+                targets.add(callTarget);
+            }
             for (StepTrace step : call.steps) {
                 for (Action action : step.actions()) {
                     if (action instanceof Action.Send send) {

@@ -1,6 +1,7 @@
 package dev.untaint.oracle.replay;
 
 import dev.untaint.oracle.Value;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -75,7 +76,9 @@ final class HandlerRun implements AutoCloseable {
     }
 
     private static List<Action> listOutputs(List<Action> actions) {
-        return actions.stream().filter(Action::isOutput).toList();
+        List<Action> outputs = new ArrayList<>(actions);
+        outputs.removeIf(action -> !action.isOutput());
+        return outputs;
     }
 
     private static boolean matchCalls(List<StepEnd.OutgoingCall> calls, List<CallTrace> callees) {

@@ -22,6 +22,7 @@ final class Originals {
     static final class Entry {
         final Request request;
         Order firstOrder = Order.LAST;
+        long lastTimestamp = Long.MIN_VALUE;
         /** False if a crash has lost every record of its root call. */
         boolean hasRoot;
         /** The epoch of the last step of its root call. */
@@ -76,6 +77,7 @@ final class Originals {
         System.arraycopy(bytes, 0, entry.bytes, entry.length, bytes.length);
         entry.length += bytes.length;
         entry.firstOrder = entry.firstOrder.isAfter(step.order()) ? step.order() : entry.firstOrder;
+        entry.lastTimestamp = Math.max(entry.lastTimestamp, step.order().timestamp());
         entry.hasRoot |= step.callPath().isEmpty();
         if (step.end() != null && step.callPath().isEmpty()) {
             entry.endEpoch = step.order().epoch();

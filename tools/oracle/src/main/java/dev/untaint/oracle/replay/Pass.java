@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -115,9 +116,29 @@ final class Pass {
         isScoped = state instanceof ScopedState;
     }
 
+    /** Returns a pass that continues this scoped one, which has ended and stays as it is, with {@code otherRemoved}. */
+    Pass fork(RemovedRequests otherRemoved) {
+        Pass fork = new Pass(setup, otherRemoved, ((ScopedState) state).fork());
+        stops.forEach((id, causes) -> fork.stops.put(id, EnumSet.copyOf(causes)));
+        fork.rerunIds.addAll(rerunIds);
+        fork.responses.putAll(responses);
+        fork.sentIds.addAll(sentIds);
+        fork.pendingChildren.addAll(pendingChildren);
+        fork.heldChildren.addAll(heldChildren);
+        fork.newChildren.addAll(newChildren);
+        fork.movedIds.addAll(movedIds);
+        fork.emits.addAll(emits);
+        return fork;
+    }
+
     Pass run() {
+        return run(setup.originals.listRootRequests());
+    }
+
+    /** Runs {@code roots}, which are in the order of their first steps, and their descendants. */
+    Pass run(List<Originals.Entry> roots) {
         try {
-            streamRoots().forEachOrdered(root -> {
+            streamRoots(roots).forEachOrdered(root -> {
                 runWaitingCalls(root.entry.firstOrder);
                 startRoot(root);
                 runReadyCalls(Order.FIRST);
@@ -334,8 +355,8 @@ final class Pass {
     }
 
     /** A scoped pass reproduces the originals on other threads, which does not depend on its state. */
-    private Stream<Root> streamRoots() {
-        Stream<Originals.Entry> entries = setup.originals.listRootRequests().stream()
+    private Stream<Root> streamRoots(List<Originals.Entry> rootEntries) {
+        Stream<Originals.Entry> entries = rootEntries.stream()
                 .filter(entry -> entry.firstOrder.epoch() < setup.epoch
                         && (entry.request.isChild() || !removed.contains(entry.request)));
         if (!isScoped) {

@@ -46,6 +46,14 @@ public record RepairResult(
     /** An emit of the corrected history. */
     public record Emit(long requestId, Key key, String type, Value.Bytes payload, long delayMillis) {}
 
+    /** Returns the number of {@code rerunIds} without the new children, which run for the first time. */
+    public long countRerunOriginals() {
+        return rerunIds.size()
+                - newChildren.stream()
+                        .filter(child -> rerunIds.contains(child.request.id()))
+                        .count();
+    }
+
     /** Returns what the repair needs a confirmation for. */
     public Set<Risk> listRisks() {
         Set<Risk> risks = EnumSet.noneOf(Risk.class);

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -51,12 +52,15 @@ final class RequestRun {
         if (earlier == null || (previous == null && !differsFromOriginal)) {
             return false;
         }
-        Set<Target> before = earlier.listTargets();
-        Set<Target> after = root.listTargets();
-        return !Collections.disjoint(listHandlersOfOtherKeys(before, after), listHandlersOfOtherKeys(after, before));
+        List<Target> before = earlier.listTargets();
+        List<Target> after = root.listTargets();
+        return !before.equals(after)
+                && !Collections.disjoint(
+                        listHandlersOfOtherKeys(before, after), listHandlersOfOtherKeys(after, before));
     }
 
-    private static Set<List<String>> listHandlersOfOtherKeys(Set<Target> targets, Set<Target> excluded) {
+    private static Set<List<String>> listHandlersOfOtherKeys(List<Target> targets, List<Target> others) {
+        Set<Target> excluded = new HashSet<>(others);
         return targets.stream()
                 .filter(target -> !excluded.contains(target))
                 .map(target -> List.of(target.key().service(), target.handler()))

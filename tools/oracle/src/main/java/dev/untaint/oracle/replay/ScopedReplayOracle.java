@@ -65,6 +65,7 @@ public final class ScopedReplayOracle {
     private EffectAttempts.Checksum attempts = EffectAttempts.Checksum.EMPTY;
     private EffectAttempts.Checksum attemptedEmits = EffectAttempts.Checksum.EMPTY;
     private long stepCount;
+    private long lostCount;
     private @Nullable ScopedState state;
 
     /** Each slice must have the scope of {@code claim} and {@code rerunIds}. */
@@ -126,6 +127,11 @@ public final class ScopedReplayOracle {
             }
         });
         checkDeliveries(pass.pendingChildren);
+        lostCount = run.stopCauses.keySet().stream()
+                .map(id -> originals.findEntry(id, Scope.EPOCH))
+                .filter(entry ->
+                        entry != null && (!entry.request.isChild() || pass.sentIds.contains(entry.request.id())))
+                .count();
         return pass.createResult(List.of(), Set.of(), run.stopCauses, pairing);
     }
 
@@ -161,6 +167,11 @@ public final class ScopedReplayOracle {
     /** Returns whether the new run of an aborted request has taken over the effect, which then has a second status. */
     public boolean isAdopted(long effectId) {
         return adoptedEffectIds.contains(effectId);
+    }
+
+    /** Returns the number of stopped requests, without the children that the corrected history does not send. */
+    public long getLostCount() {
+        return lostCount;
     }
 
     public Verdict finish() {

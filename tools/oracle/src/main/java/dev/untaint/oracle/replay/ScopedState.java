@@ -10,9 +10,11 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a pass over the scoped requests. An access first applies the key's earlier writes of all others. Their
@@ -23,16 +25,44 @@ final class ScopedState extends State {
     private final OperationEvaluator evaluator;
     private final Map<Key, WriteRuns> exportedRuns;
     private final Function<WriteQuery, WriteRuns> fetchRuns;
+    private final Map<Key, Cursor> inheritedCursors;
     private final Map<Key, Cursor> cursors = new HashMap<>();
-    private final StepCodec codec = new StepCodec();
+    private final StepCodec codec;
     private long timestamp = Long.MIN_VALUE;
+
+    // A step accesses its key several times.
+    private @Nullable Key lastKey;
+    private @Nullable Cursor lastCursor;
 
     ScopedState(
             OperationEvaluator evaluator, Map<Key, WriteRuns> exportedRuns, Function<WriteQuery, WriteRuns> fetchRuns) {
+        this(evaluator, exportedRuns, fetchRuns, Map.of(), new StepCodec());
+    }
+
+    private ScopedState(
+            OperationEvaluator evaluator,
+            Map<Key, WriteRuns> exportedRuns,
+            Function<WriteQuery, WriteRuns> fetchRuns,
+            Map<Key, Cursor> inheritedCursors,
+            StepCodec codec) {
         super(evaluator);
         this.evaluator = evaluator;
         this.exportedRuns = exportedRuns;
         this.fetchRuns = fetchRuns;
+        this.inheritedCursors = inheritedCursors;
+        this.codec = codec;
+    }
+
+    /** Returns a state that copies each key at its first access. This one must not be a fork, nor change any more. */
+    ScopedState fork() {
+        ScopedState fork = new ScopedState(evaluator, exportedRuns, fetchRuns, cursors, codec.copyNames());
+        fork.timestamp = timestamp;
+        return fork;
+    }
+
+    /** Returns the timestamp of the last step. */
+    long getTimestamp() {
+        return timestamp;
     }
 
     @Override
@@ -66,7 +96,9 @@ final class ScopedState extends State {
                         ArrayList::new)
                 .limit(sliceCount)
                 .toList();
-        cursors.entrySet().stream()
+        Stream.concat(
+                        cursors.entrySet().stream(),
+                        inheritedCursors.entrySet().stream().filter(entry -> !cursors.containsKey(entry.getKey())))
                 .filter(entry -> entry.getValue().corrections.size() > 0)
                 .forEach(entry ->
                         cursorsBySlice.get(findSlice.applyAsInt(entry.getKey())).add(entry));
@@ -82,16 +114,11 @@ final class ScopedState extends State {
     }
 
     private Cursor advanceCursor(Key key) {
-        Cursor cursor = cursors.get(key);
-        if (cursor == null) {
-            cursor = new Cursor();
-            WriteRuns runs = exportedRuns.get(key);
-            if (runs == null) {
-                runs = fetchRuns.apply(new WriteQuery(key, Long.MIN_VALUE, Long.MAX_VALUE, timestamp));
-            }
-            cursor.readers.push(runs.new Reader());
-            cursors.put(key, cursor);
-        }
+        Cursor cursor = key.equals(lastKey)
+                ? Objects.requireNonNull(lastCursor)
+                : cursors.computeIfAbsent(key, this::createCursor);
+        lastKey = key;
+        lastCursor = cursor;
         for (WriteRuns.Reader reader = cursor.readers.peek();
                 reader != null && (!reader.hasRun || reader.firstTimestamp < timestamp);
                 reader = cursor.readers.peek()) {
@@ -105,6 +132,23 @@ final class ScopedState extends State {
                 cursor.readers.push(fetchRuns.apply(query).new Reader());
             }
         }
+        return cursor;
+    }
+
+    private Cursor createCursor(Key key) {
+        Cursor cursor = new Cursor();
+        Cursor inherited = inheritedCursors.get(key);
+        if (inherited != null) {
+            cursor.fields.putAll(inherited.fields);
+            inherited.readers.forEach(reader -> cursor.readers.addLast(reader.copy()));
+            cursor.corrections.writeBytes(inherited.corrections.toByteArray());
+            cursor.lastCorrectionTimestamp = inherited.lastCorrectionTimestamp;
+            return cursor;
+        }
+        WriteRuns runs = Objects.requireNonNullElseGet(
+                exportedRuns.get(key),
+                () -> fetchRuns.apply(new WriteQuery(key, Long.MIN_VALUE, Long.MAX_VALUE, timestamp)));
+        cursor.readers.push(runs.new Reader());
         return cursor;
     }
 

@@ -50,12 +50,19 @@ final class StepCodec {
         codec.names.addAll(readList(
                 message,
                 input -> readInt(input) == 0
-                        ? readText(input)
+                        ? readText(input).intern()
                         : Target.of(
                                 readText(input).intern(),
                                 readText(input),
                                 readText(input).intern())));
         return codec;
+    }
+
+    /** Returns a codec with the same names, and an empty buffer. */
+    StepCodec copyNames() {
+        StepCodec copy = new StepCodec();
+        names.forEach(copy::getIndex);
+        return copy;
     }
 
     /** Returns and clears the buffer. */

@@ -87,6 +87,17 @@ record WriteRuns(StepCodec codec, byte[] bytes) {
             readHeader(ByteBuffer.wrap(bytes));
         }
 
+        private Reader(Reader other) {
+            hasRun = other.hasRun;
+            firstTimestamp = other.firstTimestamp;
+            lastTimestamp = other.lastTimestamp;
+            offset = other.offset;
+        }
+
+        Reader copy() {
+            return new Reader(this);
+        }
+
         /** Returns the run's writes, and moves to the next run. */
         List<Action> takeWrites() {
             ByteBuffer input = ByteBuffer.wrap(bytes).position(offset);

@@ -155,7 +155,10 @@ class ScopedReplayOracleTest {
         assertThat(listFailedChecks()).containsExactly(Check.CLOSED_UNDER_OBSERVATION);
     }
 
-    /** Reruns read and write other keys than their originals, between blind writes that fill several chunks. */
+    /**
+     * Reruns read and write other keys than their originals, between blind writes that fill several chunks. Two
+     * requests stop in the second half, so three passes continue one prefix.
+     */
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void agreesWithTheUnscopedOracle(int seed) {
@@ -168,16 +171,22 @@ class ScopedReplayOracleTest {
                 (step, frame) -> call("c" + (getNumber(step, "x") + Long.parseLong(frame.input)) % 4, "get", "n"),
                 (step, _) -> call("c" + Math.floorMod(LiveSystem.getRepliedNumber(step), 4), "count", 100),
                 (_, _) -> LiveSystem.reply(""));
+        system.defineHandler(
+                "unreplayable", (_, _) -> call("c0", "count", 1), (step, _) -> LiveSystem.reply(getNumber(step, "x")));
+        system.unreplayableHandlers.add("unreplayable");
         var random = new Random(seed);
         for (int index = 0; index < 20_000; index++) {
             String counter = "c" + Math.max(0, random.nextInt(-12, 4));
+            if (index == 10_000 || index == 15_000) {
+                claimStop(system.runCommand("k", "unreplayable", ""), index);
+            }
             switch (random.nextInt(1_000)) {
                 case 0, 1 -> system.runCommand("k", "copy", "" + random.nextInt(3));
                 case 2 -> system.runCommand(counter, "set", "n=" + random.nextInt(100));
                 default -> system.runCommand(counter, "count", "" + random.nextInt(-5, 10));
             }
         }
-        RepairResult expected = system.replay(forgery);
+        RepairResult expected = system.replay(removedIds.toLongArray());
         rerunIds.addAll(expected.rerunIds());
 
         SlicedReplay oracle = verifyReplay();
@@ -186,7 +195,31 @@ class ScopedReplayOracleTest {
         assertThat(oracle.finish().examples()).isEmpty();
         assertThat(oracle.changes).containsExactlyInAnyOrderElementsOf(expected.changes());
         assertThat(oracle.result.rerunIds()).isEqualTo(expected.rerunIds());
+        assertThat(oracle.result.responses()).isEqualTo(expected.responses());
+        assertThat(oracle.result.movedIds()).isEqualTo(expected.movedIds());
+        assertThat(oracle.result.effects()).isEqualTo(expected.effects());
         assertThat(oracle.queryCount).isGreaterThan(10);
+    }
+
+    @Test
+    void newChildThatIsDueAfterTheEndOfThePrefixRunsAfterTheLaterRequests() {
+        system.defineHandler("remind", (step, _) -> {
+            if (getNumber(step, "x") == 0) {
+                step.send(Target.of("s", "k", "set"), encodeText("z=1"), 1_000);
+            }
+            return LiveSystem.reply("");
+        });
+        rerunIds.addAll(LongSet.of(reader, system.runCommand("k", "remind", "")));
+        system.unreplayableHandlers.add("get");
+        claimStop(system.runCommand("k", "get", "x"), 1);
+        system.defineHandler("overwrite", (step, _) -> setNumber(step, "z", getNumber(step, "x") + 2));
+        rerunIds.add(system.runCommand("k", "overwrite", ""));
+
+        SlicedReplay oracle = verifyReplay();
+
+        assertThat(oracle.finish().examples()).isEmpty();
+        assertThat(oracle.changes).contains(new RepairResult.FieldChange(KEY, "z", Value.of(11), Value.of(1)));
+        assertThat(oracle.result.countRerunOriginals()).isEqualTo(3);
     }
 
     @Test
