@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.IntFunction;
 
 /**
  * The body of a data file of version 2. The frames are cut into <b>pages</b> at each offset that is a multiple of the
@@ -22,7 +23,8 @@ final class CompressedFrames {
     static final int PAGE_BYTES = 1 << PAGE_SHIFT;
     private static final int COMPRESSION_LEVEL = 1;
 
-    private static final ThreadLocal<ReadBuffer> COMPRESSED = ThreadLocal.withInitial(ReadBuffer::new);
+    private static final ThreadLocal<byte[]> COMPRESSED =
+            ThreadLocal.withInitial(CompressedFrames::createCompressedBuffer);
 
     /** Creating one costs more than decompressing a page. There are as many as threads have needed at once. */
     private static final Deque<ZstdDecompressCtx> IDLE_CONTEXTS = new ConcurrentLinkedDeque<>();
@@ -46,7 +48,7 @@ final class CompressedFrames {
         FileOutput.Section pages =
                 output.createSection((countPages(sources.getFirst().getStartOffset(), endOffset) + 1) * Long.BYTES);
         byte[] page = new byte[PAGE_BYTES];
-        byte[] compressed = new byte[(int) Zstd.compressBound(PAGE_BYTES)];
+        byte[] compressed = createCompressedBuffer();
         int pageLength = 0;
         try (ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL)) {
             for (FrameSource source : sources) {
@@ -56,7 +58,7 @@ final class CompressedFrames {
                     int length = (int) (Math.min(pageEnd, source.getEndOffset()) - offset);
                     int compressedLength = 0;
                     if (stored != null && length == PAGE_BYTES) {
-                        compressedLength = stored.copyCompressedPage(offset, compressed);
+                        compressedLength = stored.copyCompressedPage(offset, compressed, RangeCache.Range.EMPTY);
                     } else {
                         source.copyTo(offset, page, pageLength, length);
                         pageLength += length;
@@ -88,16 +90,16 @@ final class CompressedFrames {
         file.prefetch(getPagePosition(offset), getPagePosition(offset + PAGE_BYTES));
     }
 
-    void copyTo(long offset, byte[] target, int targetOffset, int length) {
+    void copyTo(long offset, byte[] target, int targetOffset, int length, SegmentExtentCache extents) {
         Objects.checkFromIndexSize(offset - startOffset, length, endOffset - startOffset);
         for (int copied = 0; copied < length; ) {
             int index = (int) (offset + copied) & (PAGE_BYTES - 1);
             int count = Math.min(length - copied, PAGE_BYTES - index);
-            long pageId = firstPageId + getEntryPosition(offset + copied) / Long.BYTES;
+            long pageId = getPageId(offset + copied);
             DecompressedPage page = DecompressedPage.selectBuffer(pageId);
             synchronized (page) {
                 if (page.pageId != pageId) {
-                    decompressPage(offset + copied, pageId, page);
+                    decompressPage(offset + copied, pageId, page, extents);
                 }
                 System.arraycopy(page.getBytes(), index, target, targetOffset + copied, count);
             }
@@ -106,11 +108,10 @@ final class CompressedFrames {
     }
 
     /** Requires the monitor of {@code page}. The low bits of an offset are its index, also in a partial page. */
-    private void decompressPage(long offset, long pageId, DecompressedPage page) {
+    private void decompressPage(long offset, long pageId, DecompressedPage page, SegmentExtentCache extents) {
         page.pageId = 0;
-        long position = getPagePosition(offset);
-        int length = (int) (getPagePosition(offset + PAGE_BYTES) - position);
-        byte[] compressed = COMPRESSED.get().load(file, position, length).getArray();
+        byte[] compressed = COMPRESSED.get();
+        int length = extents.copyPage(this, offset, compressed);
         int start = (int) Math.max(0, startOffset - getPageStart(offset));
         ZstdDecompressCtx context = Objects.requireNonNullElseGet(IDLE_CONTEXTS.poll(), ZstdDecompressCtx::new);
         try {
@@ -121,11 +122,24 @@ final class CompressedFrames {
         page.pageId = pageId;
     }
 
-    /** Returns the page's length. */
-    private int copyCompressedPage(long offset, byte[] target) {
+    /** Returns the id of the page with {@code offset}, or of the first page if the file starts later. */
+    long getPageId(long offset) {
+        return firstPageId + getEntryPosition(Math.max(offset, startOffset)) / Long.BYTES;
+    }
+
+    /** Passes the file's pages of a range of offsets to {@link MappedFile#readUncached}. */
+    RangeCache.Range readUncached(long fromOffset, long toOffset, IntFunction<byte[]> allocator) {
+        return file.readUncached(
+                getPagePosition(Math.max(fromOffset, startOffset)),
+                getPagePosition(Math.min(toOffset, endOffset) - 1 + PAGE_BYTES),
+                allocator);
+    }
+
+    /** Returns the page's length. It prefers {@code window} to the mapping. */
+    int copyCompressedPage(long offset, byte[] target, RangeCache.Range window) {
         long position = getPagePosition(offset);
         int length = (int) (getPagePosition(offset + PAGE_BYTES) - position);
-        file.copyTo(position, target, 0, length);
+        file.copyFromWindow(window, position, target, length);
         return length;
     }
 
@@ -135,6 +149,10 @@ final class CompressedFrames {
 
     private long getEntryPosition(long offset) {
         return ((offset >>> PAGE_SHIFT) - (startOffset >>> PAGE_SHIFT)) * Long.BYTES;
+    }
+
+    private static byte[] createCompressedBuffer() {
+        return new byte[(int) Zstd.compressBound(PAGE_BYTES)];
     }
 
     private static long getPageStart(long offset) {

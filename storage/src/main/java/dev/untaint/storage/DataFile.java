@@ -41,8 +41,13 @@ final class DataFile extends HistoryFile implements FrameSource {
 
     @Override
     public void copyTo(long offset, byte[] target, int targetOffset, int length) {
+        copyTo(offset, target, targetOffset, length, SegmentExtentCache.EMPTY);
+    }
+
+    @Override
+    public void copyTo(long offset, byte[] target, int targetOffset, int length, SegmentExtentCache extents) {
         if (compressedFrames != null) {
-            compressedFrames.copyTo(offset, target, targetOffset, length);
+            compressedFrames.copyTo(offset, target, targetOffset, length, extents);
         } else {
             getFile().copyTo(offset - getStartOffset(), target, targetOffset, length);
         }

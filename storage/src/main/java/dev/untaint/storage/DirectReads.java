@@ -9,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.function.IntFunction;
 
 /**
  * Reads ranges of a large file past the page cache, into the {@link RangeCache} or a thread's buffer. That costs a
@@ -64,19 +65,20 @@ final class DirectReads {
     private final Path path;
     private final MemorySegment mapping;
     private final long fileId;
+    private final boolean isLarge;
 
     /** By the region in which ranges start: the period, and in the low byte their reads. Races cost only time. */
     private final short[] readCounts;
 
-    private volatile boolean enabled;
+    private volatile boolean failed;
     private volatile boolean hasCachedRanges;
 
     DirectReads(Path path, MemorySegment mapping, long fileId) {
         this.path = path;
         this.mapping = mapping;
         this.fileId = fileId;
-        enabled = mapping.byteSize() >= Long.getLong(MIN_FILE_BYTES_PROPERTY, DEFAULT_MIN_FILE_BYTES);
-        readCounts = new short[enabled ? (int) (mapping.byteSize() >>> REGION_SHIFT) + 1 : 0];
+        isLarge = mapping.byteSize() >= Long.getLong(MIN_FILE_BYTES_PROPERTY, DEFAULT_MIN_FILE_BYTES);
+        readCounts = new short[isLarge ? (int) (mapping.byteSize() >>> REGION_SHIFT) + 1 : 0];
     }
 
     /** Returns the cheapest mode for {@code lookupCount} small reads from {@code position} to {@code limit}. */
@@ -92,7 +94,7 @@ final class DirectReads {
             return Mode.RESIDENT;
         }
         boolean fits = byteCount + 2 * ALIGNMENT_BYTES <= MAX_RANGE_BYTES;
-        return enabled && fits && countRead((int) (position >>> REGION_SHIFT)) ? Mode.DIRECT : Mode.PAGES;
+        return isLarge && !failed && fits && countRead((int) (position >>> REGION_SHIFT)) ? Mode.DIRECT : Mode.PAGES;
     }
 
     /** Returns a range for which {@link #selectMode} returned DIRECT. It is valid until the thread's next call. */
@@ -102,17 +104,9 @@ final class DirectReads {
             return cached;
         }
         Buffers buffers = BUFFERS.get();
-        int skippedBytes = (int) position & (ALIGNMENT_BYTES - 1);
         int byteCount = (int) (limit - position);
-        buffers.aligned.clear().limit((skippedBytes + byteCount + ALIGNMENT_BYTES - 1) & -ALIGNMENT_BYTES);
         long startNanos = System.nanoTime();
-        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ, DIRECT_OPTION)) {
-            if (channel.read(buffers.aligned, position - skippedBytes) < skippedBytes + byteCount) {
-                return Range.EMPTY;
-            }
-        } catch (IOException | UnsupportedOperationException _) {
-            // The caller then reads the mapping, which reports a disk error.
-            enabled = false;
+        if (!tryRead(position, byteCount, buffers.aligned)) {
             return Range.EMPTY;
         }
         if (System.nanoTime() - startNanos > SLOW_NANOS_PER_BYTE * byteCount) {
@@ -121,13 +115,46 @@ final class DirectReads {
         RangeCache cache = RangeCache.getOrCreate();
         RangeCache.Allocation allocated = cache.allocateBytes(byteCount);
         RangeCache.Allocation target = allocated == null ? buffers.uncached : allocated;
-        buffers.aligned.get(skippedBytes, target.bytes(), target.index(), byteCount);
+        buffers.aligned.get(target.bytes(), target.index(), byteCount);
         var range = new Range(fileId, position, limit, target.bytes(), target.index());
         if (allocated != null) {
             hasCachedRanges = true;
             cache.addRange(range);
         }
         return range;
+    }
+
+    /**
+     * Reads a range of about 1 MiB at most into the array that {@code allocator} returns for its size, whatever the
+     * size of the file. Returns an empty range if the page cache has all of it, or after an error.
+     */
+    Range readUncached(long position, long limit, IntFunction<byte[]> allocator) {
+        int byteCount = (int) (limit - position);
+        if (failed || mapping.asSlice(position, byteCount).isLoaded()) {
+            return Range.EMPTY;
+        }
+        ByteBuffer aligned = BUFFERS.get().aligned;
+        if (!tryRead(position, byteCount, aligned)) {
+            return Range.EMPTY;
+        }
+        byte[] bytes = allocator.apply(byteCount);
+        aligned.get(bytes, 0, byteCount);
+        return new Range(fileId, position, limit, bytes, 0);
+    }
+
+    /** On success, {@code aligned} is at the byte at {@code position}. */
+    private boolean tryRead(long position, int byteCount, ByteBuffer aligned) {
+        int skippedBytes = (int) position & (ALIGNMENT_BYTES - 1);
+        aligned.clear().limit((skippedBytes + byteCount + ALIGNMENT_BYTES - 1) & -ALIGNMENT_BYTES);
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ, DIRECT_OPTION)) {
+            int readBytes = channel.read(aligned, position - skippedBytes);
+            aligned.position(skippedBytes);
+            return readBytes >= skippedBytes + byteCount;
+        } catch (IOException | UnsupportedOperationException _) {
+            // The caller then reads the mapping, which reports a disk error.
+            failed = true;
+            return false;
+        }
     }
 
     /** Frees the cache if it has ranges of this file, which is being closed. */

@@ -11,4 +11,9 @@ interface FrameSource extends OffsetRange {
     int MAX_HEADER_BYTES = 17;
 
     void copyTo(long offset, byte[] target, int targetOffset, int length);
+
+    /** Like the other overload. A file reads through {@code extents}. */
+    default void copyTo(long offset, byte[] target, int targetOffset, int length, SegmentExtentCache extents) {
+        copyTo(offset, target, targetOffset, length);
+    }
 }

@@ -16,6 +16,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 
 /**
  * An immutable, memory-mapped file in a {@link BlockLayout}. It holds one mapping and no file descriptor. Any thread
@@ -130,6 +131,23 @@ final class MappedFile implements AutoCloseable {
     /** Reads a range of the body past the page cache. This thread's reads use it until its next call on any file. */
     void readDirect(long position, long limit) {
         caches.get().window = directReads.readRange(getFilePosition(position), getFileLimit(limit));
+    }
+
+    /** See {@link DirectReads#readUncached}. The range is one of the body. */
+    RangeCache.Range readUncached(long position, long limit, IntFunction<byte[]> allocator) {
+        return directReads.readUncached(getFilePosition(position), getFileLimit(limit), allocator);
+    }
+
+    /** Like {@link #copyTo}, but takes the blocks from {@code window} as far as it has them intact. */
+    void copyFromWindow(RangeCache.Range window, long position, byte[] target, int length) {
+        BlockCache cache = caches.get();
+        RangeCache.Range previousWindow = cache.window;
+        cache.window = window;
+        try {
+            copyTo(position, target, 0, length);
+        } finally {
+            cache.window = previousWindow;
+        }
     }
 
     void copyTo(long position, byte[] target, int targetOffset, int length) {

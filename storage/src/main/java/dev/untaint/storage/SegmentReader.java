@@ -1,5 +1,6 @@
 package dev.untaint.storage;
 
+import dev.untaint.analysis.history.ExtentCache;
 import dev.untaint.analysis.history.HistoryReader;
 import dev.untaint.analysis.history.Index;
 import dev.untaint.analysis.history.SummaryConsumer;
@@ -39,6 +40,7 @@ final class SegmentReader implements HistoryReader {
 
     private final ByteReader header = new ByteReader(buffer);
     private RecordView view = new RecordView();
+    private SegmentExtentCache extents = SegmentExtentCache.EMPTY;
     private int recordLength;
     private int shardId;
     private long position;
@@ -176,6 +178,16 @@ final class SegmentReader implements HistoryReader {
     @Override
     public void useTimelineCache(TimelineCache cache) {
         lookup.getTimelineReader().cache = (SegmentTimelineCache) cache;
+    }
+
+    @Override
+    public ExtentCache createExtentCache(long capacityBytes) {
+        return new SegmentExtentCache(capacityBytes);
+    }
+
+    @Override
+    public void useExtentCache(ExtentCache cache) {
+        extents = (SegmentExtentCache) cache;
     }
 
     @Override
@@ -325,7 +337,7 @@ final class SegmentReader implements HistoryReader {
         long headerEnd = offset - source.getStartOffset() + FrameSource.MAX_HEADER_BYTES;
         int alignedBytes = FrameSource.MAX_HEADER_BYTES + BlockLayout.CURRENT.getBlockOffset(-headerEnd);
         int copiedBytes = (int) Math.min(alignedBytes, source.getEndOffset() - offset);
-        source.copyTo(offset, buffer, 0, copiedBytes);
+        source.copyTo(offset, buffer, 0, copiedBytes, extents);
         header.reset(buffer, 0, copiedBytes);
         recordLength = (int) header.readUnsigned();
         shardId = (int) header.readUnsigned();
@@ -342,7 +354,7 @@ final class SegmentReader implements HistoryReader {
             if (frameBytes > buffer.length) {
                 buffer = Arrays.copyOf(buffer, Math.max(frameBytes, 2 * buffer.length));
             }
-            source.copyTo(offset + copiedBytes, buffer, copiedBytes, frameBytes - copiedBytes);
+            source.copyTo(offset + copiedBytes, buffer, copiedBytes, frameBytes - copiedBytes, extents);
         }
         frame = buffer;
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.untaint.analysis.history.ExtentCache;
 import dev.untaint.analysis.history.HistoryReader;
 import dev.untaint.analysis.history.Index;
 import dev.untaint.analysis.history.TimelineCache;
@@ -142,14 +143,63 @@ class BulkReadTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 100})
+    void extentCacheOfAnyCapacityReturnsAllRecordsInAnyOrder(int extentCount) throws IOException {
+        LongArrayList offsets = listRecordOffsets();
+        reopenDataCold(-1);
+        HistoryReader reader = history.createReader();
+        long capacityBytes = extentCount * (SegmentExtentCache.EXTENT_BYTES * 9L / 8);
+        ExtentCache cache = reader.createExtentCache(capacityBytes);
+        reader.useExtentCache(cache);
+
+        for (int count = 0; count < STEP_COUNT; count++) {
+            int index = count < STEP_COUNT / 2 ? 2 * count : count * 7_919 % STEP_COUNT;
+            RecordView record = Objects.requireNonNull(reader.read(offsets.getLong(index)));
+            assertThat(record.getRequestId()).isEqualTo(createRequestId(index));
+        }
+        assertThat(cache.getAllocatedBytes()).isBetween(Math.min(1, capacityBytes), capacityBytes);
+    }
+
+    @Test
+    void reportsACorruptBlockOfAnExtent() throws IOException {
+        LongArrayList offsets = listRecordOffsets();
+        reopenDataCold(getLargestDataFile().getBodyBytes() / 2);
+        HistoryReader reader = history.createReader();
+        reader.useExtentCache(reader.createExtentCache(Integer.MAX_VALUE));
+        assertThatThrownBy(() -> offsets.forEach((long offset) -> reader.read(offset)))
+                .isInstanceOf(CorruptHistoryException.class);
+    }
+
+    private LongArrayList listRecordOffsets() {
+        LongArrayList offsets = new LongArrayList();
+        history.createReader().findRecords(0, Long.MAX_VALUE, Integer.MAX_VALUE, offsets);
+        return offsets;
+    }
+
+    private void reopenDataCold(long corruptPosition) throws IOException {
+        reopenWithout(getLargestDataFile(), corruptPosition);
+        MappedFile file = getLargestDataFile();
+        assumeTrue(
+                file.selectReadMode(0, file.getBodyBytes(), STEP_COUNT) != DirectReads.Mode.RESIDENT,
+                "the temporary directory is in memory");
+    }
+
+    private MappedFile getLargestDataFile() {
+        return history.getVersion().getFiles(DataFile.class).stream()
+                .map(DataFile::getFile)
+                .max(Comparator.comparingLong(MappedFile::getFileBytes))
+                .orElseThrow();
+    }
+
     private SegmentHistory openHistory(@Nullable Path source) throws IOException {
         return SegmentHistory.open(
                 Files.createTempDirectory(directory, "work"), source, () -> RandomRecords.TOPOLOGY, true, _ -> {});
     }
 
     /** A direct write evicts the pages that it replaces. A {@code corruptPosition} of -1 changes no byte. */
-    private void reopenCold(long corruptPosition) throws IOException {
-        Path file = checkpoint.resolve(getLargestColumns().file.getPath().getFileName());
+    private void reopenWithout(MappedFile evicted, long corruptPosition) throws IOException {
+        Path file = checkpoint.resolve(evicted.getPath().getFileName());
         history.close();
         try (Arena arena = Arena.ofConfined();
                 FileChannel channel = FileChannel.open(
@@ -163,6 +213,10 @@ class BulkReadTest {
             channel.write(content.flip(), 0);
         }
         history = openHistory(checkpoint);
+    }
+
+    private void reopenCold(long corruptPosition) throws IOException {
+        reopenWithout(getLargestColumns().file, corruptPosition);
         WritePartition partition = getLastPartition();
         var mode =
                 getLargestColumns().file.selectReadMode(partition.position(), partition.getEndPosition(), STEP_COUNT);

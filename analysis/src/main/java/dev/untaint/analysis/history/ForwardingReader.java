@@ -56,6 +56,16 @@ public abstract class ForwardingReader implements HistoryReader {
     }
 
     @Override
+    public ExtentCache createExtentCache(long capacityBytes) {
+        return delegate.createExtentCache(capacityBytes);
+    }
+
+    @Override
+    public void useExtentCache(ExtentCache cache) {
+        delegate.useExtentCache(cache);
+    }
+
+    @Override
     public long findNextWrite(long term, long fromOffset, long toOffset) {
         return delegate.findNextWrite(term, fromOffset, toOffset);
     }

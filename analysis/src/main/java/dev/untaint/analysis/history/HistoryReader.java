@@ -56,6 +56,14 @@ public interface HistoryReader {
     /** Makes this reader find timelines in {@code cache}, which a reader of the same history has created. */
     default void useTimelineCache(TimelineCache cache) {}
 
+    /** Returns a cache of {@code capacityBytes} at most, for all readers of this history. */
+    default ExtentCache createExtentCache(long capacityBytes) {
+        return ExtentCache.NONE;
+    }
+
+    /** Makes this reader read records through {@code cache}, which a reader of the same history has created. */
+    default void useExtentCache(ExtentCache cache) {}
+
     /** Returns an offset up to {@code toOffset}, before which the range has no write of the field {@code term}. */
     default long findNextWrite(long term, long fromOffset, long toOffset) {
         LongArrayList offsets = new LongArrayList(1);

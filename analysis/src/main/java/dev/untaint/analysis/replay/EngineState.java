@@ -70,7 +70,7 @@ final class EngineState {
         passes = new Passes(context, requests, partitions);
         loader = new RequestLoader(context, requests, partitions, passes);
         peers = new PeerLinks(context.job.group(), context.topology.getGroupCount());
-        window = new TimeWindow(context.topology.getGroupCount(), limits.sliceWork());
+        window = new TimeWindow(context.job.group(), context.topology.getGroupCount(), limits.sliceWork());
     }
 
     ReplayOutput advance(ReplayInput input) {
@@ -193,6 +193,7 @@ final class EngineState {
         loader.takeCandidates(getFoldLimit(), this::onRequestChanged);
         long[] changedIds = loader.hasLookups() ? loader.runLookups() : new long[0];
         deliverMessages();
+        partitions.preloadLargestInbox();
         long maxTimestamp = getFoldLimit();
         // The budget is checked only between rounds, so one round may use just a small part of it.
         long partitionWork =
@@ -206,7 +207,7 @@ final class EngineState {
                                 .run(changedIds, maxTimestamp, window, partitionWork, limits.maxOutstandingItems()));
         deliverMessages();
         orphansChecked = false;
-        window.addWork(work, findFirstTimestamp());
+        window.addWork(work, partitions.sum(partition -> partition.calls.drainSuspectCount()), findFirstTimestamp());
         window.adaptLead(getExecutionCount(), partitions.sum(partition -> partition.calls.getRepetitionCount()));
         return work;
     }
@@ -304,7 +305,10 @@ final class EngineState {
         List<EncodedRevision> revisions = partitions.drainRevisions(readyShards);
         boolean runnable = isRunnable();
         boolean idle = targetOffset >= 0 && !runnable && isQuiescent() && !hasUnpublishedRevisions();
-        EngineMessage.WindowLimit limit = window.updateLimit(findFirstTimestamp(), isSaturated());
+        EngineMessage.WindowLimit limit =
+                targetOffset < 0 || loader.isSearchingMarked() || (loader.hasLookups() && !window.hasPublished())
+                        ? null
+                        : window.updateLimit(findFirstTimestamp(), isSaturated());
         if (limit != null) {
             peers.broadcast(limit);
         }
@@ -316,7 +320,9 @@ final class EngineState {
                 peers.drainBatches(),
                 newTasks,
                 revisions,
-                idle ? members.drainBatches() : List.of(),
+                // An engine with few keys is idle between any two batches, and would save every tentative change.
+                idle && !window.hasLimitingPeer() ? members.drainBatches() : List.of(),
+                partitions.drainTailWrites(),
                 runnable,
                 idle,
                 List.copyOf(partitions.countQueuedBytes().keySet()),

@@ -15,8 +15,8 @@ import java.util.TreeMap;
  * calls it.
  */
 final class ExecutorTasks {
-    /** A task of this many items ends between two partitions, so that a shard's threads share the work. */
-    private static final int FULL_TASK_ITEMS = 512;
+    /** A larger task has only further links of one partition, so that a shard's threads share all other work. */
+    private static final int FULL_TASK_ITEMS = 256;
 
     private static final int FULL_TASK_BYTES = 4 << 20;
 
@@ -49,28 +49,39 @@ final class ExecutorTasks {
         return byteCount;
     }
 
-    @SuppressWarnings("ReferenceEquality")
     List<ExecutorPayload> createTasks(Partitions partitions) {
         List<ExecutorPayload> payloads = new ArrayList<>();
         Map<Integer, Task> tasksByShard = new TreeMap<>();
+        Map<Integer, Task> overflowsByShard = new TreeMap<>();
         for (Partition partition : partitions.all) {
             for (CallScope.PendingItem pending : partition.scope.items) {
-                Task task = tasksByShard.computeIfAbsent(pending.shardId(), _ -> new Task());
-                if (task.byteCount >= FULL_TASK_BYTES
-                        || (task.items.size() >= FULL_TASK_ITEMS && task.items.getLast().partition != partition)) {
-                    payloads.add(startTask(pending.shardId(), task));
-                    task = new Task();
-                    tasksByShard.put(pending.shardId(), task);
-                }
-                task.items.add(new Item(partition, pending));
-                task.oldestTimestamp = Math.min(task.oldestTimestamp, partition.scope.oldestItemTimestamp);
-                task.byteCount += pending.content().length;
+                Task main = tasksByShard.get(pending.shardId());
+                boolean overflows = !pending.mayBeLink() && main != null && main.items.size() >= FULL_TASK_ITEMS;
+                addItem(overflows ? overflowsByShard : tasksByShard, new Item(partition, pending), payloads);
             }
             partition.scope.items.clear();
             partition.scope.oldestItemTimestamp = Long.MAX_VALUE;
         }
         tasksByShard.forEach((shardId, task) -> payloads.add(startTask(shardId, task)));
+        overflowsByShard.forEach((shardId, task) -> payloads.add(startTask(shardId, task)));
         return payloads;
+    }
+
+    /** Starts the shard's task first if that is full. */
+    private void addItem(Map<Integer, Task> tasksByShard, Item item, List<ExecutorPayload> payloads) {
+        int shardId = item.pending.shardId();
+        Task task = tasksByShard.computeIfAbsent(shardId, _ -> new Task());
+        if (task.byteCount >= FULL_TASK_BYTES
+                || (task.items.size() >= FULL_TASK_ITEMS
+                        && !(item.pending.mayBeLink()
+                                && task.items.getLast().partition.equals(item.partition)))) {
+            payloads.add(startTask(shardId, task));
+            task = new Task();
+            tasksByShard.put(shardId, task);
+        }
+        task.items.add(item);
+        task.oldestTimestamp = Math.min(task.oldestTimestamp, item.partition.scope.oldestItemTimestamp);
+        task.byteCount += item.pending.content().length;
     }
 
     private ExecutorPayload startTask(int shardId, Task task) {

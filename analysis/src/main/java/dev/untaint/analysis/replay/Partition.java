@@ -6,6 +6,7 @@ import dev.untaint.analysis.replay.field.FieldRevisions;
 import dev.untaint.analysis.replay.field.FieldScope;
 import dev.untaint.analysis.replay.field.FieldState;
 import dev.untaint.analysis.replay.message.EngineMessage;
+import dev.untaint.analysis.replay.read.KeyName;
 import dev.untaint.analysis.replay.read.LoadedRecord;
 import dev.untaint.analysis.replay.read.ReplayContext;
 import dev.untaint.analysis.replay.request.RequestTable;
@@ -17,7 +18,9 @@ import dev.untaint.protocol.task.TaskItem;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The keys of one hash range, with their fields and calls. One thread at a time runs it, within a phase of the
@@ -48,6 +51,7 @@ final class Partition {
     final List<ItemResponse> responses = new ArrayList<>();
     final LongArrayList tailOffsets = new LongArrayList();
 
+    final Map<KeyName, Long> tailWriteCounts = new LinkedHashMap<>();
     final List<EngineMessage> localOutbox = new ArrayList<>();
     final List<RemoteMessage> remoteOutbox = new ArrayList<>();
 
@@ -64,6 +68,15 @@ final class Partition {
     /** Engines may have different numbers of partitions, each of which has some slots. */
     static int getSlot(String service, String key) {
         return Math.floorMod(HashCommon.mix(31 * service.hashCode() + key.hashCode()), BROADCAST_SLOT);
+    }
+
+    /** Decodes a message for any partition, and reads the records that a binding needs into the engine's cache. */
+    EngineMessage.Addressed preloadMessage(byte[] encoded) {
+        var message = (EngineMessage.Addressed) EngineMessage.CODEC.decode(encoded);
+        if (message instanceof EngineMessage.Bind bind) {
+            fields.records.getIndex(bind.to().requestId());
+        }
+        return message;
     }
 
     /** Returns about the work that waits, if folds may proceed up to {@code maxTimestamp}. */
@@ -84,6 +97,7 @@ final class Partition {
      * the work done.
      */
     long run(long[] changedRequestIds, long maxTimestamp, TimeWindow window, long maxWork, long maxItems) {
+        fields.maxFoldedTimestamp = window.getEnd();
         fields.maxSpeculatedTimestamp = window.getLeadEnd();
         scope.generation = window.getGeneration();
         fields.workCount = 1;
@@ -115,6 +129,7 @@ final class Partition {
         KeyState key = scope.store.findKey(record.service, record.key);
         if (key != null) {
             key.fields.addTailRecord(record);
+            tailWriteCounts.merge(key.fields.name, record.hasOutputs() ? 1L : 0L, Long::sum);
         }
         if (record.step != null) {
             calls.addTailStep(record);
@@ -126,7 +141,7 @@ final class Partition {
             TaskItem item = field.createOperationItem();
             if (item != null) {
                 scope.items.add(new CallScope.PendingItem(
-                        field.getKeyName().shardId(), TaskItem.CODEC.encode(item), field::addOperationResults));
+                        field.getKeyName().shardId(), TaskItem.CODEC.encode(item), false, field::addOperationResults));
             }
         }
     }

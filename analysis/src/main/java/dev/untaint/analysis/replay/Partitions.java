@@ -1,10 +1,14 @@
 package dev.untaint.analysis.replay;
 
 import dev.untaint.analysis.replay.job.EncodedRevision;
+import dev.untaint.analysis.replay.job.KeyWrites;
+import dev.untaint.analysis.replay.message.EngineMessage;
 import dev.untaint.analysis.replay.read.ReplayContext;
 import dev.untaint.analysis.replay.request.RequestTable;
 import dev.untaint.analysis.trace.closure.Workers;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +21,10 @@ import java.util.stream.Stream;
 final class Partitions {
     private static final int MAX_COUNT = 64;
     private static final int PARTITIONS_PER_THREAD = 4;
+    private static final int MIN_PRELOADED_MESSAGES = 32;
+
+    /** More would displace each other from the cache. */
+    private static final int MAX_PRELOADED_MESSAGES = 4_096;
 
     /** The revisions of this size are about 1 MiB when they are compressed. */
     private static final double REVISION_BYTES_PER_OUTPUT = 3 << 20;
@@ -66,6 +74,37 @@ final class Partitions {
             sum += result;
         }
         return sum;
+    }
+
+    /** One thread evaluates all calls of a hot key, so the others read their records for it. */
+    void preloadLargestInbox() {
+        Partition largest = Collections.max(all, Comparator.comparingInt(partition -> partition.encodedInbox.size()));
+        int size = largest.encodedInbox.size();
+        if (size < MIN_PRELOADED_MESSAGES
+                || (long) size * workers.getParallelism() <= sum(partition -> partition.encodedInbox.size())) {
+            return;
+        }
+        List<byte[]> encoded = largest.encodedInbox.subList(0, Math.min(size, MAX_PRELOADED_MESSAGES));
+        var messages = new EngineMessage.Addressed[encoded.size()];
+        runAll(8L * messages.length, task -> {
+            int endIndex = (task + 1) * messages.length / all.size();
+            for (int index = task * messages.length / all.size(); index < endIndex; index++) {
+                messages[index] = all.get(task).preloadMessage(encoded.get(index));
+            }
+            return 0;
+        });
+        encoded.clear();
+        Collections.addAll(largest.inbox, messages);
+    }
+
+    List<KeyWrites> drainTailWrites() {
+        List<KeyWrites> writes = new ArrayList<>();
+        for (Partition partition : all) {
+            partition.tailWriteCounts.forEach(
+                    (key, count) -> writes.add(new KeyWrites(key.shardId(), key.key(), count)));
+            partition.tailWriteCounts.clear();
+        }
+        return writes;
     }
 
     /** Returns the size of the queued revisions, by shard. */

@@ -3,6 +3,7 @@ package dev.untaint.analysis.replay;
 import dev.untaint.analysis.replay.message.EngineMessage;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.Timestamps;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * Limits how far the folds run ahead of the changes that are still on their way. That bounds the rollbacks, and keeps
  * the records in use close together. No result depends on it. The engine's thread calls it.
  *
- * <p>The window moves forward in <b>slices</b> of about equal work, and other engines may be a few slices ahead. While
+ * <p>The window moves forward in <b>slices</b> of about equal work, and other engines may be a few slices ahead.
+ * No slice starts while those after the oldest unfinished work of all engines have had much work. While
  * many calls run more than once, this engine folds only up to the <b>lead</b> after the oldest unfinished work of all
  * engines. No limit precedes its engine's oldest work, so the engine that is furthest behind can always go on.
  */
@@ -18,11 +20,24 @@ final class TimeWindow {
     private static final long MILLISECOND = Timestamps.createFirst(Ids.START_MILLIS + 1);
     private static final long MAX_SPAN = 86_400_000 * MILLISECOND;
     private static final int PEER_SLICES = 3;
+    private static final int MAX_UNFINISHED_SLICES = 4;
+
+    /** A suspect causes about this much work, in all engines and mostly after its slice has ended. */
+    private static final int WORK_PER_SUSPECT = 256;
+
     private static final EngineMessage.WindowLimit NO_LIMIT =
             new EngineMessage.WindowLimit(Long.MAX_VALUE, Long.MAX_VALUE);
 
+    /** An engine that has not reported yet may have work anywhere. */
+    private static final EngineMessage.WindowLimit INITIAL_LIMIT = new EngineMessage.WindowLimit(Long.MAX_VALUE, 0);
+
     /** The lead changes after this many executions. */
     private static final int SAMPLE_EXECUTIONS = 64;
+
+    private record EndedSlice(long endTimestamp, long workCount) {}
+
+    /** Those whose calls may still run. Each but the last has the work of half a slice or more. */
+    private final ArrayDeque<EndedSlice> unfinishedSlices = new ArrayDeque<>();
 
     private final EngineMessage.WindowLimit[] peerLimits;
     private final long sliceWork;
@@ -35,12 +50,13 @@ final class TimeWindow {
     private int generation;
     private long sampledExecutions;
     private long sampledRepetitions;
-    private EngineMessage.WindowLimit publishedLimit = NO_LIMIT;
+    private EngineMessage.WindowLimit publishedLimit = INITIAL_LIMIT;
 
-    TimeWindow(int groupCount, long sliceWork) {
+    TimeWindow(int ownGroup, int groupCount, long sliceWork) {
         this.sliceWork = sliceWork;
         peerLimits = new EngineMessage.WindowLimit[groupCount];
-        Arrays.fill(peerLimits, NO_LIMIT);
+        Arrays.fill(peerLimits, INITIAL_LIMIT);
+        peerLimits[ownGroup] = NO_LIMIT;
     }
 
     /** Returns the last timestamp that may be folded. */
@@ -70,11 +86,28 @@ final class TimeWindow {
 
     /** {@code firstTimestamp} is that of the first fold that waits, or {@link Long#MAX_VALUE}. */
     boolean canReach(long firstTimestamp) {
-        return firstTimestamp != Long.MAX_VALUE && firstTimestamp <= getLimit();
+        return firstTimestamp != Long.MAX_VALUE
+                && firstTimestamp <= getLimit()
+                && (countUnfinishedWork() < MAX_UNFINISHED_SLICES * sliceWork || firstTimestamp <= findOldestOfAll());
+    }
+
+    private long countUnfinishedWork() {
+        long oldest = findOldestOfAll();
+        while (!unfinishedSlices.isEmpty() && unfinishedSlices.getFirst().endTimestamp < oldest) {
+            unfinishedSlices.removeFirst();
+        }
+        long sum = 0;
+        for (EndedSlice ended : unfinishedSlices) {
+            sum += ended.workCount;
+        }
+        return sum;
     }
 
     /** Adds a slice that starts at {@code firstTimestamp}, which it {@link #canReach}. */
     void addSlice(long firstTimestamp) {
+        boolean joinsLast = !unfinishedSlices.isEmpty() && unfinishedSlices.getLast().workCount < sliceWork / 2;
+        unfinishedSlices.add(
+                new EndedSlice(sliceEnd, workCount + (joinsLast ? unfinishedSlices.removeLast().workCount : 0)));
         if (workCount > 2 * sliceWork) {
             slice = Math.max(MILLISECOND, slice / (workCount / sliceWork));
         } else if (workCount < sliceWork / 2 && isSliceWhole) {
@@ -86,8 +119,8 @@ final class TimeWindow {
     }
 
     /** Counts a round's work, and ends a slice at {@code firstTimestamp} if it has turned out to be dense. */
-    void addWork(long work, long firstTimestamp) {
-        workCount += work;
+    void addWork(long work, long suspectCount, long firstTimestamp) {
+        workCount += work + WORK_PER_SUSPECT * suspectCount;
         if (workCount > 8 * sliceWork && firstTimestamp > sliceEnd - slice && firstTimestamp < sliceEnd) {
             slice = Math.max(MILLISECOND, firstTimestamp - (sliceEnd - slice));
             sliceEnd = firstTimestamp;
@@ -110,6 +143,15 @@ final class TimeWindow {
         } else if (4 * repetitions < executions) {
             lead = Math.min(MAX_SPAN, lead + lead / 4 + MILLISECOND);
         }
+    }
+
+    /** Returns whether another engine has reported a fold that waits. */
+    boolean hasLimitingPeer() {
+        return Arrays.stream(peerLimits).anyMatch(limit -> limit.timestamp() != Long.MAX_VALUE);
+    }
+
+    boolean hasPublished() {
+        return !publishedLimit.equals(INITIAL_LIMIT);
     }
 
     /** Returns the limit that the other engines must get, or null if they have it. */

@@ -2,6 +2,7 @@ package dev.untaint.control.group;
 
 import dev.untaint.model.repair.WorkShare;
 import dev.untaint.protocol.message.StreamMessage;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,9 @@ final class KeyThrottles {
 
     private static final int BUSIEST_KEY_DIVISOR = 8;
 
+    /** A key is spared if it has this many writes per call that runs again, like a counter that all requests add to. */
+    private static final int MAX_WRITES_PER_CALL = 4;
+
     /** A run without progress for this long waits for something that no throttle helps. */
     private static final long STALL_MILLIS = 2_000;
 
@@ -27,6 +31,7 @@ final class KeyThrottles {
 
     private final Map<ShardKey, Integer> callsPerSecond = new LinkedHashMap<>();
     private Map<ShardKey, Long> callCounts = new LinkedHashMap<>();
+    private Map<ShardKey, Long> writeCounts = new HashMap<>();
     private Map<ShardKey, Long> previousCallCounts = Map.of();
 
     /** The time that the calls of {@link #previousCallCounts} take at full speed. */
@@ -40,9 +45,17 @@ final class KeyThrottles {
 
     /** Counts the calls of a key that the current round has run again. */
     void addCalls(int shardId, String key, long callCount) {
-        ShardKey counted = new ShardKey(shardId, key);
-        if (callCounts.size() < MAX_COUNTED_KEYS || callCount >= MIN_CALLS || callCounts.containsKey(counted)) {
-            callCounts.merge(counted, callCount, Long::sum);
+        addCount(callCounts, new ShardKey(shardId, key), callCount);
+    }
+
+    /** Counts the writes of a key that have arrived for the current round, whether or not they run again. */
+    void addWrites(int shardId, String key, long stepCount) {
+        addCount(writeCounts, new ShardKey(shardId, key), stepCount);
+    }
+
+    private static void addCount(Map<ShardKey, Long> counts, ShardKey key, long count) {
+        if (counts.size() < MAX_COUNTED_KEYS || count >= MIN_CALLS || counts.containsKey(key)) {
+            counts.merge(key, count, Long::sum);
         }
     }
 
@@ -56,6 +69,11 @@ final class KeyThrottles {
 
     /** {@code share} is that of the round that ends. */
     void startRound(WorkShare share, long nowMillis) {
+        callCounts
+                .entrySet()
+                .removeIf(
+                        entry -> writeCounts.getOrDefault(entry.getKey(), 0L) > MAX_WRITES_PER_CALL * entry.getValue());
+        writeCounts = new HashMap<>();
         previousCallCounts = callCounts;
         previousReplayMillis = Math.max(
                 1, (nowMillis - roundStartMillis) * (share.isIdle() ? WorkShare.FULL : share).permille() / 1_000);

@@ -36,6 +36,7 @@ final class ReplayDriver implements RunDriver {
     private final ReplayWorker worker;
     private final RevisionFeeds feeds;
     private final CallPacer pacer;
+    private final KeyThrottles throttles;
     private final Consumer<MemberBatch> onMemberChange;
     private final List<Integer> shardIds;
 
@@ -59,6 +60,7 @@ final class ReplayDriver implements RunDriver {
             KeyThrottles throttles,
             Consumer<MemberBatch> onMemberChange) {
         this.term = term;
+        this.throttles = throttles;
         this.onMemberChange = onMemberChange;
         memory = term.node.tracerBudget().createReservation();
         term.tracerDrivers.add(this);
@@ -221,6 +223,7 @@ final class ReplayDriver implements RunDriver {
         output.batches().forEach(batch -> exchange.addBatch(batch, processed.round, processed.decision.sequence()));
         result.revisionChunks().forEach(chunk -> revisions.addChunk(chunk.shardId(), chunk.items()));
         hasNewChildren |= output.revisions().stream().anyMatch(EncodedRevision::hasNewChild);
+        output.tailWrites().forEach(writes -> throttles.addWrites(writes.shardId(), writes.key(), writes.stepCount()));
         output.tasks().forEach(executors::addTask);
         output.memberChanges().forEach(onMemberChange);
         term.loop.requestRun();

@@ -24,8 +24,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What the calls of one partition share, and what they have produced. One thread uses it at a time. */
 public final class CallScope {
-    /** An encoded {@link TaskItem}. {@code onResult} must run on the partition's thread. */
-    public record PendingItem(int shardId, byte[] content, Consumer<ItemResult> onResult) {}
+    /**
+     * An encoded {@link TaskItem}. {@code onResult} must run on the partition's thread.
+     *
+     * @param mayBeLink it has predicted values, which earlier items of its task can correct
+     */
+    public record PendingItem(int shardId, byte[] content, boolean mayBeLink, Consumer<ItemResult> onResult) {}
 
     /**
      * A tentative stop.

@@ -29,6 +29,8 @@ public final class Calls {
     /** The settled calls whose revision may be outdated. */
     private final LinkedHashSet<CallData> unpublished = new LinkedHashSet<>();
 
+    private long suspectCount;
+
     public Calls(CallScope scope, RevisionQueue queue) {
         this.scope = scope;
         this.queue = queue;
@@ -169,6 +171,8 @@ public final class Calls {
                     : scope.store.loadCall(scope.fields.records.getRecord(suspect.offset()));
             if (suspect.speculative()) {
                 scope.store.getData(call).speculative = true;
+            } else {
+                suspectCount++;
             }
             scope.schedule(call);
         }
@@ -200,6 +204,13 @@ public final class Calls {
                 publishRevision(data);
             }
         });
+    }
+
+    /** Returns the number of the steps that have seen a difference since the last call. */
+    public long drainSuspectCount() {
+        long count = suspectCount;
+        suspectCount = 0;
+        return count;
     }
 
     public int getUnpublishedCount() {

@@ -81,7 +81,7 @@ final class Executions {
                     .computeIfAbsent(id, _ -> {
                         byte[] item = TaskItem.CODEC.encode(new TaskItem.CheckHandler(id.handler));
                         scope.items.add(new CallScope.PendingItem(
-                                root.fields.name.shardId(), item, result -> onHandlerChecked(id, result)));
+                                root.fields.name.shardId(), item, false, result -> onHandlerChecked(id, result)));
                         return new LinkedHashSet<>();
                     })
                     .add(root.call);
@@ -105,6 +105,9 @@ final class Executions {
     private void requestRun(CallData data, boolean reruns, int round, int attempt) {
         CallBinding binding = data.links.binding;
         KeyName key = data.fields.name;
+        TaskItem.RecordedCall recorded = data.original.exists ? describeOriginal(data) : null;
+        TaskItem.Predictions predictions = reruns ? createPredictions(data) : null;
+        boolean mayBeLink = predictions != null && !predictions.values().isEmpty();
         byte[] item = scope.fields.encode(
                 TaskItem.CODEC,
                 new TaskItem.RunCall(
@@ -114,8 +117,8 @@ final class Executions {
                         key.key(),
                         data.origin.handler(),
                         binding != null && binding.queryExpected(),
-                        data.original.exists ? describeOriginal(data) : null,
-                        reruns ? createPredictions(data) : null));
+                        recorded,
+                        predictions));
         Original original = data.original;
         int replyDigest = getReplyDigest(data);
         data.executing = true;
@@ -128,7 +131,7 @@ final class Executions {
         if (item.length > TaskItem.MAX_BYTES || round > MAX_FURTHER_READ_ROUNDS) {
             onResult(data, original, replyDigest, new ItemResult.NotReplayable(StopReason.LIMIT_EXCEEDED));
         } else {
-            scope.items.add(new CallScope.PendingItem(key.shardId(), item, result -> {
+            scope.items.add(new CallScope.PendingItem(key.shardId(), item, mayBeLink, result -> {
                 if (result instanceof ItemResult.ValuesNeeded(var reads) && original == data.original) {
                     data.furtherReads = Stream.concat(data.furtherReads.stream(), reads.stream())
                             .toList();
@@ -295,10 +298,13 @@ final class Executions {
         if (scans) {
             values.putAll(new SiteView(data.fields, site, true).getAll(Limits.DEFAULTS));
         }
+        // In the first run, the executor guesses a value with the results of the recorded at_leasts.
+        boolean isRecorded = data.rerun == null && data.revision == null && site.record() != null;
         for (Op op : ops) {
+            boolean isCountable = op instanceof Op.Add || (isRecorded && op instanceof Op.AtLeast);
             if (op instanceof Op.FieldOp used
                     && !(op instanceof Op.Put)
-                    && (scans || !(op instanceof Op.Add) || !data.fields.isCounted(used.field(), site))) {
+                    && (scans || !isCountable || !data.fields.isCounted(used.field(), site))) {
                 values.computeIfAbsent(used.field(), field -> data.fields.getValue(field, site));
             }
         }

@@ -45,6 +45,9 @@ public final class FieldScope {
     /** One unit is about one record read. */
     public long workCount;
 
+    /** The end of the time window. */
+    public long maxFoldedTimestamp = Long.MAX_VALUE;
+
     public long maxSpeculatedTimestamp = Long.MAX_VALUE;
 
     final LongPredicate isRemoved;

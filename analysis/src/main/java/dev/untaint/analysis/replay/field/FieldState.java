@@ -62,6 +62,11 @@ public final class FieldState extends FoldTask {
     private @Nullable EarlierChanges earlierChanges;
     private @Nullable OperationResults operations;
     private @Nullable ShiftedPuts shiftedPuts;
+
+    /** The last node, if the next record is left unread until the window reaches {@link #deferredTimestamp}. */
+    private @Nullable FieldNode deferredLink;
+
+    private long deferredTimestamp;
     private boolean repeatsLegacyOperation;
     private int speculatedLinkCount;
     private StepOrder speculatedUntil = StepOrder.MIN;
@@ -316,6 +321,10 @@ public final class FieldState extends FoldTask {
         node.offset = offset;
         node.position = position;
         nodes.insert(node);
+        if (deferredLink != null && deferredLink.next != null) {
+            markPending(deferredLink);
+            deferredLink = null;
+        }
         // Until its fold, the node passes on what its successor has seen.
         node.exit = node.previous == null ? null : node.previous.exit;
         scope.byteCount += FieldNode.BYTES + node.order.getTieBytes() + FieldNode.countContentBytes(node.recorded);
@@ -389,6 +398,9 @@ public final class FieldState extends FoldTask {
         }
         // Nodes that become pending meanwhile need no entry in the partition's queue.
         queuedTimestamp = Long.MIN_VALUE;
+        if (deferredLink != null && deferredTimestamp <= maxTimestamp) {
+            resumeLink(deferredLink);
+        }
         int suspectCount = scope.suspects.size();
         for (int count = 0;
                 pending != null && !pending.isEmpty() && pending.peek().order.timestamp() <= maxTimestamp;
@@ -405,12 +417,21 @@ public final class FieldState extends FoldTask {
         } else {
             pending = null;
         }
+        if (deferredLink != null) {
+            scope.schedule(this, deferredTimestamp);
+        }
     }
 
     private void foldBefore(StepOrder order, int serial) {
-        while (pending != null && !pending.isEmpty() && pending.peek().compareTo(order, serial) < 0) {
-            fold(pending.remove());
-            scope.records.checkSize(scope.byteCount, "the changed steps");
+        while (true) {
+            if (pending != null && !pending.isEmpty() && pending.peek().compareTo(order, serial) < 0) {
+                fold(pending.remove());
+                scope.records.checkSize(scope.byteCount, "the changed steps");
+            } else if (deferredLink != null && deferredLink.compareTo(order, serial) < 0) {
+                resumeLink(deferredLink);
+            } else {
+                return;
+            }
         }
     }
 
@@ -451,9 +472,35 @@ public final class FieldState extends FoldTask {
                 markPending(node.next);
             }
         }
-        if (exit != null) {
+        if (exit != null && !node.linked && !tryDeferLink(node)) {
             linkNext(node);
         }
+    }
+
+    /** A record far beyond the window would take a random disk read now, and another when the window reaches it. */
+    private boolean tryDeferLink(FieldNode node) {
+        long timestamp = node.next == null ? getEvents().estimateTimestamp(this, node.offset) : 0;
+        if (timestamp <= Math.max(scope.maxFoldedTimestamp, node.order.timestamp())) {
+            return false;
+        }
+        deferredLink = node;
+        deferredTimestamp = timestamp;
+        scope.schedule(this, timestamp);
+        return true;
+    }
+
+    private void resumeLink(FieldNode node) {
+        deferredLink = null;
+        if (node.exit != null) {
+            linkNext(node);
+        }
+    }
+
+    private EventCursor getEvents() {
+        if (events == null) {
+            events = new EventCursor();
+        }
+        return events;
     }
 
     private @Nullable DirtyValue runAccess(FieldNode node, @Nullable DirtyValue entry) {
@@ -532,10 +579,10 @@ public final class FieldState extends FoldTask {
             return;
         }
         node.linked = true;
-        events = events == null ? new EventCursor() : events;
+        deferredLink = node.equals(deferredLink) ? null : deferredLink;
         FieldNode next = node.next;
-        LoadedRecord record = events.findNext(
-                this, node.offset, next == null ? Long.MAX_VALUE : next.offset - (next.serial == 0 ? 1 : 0));
+        LoadedRecord record = getEvents()
+                .findNext(this, node.offset, next == null ? Long.MAX_VALUE : next.offset - (next.serial == 0 ? 1 : 0));
         if (record != null) {
             getNode(record);
         }

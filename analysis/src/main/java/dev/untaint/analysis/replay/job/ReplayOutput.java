@@ -10,10 +10,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The result of one bounded call of the engine.
  *
- * @param memberChanges of all groups, for {@link MemberBatch#applyTo}
+ * @param memberChanges of all groups, for {@link MemberBatch#applyTo}. They are complete when all engines are idle.
+ * @param tailWrites of the records that this call has taken from the tail, for the keys that the engine has loaded
  * @param runnable the engine has more work, even without new input
- * @param idle all input is processed, and no task is outstanding. Only revisions may be left. The members and all
- *     following components but {@code refusal} are complete only then.
+ * @param idle all input is processed, and no task is outstanding. Only revisions may be left. The following
+ *     components but {@code refusal} are complete only then.
  * @param unsentShards shards with revisions that no output has had yet
  * @param shardsWithWork shards that have had a revision with a feed item
  * @param firstOffset at most the offset of the first step whose writes the repair changes, or {@link Long#MAX_VALUE}
@@ -26,6 +27,7 @@ public record ReplayOutput(
         List<ExecutorPayload> tasks,
         List<EncodedRevision> revisions,
         List<MemberBatch> memberChanges,
+        List<KeyWrites> tailWrites,
         boolean runnable,
         boolean idle,
         List<Integer> unsentShards,
@@ -42,6 +44,7 @@ public record ReplayOutput(
     /** Returns an output that has nothing but {@code refusal}. */
     public static ReplayOutput createRefusal(String refusal) {
         return new ReplayOutput(
+                List.of(),
                 List.of(),
                 List.of(),
                 List.of(),

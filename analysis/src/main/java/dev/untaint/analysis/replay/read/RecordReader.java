@@ -35,6 +35,7 @@ public final class RecordReader {
     public RecordReader(ReplayContext context) {
         this.context = context;
         reader = context.history.createReader();
+        reader.useExtentCache(context.extents);
     }
 
     /** Returns null if the record has expired, is hidden, or is neither a step nor a compensation record. */

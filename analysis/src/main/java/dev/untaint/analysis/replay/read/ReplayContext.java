@@ -1,5 +1,6 @@
 package dev.untaint.analysis.replay.read;
 
+import dev.untaint.analysis.history.ExtentCache;
 import dev.untaint.analysis.history.History;
 import dev.untaint.analysis.replay.job.ReplayJob;
 import dev.untaint.analysis.trace.collection.PageAllocator;
@@ -18,6 +19,9 @@ import java.util.Set;
 
 /** What all partitions of an engine share. Only the engine's thread changes it, between parallel phases. */
 public final class ReplayContext {
+    /** It should hold the records of the time window. */
+    private static final long MAX_EXTENT_CACHE_BYTES = 512 << 20;
+
     public final ReplayJob job;
     public final History history;
     public final Topology topology;
@@ -36,6 +40,7 @@ public final class ReplayContext {
 
     final long budgetBytes;
     final RecordCache cache;
+    final ExtentCache extents;
     final ExpiredFields expiredFields;
 
     private final Set<Pin> pins;
@@ -50,6 +55,7 @@ public final class ReplayContext {
         earlier = new EarlierRepairs(job.trace().earlierClosures());
         replays = job.setup().kind().replays();
         cache = new RecordCache(cacheBytes);
+        extents = history.createReader().createExtentCache(Math.min(budgetBytes / 8, MAX_EXTENT_CACHE_BYTES));
         expiredFields = new ExpiredFields(history);
         pins = Set.copyOf(job.pins());
         // Only a closure keeps all ids of its selector.
@@ -85,6 +91,9 @@ public final class ReplayContext {
     }
 
     public long getAllocatedBytes() {
-        return earlier.getAllocatedBytes() + newChildren.getAllocatedBytes() + cache.getAllocatedBytes();
+        return earlier.getAllocatedBytes()
+                + newChildren.getAllocatedBytes()
+                + cache.getAllocatedBytes()
+                + extents.getAllocatedBytes();
     }
 }

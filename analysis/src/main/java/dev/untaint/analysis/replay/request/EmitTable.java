@@ -5,13 +5,17 @@ import dev.untaint.analysis.replay.message.EmitOrders;
 import dev.untaint.analysis.replay.message.EngineMessage;
 import dev.untaint.analysis.replay.read.EarlierRepairs;
 import dev.untaint.analysis.replay.read.ReplayContext;
+import dev.untaint.analysis.trace.collection.ByteArena;
+import dev.untaint.model.codec.ByteReader;
+import dev.untaint.model.codec.ByteWriter;
+import dev.untaint.model.codec.Codec;
+import dev.untaint.model.codec.Codecs;
 import dev.untaint.model.record.Cause;
 import dev.untaint.model.repair.Closure;
 import dev.untaint.model.repair.MemberBatch;
 import dev.untaint.model.repair.Revocations;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +25,12 @@ import java.util.Map;
  * {@link RequestTable}.
  */
 public final class EmitTable {
-    private static final int BYTES_PER_EMIT = 400;
+    /** With the entries of {@link MemberChanges}. */
+    private static final int BYTES_PER_EMIT = 100;
+
+    private static final EmitChange[] CHANGES = EmitChange.values();
+    private static final Codec<List<EngineMessage.EmitChanged>> CALLS_CODEC =
+            Codecs.createListCodec(Codecs.get(EngineMessage.EmitChanged.class));
 
     private record EarlierRepair(EarlierRepairs.Members members) implements Revocations.Decisions {
         @Override
@@ -39,24 +48,38 @@ public final class EmitTable {
     private final EarlierRepairs earlier;
     private final List<EarlierRepair> earlierRepairs;
 
-    /** By emit id, the last message of each call that has a change. */
-    private final Long2ObjectOpenHashMap<List<EngineMessage.EmitChanged>> changes = new Long2ObjectOpenHashMap<>();
+    /** By emit id, where {@link #arena} has its {@link EmitChange}, and the last message of each call with a change. */
+    private final Long2LongOpenHashMap addresses = new Long2LongOpenHashMap();
+
+    private final ByteArena arena;
+    private final ByteWriter buffer = new ByteWriter();
 
     EmitTable(ReplayContext context, RequestTable requests) {
         this.requests = requests;
         earlier = context.earlier;
+        arena = new ByteArena(context.allocator);
         earlierRepairs = context.earlier.listNewestFirst().reversed().stream()
                 .map(EarlierRepair::new)
                 .toList();
     }
 
     public void applyUpdate(EngineMessage.EmitChanged update) {
-        List<EngineMessage.EmitChanged> calls = new ArrayList<>(changes.getOrDefault(update.emitId(), List.of()));
+        long address = addresses.get(update.emitId());
+        List<EngineMessage.EmitChanged> calls = new ArrayList<>(1);
+        if (address != ByteArena.NONE) {
+            ByteReader reader = new ByteReader(arena.getBytes(address));
+            reader.seek(1);
+            calls.addAll(CALLS_CODEC.read(reader));
+        }
         calls.removeIf(other -> other.path().equals(update.path()));
         if (!update.orders().isEmpty()) {
             calls.add(update);
         }
-        changes.compute(update.emitId(), (_, _) -> calls.isEmpty() ? null : List.copyOf(calls));
+        buffer.clear();
+        buffer.writeByte(
+                computeChange(calls, earlier.isRemoved(update.emitId())).ordinal());
+        CALLS_CODEC.write(buffer, calls);
+        addresses.put(update.emitId(), arena.replace(address, buffer.getArray(), buffer.size()));
     }
 
     /** Returns whether a consequence of {@code cause} must stop. */
@@ -84,22 +107,25 @@ public final class EmitTable {
     }
 
     private EmitChange getChange(long emitId) {
-        List<EngineMessage.EmitChanged> calls = changes.getOrDefault(emitId, List.of());
-        if (calls.isEmpty()) {
-            return EmitChange.NONE;
-        }
+        long address = addresses.get(emitId);
+        return address == ByteArena.NONE ? EmitChange.NONE : CHANGES[arena.getBytes(address)[0]];
+    }
+
+    private static EmitChange computeChange(List<EngineMessage.EmitChanged> calls, boolean wasRevoked) {
         // One call may make the emit that another loses, as in the pairing.
-        Map<Long, EmitOrders> ordersByDelay = new HashMap<>();
-        calls.forEach(call ->
-                call.orders().forEach(orders -> ordersByDelay.merge(orders.delayMillis(), orders, EmitOrders::merge)));
-        boolean wasRevoked = earlier.isRemoved(emitId);
-        return ordersByDelay.values().stream()
-                .map(orders -> orders.computeChange(wasRevoked))
-                .max(Comparator.naturalOrder())
-                .orElse(EmitChange.NONE);
+        Map<Long, EmitOrders> ordersByDelay = HashMap.newHashMap(1);
+        for (EngineMessage.EmitChanged call : calls) {
+            call.orders().forEach(orders -> ordersByDelay.merge(orders.delayMillis(), orders, EmitOrders::merge));
+        }
+        EmitChange strongest = EmitChange.NONE;
+        for (EmitOrders orders : ordersByDelay.values()) {
+            EmitChange change = orders.computeChange(wasRevoked);
+            strongest = change.compareTo(strongest) > 0 ? change : strongest;
+        }
+        return strongest;
     }
 
     long getAllocatedBytes() {
-        return (long) changes.size() * BYTES_PER_EMIT;
+        return (long) addresses.size() * BYTES_PER_EMIT + arena.getAllocatedBytes();
     }
 }
