@@ -3,8 +3,9 @@ package dev.untaint.cli.incident;
 import dev.untaint.cli.terminal.TerminalText;
 import dev.untaint.client.RepairStatus;
 import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -69,22 +70,29 @@ final class StatusPrinter {
         }
     }
 
-    /** Shows the times as the server understood them. */
-    private static String describeSelector(JsonNode selector) {
-        return selector.properties().stream()
-                .filter(member -> !member.getValue().isNull())
-                .map(member -> describeTerm(member.getKey(), member.getValue()))
-                .collect(Collectors.joining(", "));
+    /** Shows the times as the server understood them. The ids are the result of any criteria. */
+    static String describeSelector(JsonNode selector) {
+        List<String> terms = new ArrayList<>();
+        for (String name : List.of("principal", "from", "to")) {
+            if (selector.hasNonNull(name)) {
+                terms.add(name + " " + selector.path(name));
+            }
+        }
+        String prefix = "";
+        if (selector.hasNonNull("criteria")) {
+            terms.add(selector.path("criteria").asString());
+            prefix = "resolved to ";
+        }
+        addIdCount(terms, prefix, selector.path("request_id_count"), "request id");
+        addIdCount(terms, prefix, selector.path("trace_id_count"), "trace id");
+        addIdCount(terms, "and ", selector.path("included_id_count"), "added id");
+        return String.join(", ", terms);
     }
 
-    private static String describeTerm(String name, JsonNode value) {
-        return switch (name) {
-            case "request_id_count" -> TerminalText.formatQuantity(value.asLong(), "request id");
-            case "trace_id_count" -> TerminalText.formatQuantity(value.asLong(), "trace id");
-            case "included_id_count" -> TerminalText.formatQuantity(value.asLong(), "added id");
-            case "criteria" -> value.asString();
-            default -> name + " " + value;
-        };
+    private static void addIdCount(List<String> terms, String prefix, JsonNode count, String noun) {
+        if (count.isNumber()) {
+            terms.add(prefix + TerminalText.formatQuantity(count.longValue(), noun));
+        }
     }
 
     private static void printCount(PrintWriter out, String name, String format, JsonNode count) {
