@@ -60,7 +60,8 @@ abstract class RestoreCommand implements Callable<Integer> {
                 if (!options.json) {
                     new ReportPrinter(options, admin, id).printReport(false, false);
                 }
-                options.printNote("Nothing has changed. To apply this plan: " + options.formatCommand("repair apply", id));
+                options.printNote(
+                        "Nothing has changed. To apply this plan: " + options.formatCommand("repair apply", id));
                 return ExitCode.OK;
             }
             try {

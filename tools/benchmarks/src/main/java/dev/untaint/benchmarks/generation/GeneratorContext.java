@@ -1,19 +1,16 @@
 package dev.untaint.benchmarks.generation;
 
 import dev.untaint.api.CallResult;
-import dev.untaint.api.CommandContext;
 import dev.untaint.api.CommandRef;
 import dev.untaint.api.EffectType;
-import dev.untaint.api.ExternalService;
 import dev.untaint.api.Field;
 import dev.untaint.api.FieldValues;
-import dev.untaint.api.HandlerDefinition;
 import dev.untaint.api.HandlerFailedException;
 import dev.untaint.api.HandlerRef;
-import dev.untaint.api.HttpCall;
 import dev.untaint.api.Operation;
 import dev.untaint.api.ParallelCalls;
-import dev.untaint.api.QueryRef;
+import dev.untaint.benchmarks.workload.CallCollector;
+import dev.untaint.benchmarks.workload.TamberloContext;
 import dev.untaint.json.StoredJson;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.Op;
@@ -27,14 +24,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one call of an {@link Execution} on the calling thread. It supports what Tamberlo uses: integers and strings,
  * without deletions, delays, HTTP calls or randomness. Most calls are on other machines' shards, and encode nothing.
  */
-final class GeneratorContext implements CommandContext {
+final class GeneratorContext extends TamberloContext {
     private static final FieldColumn NO_FIELD = new FieldColumn("", false);
 
     final Execution execution;
@@ -76,7 +72,7 @@ final class GeneratorContext implements CommandContext {
     /** Gives {@link #call} its result. */
     void runHandler() {
         try {
-            call.output = invoke(service.getHandler(call.target.name()), call.input);
+            call.output = invokeHandler(service.getHandler(call.target.name()), call.input);
         } catch (HandlerFailedException failure) {
             call.failure = failure; // A listing is sold out. As in a cluster, the steps so far stay.
         }
@@ -125,17 +121,7 @@ final class GeneratorContext implements CommandContext {
         for (FieldColumn column : fields.getColumns()) {
             values.compute(column.name, (_, _) -> new Access(Access.Kind.GET, column, keyNumber).getValue());
         }
-        return new FieldValues() {
-            @Override
-            public List<String> names() {
-                return List.copyOf(values.keySet());
-            }
-
-            @Override
-            public <T> @Nullable T get(Field<T> field) {
-                return field.type().javaType().cast(values.get(field.name()));
-            }
-        };
+        return createFieldValues(values, value -> value);
     }
 
     @Override
@@ -208,21 +194,6 @@ final class GeneratorContext implements CommandContext {
     }
 
     @Override
-    public <I, O> O call(QueryRef<I, O> target, String targetKey, I input) {
-        return runCall(target, targetKey, input);
-    }
-
-    @Override
-    public <O> O call(QueryRef<Void, O> target, String targetKey) {
-        return runCall(target, targetKey, null);
-    }
-
-    @Override
-    public <I, O> O call(CommandRef<I, O> target, String targetKey, I input) {
-        return runCall(target, targetKey, input);
-    }
-
-    @Override
     public ParallelCalls parallel() {
         return new PendingCalls();
     }
@@ -233,34 +204,7 @@ final class GeneratorContext implements CommandContext {
     }
 
     @Override
-    public RandomGenerator random() {
-        throw new UnsupportedOperationException("Tamberlo does not call random");
-    }
-
-    @Override
-    public <T> T callOverHttp(HttpCall<T> httpCall) {
-        throw new UnsupportedOperationException("Tamberlo does not call callOverHttp");
-    }
-
-    @Override
-    public <Q, R> R callExternal(ExternalService<Q, R> external, Q externalRequest) {
-        throw new UnsupportedOperationException("Tamberlo does not call callExternal");
-    }
-
-    @Override
-    public void sleep(Duration duration) {
-        throw new UnsupportedOperationException("Tamberlo does not call sleep");
-    }
-
-    @SuppressWarnings("NullAway") // A Void input is null.
-    private <I> @Nullable Object invoke(HandlerDefinition<I, ?> definition, @Nullable Object input) {
-        I typedInput = definition.ref().inputType().cast(input);
-        return definition instanceof HandlerDefinition.Query<I, ?> query
-                ? query.handler().handle(this, typedInput)
-                : ((HandlerDefinition.Command<I, ?>) definition).handler().handle(this, typedInput);
-    }
-
-    private <O> O runCall(HandlerRef<?, O> target, String targetKey, @Nullable Object input) {
+    protected <O> O runCall(HandlerRef<?, O> target, String targetKey, @Nullable Object input) {
         var outgoing = new OutgoingCall<>(target, targetKey, input);
         runCalls(List.of(outgoing));
         return outgoing.get();
@@ -312,23 +256,8 @@ final class GeneratorContext implements CommandContext {
     }
 
     /** Parallel calls run one after another. */
-    private final class PendingCalls implements ParallelCalls {
+    private final class PendingCalls extends CallCollector {
         private final List<OutgoingCall<?>> calls = new ArrayList<>();
-
-        @Override
-        public <I, O> CallResult<O> add(CommandRef<I, O> target, String key, I input) {
-            return addCall(new OutgoingCall<>(target, key, input));
-        }
-
-        @Override
-        public <I, O> CallResult<O> add(QueryRef<I, O> target, String key, I input) {
-            return addCall(new OutgoingCall<>(target, key, input));
-        }
-
-        @Override
-        public <O> CallResult<O> add(QueryRef<Void, O> target, String key) {
-            return addCall(new OutgoingCall<>(target, key, null));
-        }
 
         @Override
         public void join() {
@@ -337,7 +266,9 @@ final class GeneratorContext implements CommandContext {
             calls.clear();
         }
 
-        private <O> CallResult<O> addCall(OutgoingCall<O> outgoing) {
+        @Override
+        protected <O> CallResult<O> addCall(HandlerRef<?, O> target, String key, @Nullable Object input) {
+            var outgoing = new OutgoingCall<>(target, key, input);
             calls.add(outgoing);
             return outgoing;
         }

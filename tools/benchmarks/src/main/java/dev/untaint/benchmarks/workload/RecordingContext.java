@@ -1,17 +1,12 @@
 package dev.untaint.benchmarks.workload;
 
-import dev.untaint.api.CommandContext;
 import dev.untaint.api.CommandRef;
 import dev.untaint.api.EffectType;
-import dev.untaint.api.ExternalService;
 import dev.untaint.api.Field;
 import dev.untaint.api.FieldValues;
-import dev.untaint.api.HandlerDefinition;
 import dev.untaint.api.HandlerRef;
-import dev.untaint.api.HttpCall;
 import dev.untaint.api.Operation;
 import dev.untaint.api.ParallelCalls;
-import dev.untaint.api.QueryRef;
 import dev.untaint.api.Service;
 import dev.untaint.api.ValueType;
 import dev.untaint.benchmarks.workload.SerialInterpreter.Call;
@@ -38,14 +33,13 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one call of a {@link SerialInterpreter} on the calling thread, and records its steps. It supports what
  * Tamberlo uses: integers and strings, without delays, HTTP calls or randomness.
  */
-final class RecordingContext implements CommandContext {
+final class RecordingContext extends TamberloContext {
     private final SerialInterpreter interpreter;
     private final Trace trace;
     private final Call call;
@@ -75,7 +69,7 @@ final class RecordingContext implements CommandContext {
         trace.depth = Math.max(trace.depth, depth);
         rootInput = callPath.isEmpty() ? JsonCodec.encode(call.input()) : null;
         try {
-            return invoke(Objects.requireNonNull(service.handlers().get(call.handler())), call.input());
+            return invokeHandler(Objects.requireNonNull(service.handlers().get(call.handler())), call.input());
         } finally {
             endStep(callPath.isEmpty() ? Outcome.OK : null);
         }
@@ -112,17 +106,7 @@ final class RecordingContext implements CommandContext {
     public FieldValues getAll() {
         Map<String, Value> snapshot = step.getAll();
         trace.observations.add(snapshot);
-        return new FieldValues() {
-            @Override
-            public List<String> names() {
-                return List.copyOf(snapshot.keySet());
-            }
-
-            @Override
-            public <T> @Nullable T get(Field<T> field) {
-                return decode(field.type(), snapshot.getOrDefault(field.name(), Value.ABSENT));
-            }
-        };
+        return createFieldValues(snapshot, RecordingContext::toObject);
     }
 
     @Override
@@ -167,56 +151,13 @@ final class RecordingContext implements CommandContext {
     }
 
     @Override
-    public <I, O> O call(QueryRef<I, O> target, String targetKey, I input) {
-        return runCall(target, targetKey, input);
-    }
-
-    @Override
-    public <O> O call(QueryRef<Void, O> target, String targetKey) {
-        return runCall(target, targetKey, null);
-    }
-
-    @Override
-    public <I, O> O call(CommandRef<I, O> target, String targetKey, I input) {
-        return runCall(target, targetKey, input);
-    }
-
-    @Override
     public ParallelCalls parallel() {
         return new SequentialCalls(this::runCall);
     }
 
     @Override
-    public RandomGenerator random() {
-        throw new UnsupportedOperationException("Tamberlo does not call random");
-    }
-
-    @Override
-    public <T> T callOverHttp(HttpCall<T> call) {
-        throw new UnsupportedOperationException("Tamberlo does not call callOverHttp");
-    }
-
-    @Override
-    public <Q, R> R callExternal(ExternalService<Q, R> external, Q externalRequest) {
-        throw new UnsupportedOperationException("Tamberlo does not call callExternal");
-    }
-
-    @Override
-    public void sleep(Duration duration) {
-        throw new UnsupportedOperationException("Tamberlo does not call sleep");
-    }
-
-    @SuppressWarnings("NullAway") // A Void input is null.
-    private <I> @Nullable Object invoke(HandlerDefinition<I, ?> definition, @Nullable Object input) {
-        I typedInput = definition.ref().inputType().cast(input);
-        return switch (definition) {
-            case HandlerDefinition.Query<I, ?> query -> query.handler().handle(this, typedInput);
-            case HandlerDefinition.Command<I, ?> command -> command.handler().handle(this, typedInput);
-        };
-    }
-
     @SuppressWarnings("NullAway") // A Void output is null.
-    private <O> O runCall(HandlerRef<?, O> target, String targetKey, @Nullable Object input) {
+    protected <O> O runCall(HandlerRef<?, O> target, String targetKey, @Nullable Object input) {
         endStep(null);
         String path = (callPath.isEmpty() ? "" : callPath + ".") + callCount++;
         trace.callers.add(call);
@@ -320,11 +261,14 @@ final class RecordingContext implements CommandContext {
     }
 
     private static <T> @Nullable T decode(ValueType<T> type, Value value) {
-        Object object = switch (value) {
+        return type.javaType().cast(toObject(value));
+    }
+
+    private static @Nullable Object toObject(Value value) {
+        return switch (value) {
             case Value.Absent _ -> null;
             case Value.Int(long number) -> number;
             case Value.Bytes(byte[] bytes) -> new String(bytes, StandardCharsets.UTF_8);
         };
-        return type.javaType().cast(object);
     }
 }

@@ -1,17 +1,14 @@
 package dev.untaint.benchmarks.workload;
 
 import dev.untaint.api.CallResult;
-import dev.untaint.api.CommandRef;
 import dev.untaint.api.HandlerFailedException;
 import dev.untaint.api.HandlerRef;
-import dev.untaint.api.ParallelCalls;
-import dev.untaint.api.QueryRef;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Runs parallel calls one after another, for contexts that run handlers without a cluster. Not thread-safe. */
-public final class SequentialCalls implements ParallelCalls {
+public final class SequentialCalls extends CallCollector {
     /** Runs one call to its end. */
     public interface Invoker {
         <O> O callHandler(HandlerRef<?, O> handler, String key, @Nullable Object input);
@@ -22,21 +19,6 @@ public final class SequentialCalls implements ParallelCalls {
 
     public SequentialCalls(Invoker invoker) {
         this.invoker = invoker;
-    }
-
-    @Override
-    public <I, O> CallResult<O> add(CommandRef<I, O> handler, String key, I input) {
-        return addCall(handler, key, input);
-    }
-
-    @Override
-    public <I, O> CallResult<O> add(QueryRef<I, O> handler, String key, I input) {
-        return addCall(handler, key, input);
-    }
-
-    @Override
-    public <O> CallResult<O> add(QueryRef<Void, O> handler, String key) {
-        return addCall(handler, key, null);
     }
 
     @Override
@@ -55,7 +37,8 @@ public final class SequentialCalls implements ParallelCalls {
         }
     }
 
-    private <O> CallResult<O> addCall(HandlerRef<?, O> handler, String key, @Nullable Object input) {
+    @Override
+    protected <O> CallResult<O> addCall(HandlerRef<?, O> handler, String key, @Nullable Object input) {
         List<O> outputs = new ArrayList<>(1);
         pendingCalls.add(() -> outputs.add(invoker.callHandler(handler, key, input)));
         return outputs::getFirst;
