@@ -23,8 +23,12 @@ It cannot be exact in the other direction: the product does not know the effects
 ## The random resubmit test
 
 It has 150 runs again. One failed on `2d33fb13`: a fault restarted a shard without the command handler during the resubmit, so the requests that it had to rerun stopped, and were listed.
-That follows the definition, and the test's expectation of all values was wrong. As in the runs with all kinds of repair, outdated processes now keep the handler.
-The earlier resubmission waited for the handler instead. A replay could too, since a resubmit during a deployment now needs a second one.
+The test was then changed to keep the handler on outdated processes. That was wrong: the fault was the product's, which [now waits](replay-during-deployments.md).
+
+## Pins and sweeps
+
+Two more checks were too loose. The oracle allowed a pin once the changed writes were older than the cutover minus the retention, although a repair needs the history from its creation minus the retention.
+And no check covered `blocked_on` during a sweep after `done`. Both are strict now.
 
 ## A full heap
 

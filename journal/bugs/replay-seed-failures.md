@@ -31,6 +31,13 @@ The report lists it as stopped.
 | 3101213, `small` | A new child stops with `pinned_field` in pass 1. | An executor guesses that an `add` succeeds, and a counter checks that once the step is placed. A step that stops is never placed, so nothing noticed that it really fails and writes nothing. Such a step's adds are now checked first. `ReplayValueCasesTest.stepWhoseAddFailsDoesNotStopAtItsPinnedWrite` |
 | 3205246, `growing` | A callee with a changed input stops with `pinned_field` in pass 3. | The same. |
 
+## The oracle was wrong
+
+| seed | symptom | cause |
+|---|---|---|
+| 31000346, `small`, causes | An effect is unpaired, and the oracle expects `changed`. | An operator had released its corrected payload. The next repair left the key alone, but the oracle paired all its effects again, and gave the replaced one another emit of its request. Such pairs now stay, like those of a new run. |
+| 31000679, `membership` | No `allow_compensations` is required, and the oracle expects it. | An `unknown` effect had got its emit back by a revert, and lost it again. It is never compensated, but the oracle counted every attempted effect. |
+
 ## Others
 
 | seed | symptom | cause |

@@ -87,6 +87,7 @@ final class EffectLedger {
             return false;
         }
         effect.pairedEmit = null;
+        groupsWithLatePairs.add(new Group(emit));
         heldByGroup.computeIfAbsent(new Group(emit), _ -> new ArrayList<>()).add(emit);
         return true;
     }
@@ -116,7 +117,7 @@ final class EffectLedger {
             boolean losesEmit = !keepsPairs
                     && effects.stream()
                             .anyMatch(effect ->
-                                    effect.isAttempted && effect.pairedEmit != null && !partners.containsKey(effect));
+                                    effect.isAttempted && effect.pairedEmit != null && !partners.containsKey(effect) && !facts.isAbandoned().test(effect.id));
             effects.forEach(effect -> resolveEffect(
                     effect, keepsPairs ? effect.pairedEmit : partners.get(effect), hasReconciler, result));
             addTypes(group, effects, losesEmit && application.hasCompensator(group.key.service(), group.type), result);

@@ -14,8 +14,9 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * P3: each shard activates each repair once, and applies each compensation once, between the commit and {@code done}.
- * A repair that makes no progress shows what blocks it. That it finishes is the condition for checking a run at all.
+ * P3: each shard activates each repair once, and applies each compensation once, between the commit and the end of
+ * the sweep, which can follow {@code done}. A repair that makes no progress shows what blocks it, also while it sweeps.
+ * That it finishes is the condition for checking a run at all.
  */
 public final class ExactlyOnceInvariant implements Invariant {
     public static final String PROMISE = "P3";
@@ -93,7 +94,8 @@ public final class ExactlyOnceInvariant implements Invariant {
             for (RepairStatus status : poll.statuses()) {
                 boolean isWorking = switch (status.phase()) {
                     case TRACING, STAGING, FENCING, APPLYING -> true;
-                    case PLANNED, BLOCKED, DONE, CANCELLED -> false;
+                    case DONE -> status.repair().isSweeping() && status.blockedOn().isEmpty();
+                    case PLANNED, BLOCKED, CANCELLED -> false;
                 };
                 if (isWorking && poll.timeMillis() - first.timeMillis() > MAX_UNCHANGED_MILLIS) {
                     report.accept(

@@ -1,5 +1,6 @@
 package dev.untaint.simulator.replay;
 
+import java.util.function.BiConsumer;
 import dev.untaint.control.coordinator.Repair;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.Timestamps;
@@ -260,7 +261,7 @@ public final class CorrectedHistories {
         OptionalLong changeTimestamp = epochs.isEmpty()
                 ? OptionalLong.empty()
                 : new PinnedHistory(state, pin).findLastChangeTimestamp(epochs.getLast());
-        long retainedFromMillis = Timestamps.getTimeMillis(closure.getCutoverTimestamp()) - retentionMillis;
+        long retainedFromMillis = getRepair(closure.repairId()).getRetainedFromMillis(retentionMillis);
         if (changeTimestamp.isPresent()
                 && Timestamps.getTimeMillis(changeTimestamp.getAsLong()) >= retainedFromMillis) {
             oracle.compareRows(
@@ -280,21 +281,23 @@ public final class CorrectedHistories {
     private EffectFacts findFacts(int epoch) {
         LongSet attemptedIds = new LongOpenHashSet();
         LongSet compensatedIds = new LongOpenHashSet();
+        LongSet abandonedIds = new LongOpenHashSet();
+        BiConsumer<Long, EffectStatus> addStatus = (effectId, status) -> {
+            if (status == EffectStatus.COMPENSATED) {
+                compensatedIds.add(effectId.longValue());
+            } else if (status == EffectStatus.UNKNOWN) {
+                abandonedIds.add(effectId.longValue());
+            }
+        };
         state.getRecords().stream()
                 .takeWhile(durable -> durable.timestamp() < state.getCommitTimestamp(epoch))
                 .forEach(durable -> {
                     if (durable.record() instanceof StreamRecord.EffectAttempted attempt) {
                         attemptedIds.add(attempt.effectId());
                     } else if (durable.record() instanceof StreamRecord.EffectsPaired paired) {
-                        paired.pairings().stream()
-                                .filter(pairing -> pairing.status() == EffectStatus.COMPENSATED)
-                                .forEach(pairing -> compensatedIds.add(pairing.getEffectId()));
+                        paired.pairings().forEach(pairing -> addStatus.accept(pairing.getEffectId(), pairing.status()));
                     }
-                    EffectBatch.forEachStatus(durable.record(), resolved -> {
-                        if (resolved.status() == EffectStatus.COMPENSATED) {
-                            compensatedIds.add(resolved.effectId());
-                        }
-                    });
+                    EffectBatch.forEachStatus(durable.record(), resolved -> addStatus.accept(resolved.effectId(), resolved.status()));
                 });
         Set<Key> reportedKeys = new HashSet<>();
         for (DurableRecord durable : state.getRecords()) {
@@ -304,7 +307,7 @@ public final class CorrectedHistories {
                                 reportedKeys.add(new Key(durable.shard().service(), pairing.key())));
             }
         }
-        return new EffectFacts(attemptedIds::contains, compensatedIds::contains, reportedKeys::contains, _ -> false);
+        return new EffectFacts(attemptedIds::contains, compensatedIds::contains, reportedKeys::contains, _ -> false, abandonedIds::contains);
     }
 
     private Map<ServiceKey, Map<String, Value>> copyState() {
