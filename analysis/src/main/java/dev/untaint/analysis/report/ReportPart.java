@@ -1,5 +1,6 @@
 package dev.untaint.analysis.report;
 
+import dev.untaint.analysis.report.change.ReconcilerChildren;
 import dev.untaint.analysis.history.History;
 import dev.untaint.analysis.history.Index;
 import dev.untaint.analysis.history.StreamState;
@@ -55,7 +56,9 @@ public enum ReportPart {
     /** What selects among the part before it. */
     CORRUPTED_KEYS,
     ORPHANS,
-    EXTERNAL_CALLS;
+    EXTERNAL_CALLS,
+    /** What says whether {@link #VIOLATIONS} can have all keys. */
+    RECONCILER_CHILDREN;
 
     /** Returns whether the part reads much of the log, which may take far longer than the trace. */
     public boolean readsLog() {
@@ -65,7 +68,7 @@ public enum ReportPart {
     /** Returns whether the part takes enough work to need threads of its own. */
     public boolean isScan(GroupClosure source) {
         return switch (this) {
-            case MEMBER_IDS, TIMED_OUT, LOST_REPLIES -> false;
+            case MEMBER_IDS, TIMED_OUT, LOST_REPLIES, RECONCILER_CHILDREN -> false;
             case HONEST ->
                 source.closure().engineRun() != null || !source.closure().pins().isEmpty();
             case CHANGES, EFFECTS -> !source.committed();
@@ -75,6 +78,10 @@ public enum ReportPart {
 
     /** Writes the part. If it exceeds the memory budget, or its records expire meanwhile, its last block says so. */
     public void produceBlocks(GroupClosure source, ClosureScan scan, ShardAccess shards, PartOutput output) {
+        if (this == RECONCILER_CHILDREN) {
+            ReconcilerChildren.writePart(source, output);
+            return;
+        }
         try {
             GroupClosure removed =
                     source.closure().engineRun() == null ? source : RemovalFilter.selectRemoved(source, scan.memory());
@@ -104,6 +111,7 @@ public enum ReportPart {
                 reportExpiredSteps(source, output);
             }
             case LOST_REPLIES, ORPHANS -> {} // They also need the requests that the repair restores.
+            case RECONCILER_CHILDREN -> {} // It needs no members.
             case CORRUPTED_KEYS -> LostReplyScan.listCorruptedKeys(scan, output);
             case EXTERNAL_CALLS -> {
                 ExternalCallScan.listCalls(scan, output);

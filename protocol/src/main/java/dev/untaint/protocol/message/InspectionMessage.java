@@ -32,6 +32,7 @@ public sealed interface InspectionMessage extends ShardMessage {
      * @param recordedBeforeMillis after a flush, each command with an earlier id from this shard is in the log, or
      *     never will be
      * @param resubmittableHandlers empty without a flush
+     * @param reconciledTypes the effect types that have a reconciler; empty without {@code effects}
      */
     @Tag(113)
     record Inspected(
@@ -41,7 +42,7 @@ public sealed interface InspectionMessage extends ShardMessage {
             Counters counters,
             List<KeyResult> keys,
             List<EffectState> effects,
-            List<String> resubmittableHandlers)
+            List<String> resubmittableHandlers, List<String> reconciledTypes)
             implements Response {}
 
     /** Asks for a page of the child requests that the shard has sent, and that are interrupted or wait. */

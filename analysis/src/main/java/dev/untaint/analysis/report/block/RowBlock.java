@@ -30,7 +30,7 @@ public record RowBlock(Category category, int rowCount, byte[] compressedLines, 
         /** The labels are the service, the type and the status. */
         EFFECT,
         VIOLATION,
-        /** Stands for the violations of a shard that did not answer. */
+        /** Stands for the violations of a shard that did not answer, or of requests that have yet to run. */
         UNEVALUATED_RULES,
         /** Has ids and details. The labels are the service and the handler of the root call. */
         MEMBER,
@@ -68,7 +68,9 @@ public record RowBlock(Category category, int rowCount, byte[] compressedLines, 
         /** Surviving child requests with a first step. Has ids. */
         STARTED_CHILD,
         /** Child requests whose send is recorded. Has ids, but no lines. */
-        SENT_CHILD
+        SENT_CHILD,
+        /** Child requests whose end is recorded. Has ids, but no lines. */
+        ENDED_CHILD
     }
 
     /** What all rows of a block have in common. */

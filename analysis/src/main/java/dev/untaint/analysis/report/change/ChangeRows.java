@@ -1,5 +1,8 @@
 package dev.untaint.analysis.report.change;
 
+import dev.untaint.protocol.message.InspectionMessage.EffectState;
+import java.util.function.Consumer;
+import java.util.Map;
 import dev.untaint.analysis.report.block.PartOutput;
 import dev.untaint.analysis.report.block.ReportRow;
 import dev.untaint.analysis.report.block.RowBlock.Category;
@@ -66,12 +69,27 @@ final class ChangeRows {
         });
     }
 
-    void addPlannedEffect(ClosurePreview.Effect planned) {
-        getEvaluator()
-                .evaluateEffect(
-                        planned.shard(),
-                        planned.effect(),
-                        state -> addEffect(planned.shard(), planned.effect(), state));
+    /** {@code onReconciler} gets the effect's service if a reconciler would run for it. */
+    void addPlannedEffect(ClosurePreview.Effect planned, Consumer<String> onReconciler) {
+        ShardInfo shard = planned.shard();
+        getEvaluator().evaluateEffect(shard, planned.effect(), state -> {
+            if (kinds.contains(Kind.EFFECT)) {
+                addEffect(shard, planned.effect(), state);
+            }
+            if (state != EffectState.PENDING && getEvaluator().hasReconciler(shard, planned.effect().type())) {
+                onReconciler.accept(shard.service());
+            }
+        });
+    }
+
+    /** Writes a row without a key for each service with requests whose changes the rules have not seen. */
+    static void writeUnevaluatedRows(Map<String, Long> countsByService, String requests, PartOutput output) {
+        RowBlockWriter rows = output.createWriter();
+        countsByService.forEach((service, count) -> rows.addRow(
+                Category.of(Kind.UNEVALUATED_RULES),
+                new ReportRow.Violation(
+                        service, null, "not evaluated: the changes of " + requests + " (" + count + ")")));
+        rows.flush();
     }
 
     /** A person may have executed or reversed the effect, from an earlier worklist, so its state is unknown. */

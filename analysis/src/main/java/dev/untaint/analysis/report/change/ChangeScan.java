@@ -1,5 +1,6 @@
 package dev.untaint.analysis.report.change;
 
+import java.util.concurrent.ConcurrentSkipListMap;
 import dev.untaint.analysis.history.StreamState;
 import dev.untaint.analysis.report.block.PartOutput;
 import dev.untaint.analysis.report.block.ReportBlock;
@@ -122,6 +123,9 @@ public final class ChangeScan {
         }
         try (var reconciledKeys = new ReconciledKeys(scan.memory())) {
             writeRecordRows(reconciledKeys);
+            if (kinds.contains(Kind.VIOLATION)) {
+                reconciledKeys.addKeysOfChildren(source);
+            }
             reconciledKeys.removeCompensatedKeys(source);
             ChangeRows rows = new ChangeRows(shards, kinds, output);
             reconciledKeys.forEachKey(rows::checkRules);
@@ -154,19 +158,26 @@ public final class ChangeScan {
     }
 
     private void scanPlan() {
+        Map<String, Long> reconcilerCounts = new ConcurrentSkipListMap<>();
+        Consumer<String> onReconciler = service -> reconcilerCounts.merge(service, 1L, Long::sum);
         Consumer<ScanTasks.Results<ClosurePreview.Effect>> effectWriter =
-                effects -> writeRows(effects, ChangeRows::addPlannedEffect);
-        if (!kinds.contains(Kind.EFFECT)) {
+                effects -> writeRows(effects, (rows, effect) -> rows.addPlannedEffect(effect, onReconciler));
+        boolean needsKeys = !kinds.equals(Set.of(Kind.EFFECT));
+        if (kinds.equals(Set.of(Kind.CHANGE))) {
             visitKeys(keys -> writeRows(keys, this::addPlannedKey));
         } else if (scan.closure().engineRun() != null) {
-            unresponsiveShards.addAll(PairingRows.writePlannedRows(scan, shards, output));
-            if (kinds.size() > 1) {
+            PartOutput effectOutput = kinds.contains(Kind.EFFECT) ? output : new PartOutput(output.encoder(), _ -> {});
+            unresponsiveShards.addAll(PairingRows.writePlannedRows(scan, shards, effectOutput, onReconciler));
+            if (needsKeys) {
                 visitKeys(keys -> writeRows(keys, this::addPlannedKey));
             }
-        } else if (kinds.size() == 1) {
+        } else if (!needsKeys) {
             ClosurePreview.visitEffects(scan, effectWriter);
         } else {
             ClosurePreview.visitAll(scan, effectWriter, keys -> writeRows(keys, this::addPlannedKey));
+        }
+        if (kinds.contains(Kind.VIOLATION)) {
+            ChangeRows.writeUnevaluatedRows(reconcilerCounts, "reconcilers that run after the commit", output);
         }
     }
 

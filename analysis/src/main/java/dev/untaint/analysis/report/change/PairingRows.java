@@ -1,5 +1,6 @@
 package dev.untaint.analysis.report.change;
 
+import java.util.function.Consumer;
 import dev.untaint.analysis.report.block.PartOutput;
 import dev.untaint.analysis.report.block.ReportBlock;
 import dev.untaint.analysis.report.block.ReportRow;
@@ -35,22 +36,24 @@ final class PairingRows {
     private final PartOutput output;
     private final RowBlockWriter writer;
     private final Set<ShardInfo> unresponsiveShards;
+    private final Consumer<String> onReconciler;
     private final List<FeedItem.CallEmits> calls = new ArrayList<>();
     private @Nullable ShardInfo shard;
     private long byteCount;
 
-    private PairingRows(ShardAccess shards, PartOutput output, Set<ShardInfo> unresponsiveShards) {
+    private PairingRows(ShardAccess shards, PartOutput output, Set<ShardInfo> unresponsiveShards, Consumer<String> onReconciler) {
+        this.onReconciler = onReconciler;
         this.shards = shards;
         this.output = output;
         writer = output.createWriter();
         this.unresponsiveShards = unresponsiveShards;
     }
 
-    /** Writes the effects of a plan of the replay engine. Returns the shards that did not evaluate theirs. */
-    static Set<ShardInfo> writePlannedRows(ClosureScan scan, ShardAccess shards, PartOutput output) {
+    /** Writes the effects of a plan of the replay engine. Returns the shards that did not evaluate theirs. {@code onReconciler} gets the service of each reconciler that would run. */
+    static Set<ShardInfo> writePlannedRows(ClosureScan scan, ShardAccess shards, PartOutput output, Consumer<String> onReconciler) {
         Set<ShardInfo> unresponsiveShards = ConcurrentHashMap.newKeySet();
         RevisionScan.visitKeys(scan, keys -> {
-            var rows = new PairingRows(shards, output, unresponsiveShards);
+            var rows = new PairingRows(shards, output, unresponsiveShards, onReconciler);
             keys.forEach(rows::addKey);
             rows.previewCalls();
             rows.writer.flush();
@@ -98,6 +101,9 @@ final class PairingRows {
             calls.forEach(call -> writeUnevaluatedRows(owner.service(), call));
         } else {
             for (EffectPairing pairing : preview.pairings()) {
+                if (pairing.reconciliation() != null) {
+                    onReconciler.accept(owner.service());
+                }
                 String status = formatPlannedStatus(pairing);
                 writer.addRow(
                         RowBlock.Category.of(RowBlock.Kind.EFFECT, owner.service(), pairing.type(), status),

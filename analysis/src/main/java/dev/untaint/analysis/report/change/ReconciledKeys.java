@@ -1,5 +1,6 @@
 package dev.untaint.analysis.report.change;
 
+import dev.untaint.model.record.Op;
 import dev.untaint.analysis.report.scan.GroupClosure;
 import dev.untaint.analysis.report.scan.ReportMemory;
 import dev.untaint.model.record.EffectPairing;
@@ -9,7 +10,10 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 
-/** The keys on which the reconcilers of a committed repair have run. They count against the report's memory. */
+/**
+ * The keys on which the reconcilers of a committed repair have run, and those that descendants of reconcilers have
+ * written since. They count against the report's memory.
+ */
 final class ReconciledKeys implements AutoCloseable {
     private static final int BYTES_PER_ENTRY = 128;
 
@@ -25,11 +29,24 @@ final class ReconciledKeys implements AutoCloseable {
 
     void addPairings(ShardInfo shard, StreamRecord.EffectsPaired paired) {
         for (EffectPairing pairing : paired.pairings()) {
-            boolean isReconciled = pairing.reconciliation() != null && !pairing.isReconciliationDue();
-            if (isReconciled && shardsByKey.put(new ServiceKey(shard.service(), pairing.key()), shard) == null) {
-                byteCount += BYTES_PER_ENTRY + 2L * pairing.key().length();
-                allocation.growTo(byteCount);
+            if (pairing.reconciliation() != null && !pairing.isReconciliationDue()) {
+                addKey(shard, pairing.key());
             }
+        }
+    }
+
+    void addKeysOfChildren(GroupClosure source) {
+        ReconcilerChildren.forEachStep(source, (shard, step) -> {
+            if (!step.request().isReconciler() && step.ops().stream().anyMatch(Op.Write.class::isInstance)) {
+                addKey(shard, step.key());
+            }
+        });
+    }
+
+    private void addKey(ShardInfo shard, String key) {
+        if (shardsByKey.put(new ServiceKey(shard.service(), key), shard) == null) {
+            byteCount += BYTES_PER_ENTRY + 2L * key.length();
+            allocation.growTo(byteCount);
         }
     }
 

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 public interface ShardEvaluation {
     boolean mayHaveRules(ShardInfo shard);
 
+    boolean hasReconciler(ShardInfo shard, String effectType);
+
     /** {@code retainedBytes} is the memory that {@code callback} holds until it is called. */
     void evaluateKey(ShardInfo shard, KeyPreview key, long retainedBytes, Consumer<@Nullable KeyResult> callback);
 

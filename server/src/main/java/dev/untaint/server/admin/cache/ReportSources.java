@@ -1,5 +1,6 @@
 package dev.untaint.server.admin.cache;
 
+import dev.untaint.server.admin.scan.ViolationParts;
 import dev.untaint.analysis.report.ReportPart;
 import dev.untaint.analysis.report.block.ReportBlock;
 import dev.untaint.control.coordinator.Coordinator;
@@ -48,7 +49,11 @@ record ReportSources(LocalReplicas local, GroupCalls groups, Path directory, Mem
                 Thread.sleep(CLOSURE_POLL_INTERVAL);
             }
             long[] checkedNanos = {System.nanoTime()};
-            GroupReportEndpoints.mergeParts(groups, subject.repairId(), part).forEachBlock(block -> {
+            ReportBlock.Source parts = GroupReportEndpoints.mergeParts(groups, subject.repairId(), part);
+            if (part == ReportPart.PREVIEW && subject.committed()) {
+                parts = ViolationParts.awaitReconcilerChildren(parts, groups, subject.repairId(), budget);
+            }
+            parts.forEachBlock(block -> {
                 // A failure closes the group's connection, which ends its scan.
                 if (System.nanoTime() - checkedNanos[0] > SUBJECT_CHECK_INTERVAL.toNanos()) {
                     requireCurrent(subject);

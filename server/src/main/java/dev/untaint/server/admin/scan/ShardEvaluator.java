@@ -1,5 +1,6 @@
 package dev.untaint.server.admin.scan;
 
+import java.util.HashMap;
 import dev.untaint.analysis.report.scan.ShardEvaluation;
 import dev.untaint.model.codec.Codecs;
 import dev.untaint.model.repair.FeedItem;
@@ -53,6 +54,7 @@ final class ShardEvaluator implements ShardEvaluation {
     private final ShardInspector inspections;
     private final Set<ShardInfo> unresponsiveShards = new LinkedHashSet<>();
     private final Set<ShardInfo> shardsWithoutRules = new HashSet<>();
+    private final Map<ShardInfo, List<String>> reconciledTypesByShard = new HashMap<>();
     private final Map<ShardInfo, Batch> batches = new LinkedHashMap<>();
     private final Map<ShardInfo, SentBatch> sentBatches = new LinkedHashMap<>();
     private long totalBytes;
@@ -72,6 +74,12 @@ final class ShardEvaluator implements ShardEvaluation {
     @Override
     public boolean mayHaveRules(ShardInfo shard) {
         return !shardsWithoutRules.contains(shard);
+    }
+
+    /** Only for a shard that has evaluated an effect. */
+    @Override
+    public boolean hasReconciler(ShardInfo shard, String effectType) {
+        return reconciledTypesByShard.getOrDefault(shard, List.of()).contains(effectType);
     }
 
     @Override
@@ -139,6 +147,8 @@ final class ShardEvaluator implements ShardEvaluation {
         Inspected response = sent.response.join().orElse(null);
         if (response == null) {
             unresponsiveShards.add(shard);
+        } else {
+            reconciledTypesByShard.put(shard, response.reconciledTypes());
         }
         for (int index = 0; index < batch.keys.size(); index++) {
             batch.keyCallbacks

@@ -53,7 +53,7 @@ class GroupShardsTest implements ShardInspector {
         assertThat(flush).isTrue();
         boolean responses = queryCounts.merge(shardId, 1, Integer::sum) > getMissedCount.applyAsInt(shardId);
         return CompletableFuture.completedFuture(
-                Optional.of(new Inspected(0, 0, false, new Counters(0, 0, 0), List.of(), List.of(), List.of()))
+                Optional.of(new Inspected(0, 0, false, new Counters(0, 0, 0), List.of(), List.of(), List.of(), List.of()))
                         .filter(_ -> responses));
     }
 

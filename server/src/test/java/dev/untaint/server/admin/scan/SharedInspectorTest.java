@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 class SharedInspectorTest {
     private static final Optional<Inspected> RESPONSE =
-            Optional.of(new Inspected(0, 0, true, new Counters(0, 0, 0), List.of(), List.of(), List.of()));
+            Optional.of(new Inspected(0, 0, true, new Counters(0, 0, 0), List.of(), List.of(), List.of(), List.of()));
 
     private final List<CompletableFuture<Optional<Inspected>>> queries = new ArrayList<>();
     private int groupQueryCount;

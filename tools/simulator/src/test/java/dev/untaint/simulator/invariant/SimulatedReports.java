@@ -146,6 +146,11 @@ public final class SimulatedReports implements RequestSource, ShardAccess, Shard
     }
 
     @Override
+    public boolean hasReconciler(ShardInfo shard, String effectType) {
+        return false;
+    }
+
+    @Override
     public boolean mayHaveRules(ShardInfo shard) {
         return false;
     }
