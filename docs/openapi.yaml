@@ -1699,7 +1699,7 @@ components:
       properties:
         id: {type: string}
         state: {enum: [tracing, planned, staging, fencing, applying, blocked, done, cancelled]}
-        blocked_on: {type: array, items: {type: string}, description: 'Also of a `done` repair, while a log group applies it again after an accepted loss.'}
+        blocked_on: {type: array, items: {type: string}, description: 'Also of a `done` repair, while a log group applies it again after an accepted loss, and of a `planned` one, while the processes of a service differ in code that it needs.'}
         epoch: {type: [integer, 'null']}
         marked_requests: {type: [integer, 'null']}
         tainted_requests: {type: [integer, 'null'], description: 'The requests that it removes, which grow with live traffic. In a replay: the marked and the stopped ones, and the children that are no longer sent.'}
@@ -1780,7 +1780,7 @@ components:
       required: [service, key, rule]
       properties:
         service: {type: string}
-        key: {type: [string, 'null'], description: Null for a shard that did not respond.}
+        key: {type: [string, 'null'], description: 'Null for a shard that did not respond, and for reconcilers or their child requests that have yet to run.'}
         rule: {type: string}
         list_incomplete: {type: boolean}
 

@@ -34,6 +34,7 @@ One entry per design decision: the problem, each option that was tried with its 
 - [Defects of the first replay engine](replay-engine-defects.md)
 - [The replay engine](replay-engine.md)
 - [An aborted child whose sender has expired](replay-expired-sender.md)
+- [A replay during a deployment](replay-during-deployments.md)
 - [New children in a replay](replay-new-children.md)
 - [The oracle of a replay](replay-oracle.md)
 - [Porting replay together with four redesigns](replay-port.md)

@@ -53,7 +53,7 @@ final class CoordinatorLeader {
         layoutControl = new LayoutControl(term);
         placement = new PlacementControl(term);
         containmentRuns = new ContainmentRuns(term);
-        scheduler = new RepairScheduler(term, containmentRuns);
+        scheduler = new RepairScheduler(term, containmentRuns, placement.createDeploymentCheck());
         monitor = new ProgressMonitor(term, scheduler, progressByRepair);
         policy = new PolicyControl(term, containmentRuns);
         loop = new ReconcileLoop(node.environment().clock(), this::reconcile);

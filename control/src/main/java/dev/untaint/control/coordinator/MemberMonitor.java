@@ -1,5 +1,6 @@
 package dev.untaint.control.coordinator;
 
+import dev.untaint.model.replay.CodeDigests;
 import dev.untaint.model.placement.Assignment;
 import dev.untaint.model.placement.Member;
 import dev.untaint.model.placement.MemberReport;
@@ -40,7 +41,7 @@ final class MemberMonitor {
         LOST
     }
 
-    private record Entry(MemberReport report, long receivedMillis, long liveSinceMillis) {}
+    private record Entry(MemberReport report, long receivedMillis, long liveSinceMillis, long codeSinceMillis) {}
 
     private final LongSupplier monotonicMillis;
     private final Map<Integer, Entry> entries = new HashMap<>();
@@ -61,7 +62,9 @@ final class MemberMonitor {
                         && now - previous.receivedMillis < SUSPECT_MILLIS
                 ? previous.liveSinceMillis
                 : now;
-        entries.put(report.member().nodeId(), new Entry(report, now, liveSinceMillis));
+        long codeSinceMillis =
+                previous != null && previous.report.code().equals(report.code()) ? previous.codeSinceMillis : now;
+        entries.put(report.member().nodeId(), new Entry(report, now, liveSinceMillis, codeSinceMillis));
     }
 
     /** The member runs, but a long task delays its heartbeat. */
@@ -131,6 +134,18 @@ final class MemberMonitor {
     long getLiveMillis(int nodeId) {
         Entry entry = entries.get(nodeId);
         return entry == null || getHealth(nodeId) != Health.LIVE ? 0 : entry.receivedMillis - entry.liveSinceMillis;
+    }
+
+    /** Returns the code in the member's last report of this term, however old that is. */
+    @Nullable CodeDigests findCode(int nodeId) {
+        Entry entry = entries.get(nodeId);
+        return entry == null ? null : entry.report.code();
+    }
+
+    /** Returns the time since {@link #findCode} has changed. */
+    long getCodeAgeMillis(int nodeId) {
+        Entry entry = entries.get(nodeId);
+        return monotonicMillis.getAsLong() - (entry == null ? startMillis : entry.codeSinceMillis);
     }
 
     private long getUnresponsiveMillis(int nodeId) {

@@ -71,6 +71,10 @@ final class PlacementControl {
         sentVersion = table.getVersion();
     }
 
+    DeploymentCheck createDeploymentCheck() {
+        return new DeploymentCheck(table, monitor);
+    }
+
     void onProcessStalled(int nodeId) {
         monitor.addStallReport(nodeId);
     }

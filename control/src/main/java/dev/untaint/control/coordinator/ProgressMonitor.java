@@ -127,7 +127,9 @@ final class ProgressMonitor {
                         case DRAIN, FENCE, PREPARE -> Phase.FENCING;
                     };
             TraceCounts counts = phase == Phase.PLANNED ? status.counts() : run.getCounts();
-            status = new RepairStatus(repair, phase, List.of(), counts, counts.dirtyFields(), 0);
+            // Such a plan may list requests that another process could run.
+            List<String> waits = phase == Phase.PLANNED ? run.describeDeploymentWaits() : List.of();
+            status = new RepairStatus(repair, phase, waits, counts, counts.dirtyFields(), 0);
         }
         RepairProgress progress = progressByRepair.get(repair.id());
         long now = node.getMonotonicMillis();

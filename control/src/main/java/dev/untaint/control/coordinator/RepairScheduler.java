@@ -31,12 +31,16 @@ final class RepairScheduler {
     /** While a containment cannot be traced, a plan keeps its run only for this long after it was looked at. */
     private static final long CONTENDED_PLAN_MILLIS = 30_000;
 
+    /** A heartbeat can be older than a task's result, so a run that starts again may soon look obsolete too. */
+    private static final long MIN_RUN_MILLIS = 5_000;
+
     private final CoordinatorTerm term;
     private final MetadataState state;
     private final GroupReports groups;
     private final PinControl pins;
     private final Reapplication reapplication;
     private final ContainmentRuns containmentRuns;
+    private final DeploymentCheck deployments;
     private final Map<Long, RunControl> runs = new TreeMap<>();
 
     /** When plans were last looked at, by id, the most recent last. */
@@ -51,7 +55,8 @@ final class RepairScheduler {
     /** The plans that the groups have traced for an earlier coordinator are selected. */
     private boolean hasInheritedPlans;
 
-    RepairScheduler(CoordinatorTerm term, ContainmentRuns containmentRuns) {
+    RepairScheduler(CoordinatorTerm term, ContainmentRuns containmentRuns, DeploymentCheck deployments) {
+        this.deployments = deployments;
         this.containmentRuns = containmentRuns;
         this.term = term;
         state = term.state;
@@ -228,6 +233,12 @@ final class RepairScheduler {
             }
             return;
         }
+        DeploymentCheck.Result deployment = deployments.checkStops(run.listCodeStops());
+        if (deployment.isObsolete() && term.node.getMonotonicMillis() - run.getStartMillis() >= MIN_RUN_MILLIS) {
+            runs.remove(repair.id());
+            return;
+        }
+        run.setDeployment(deployment);
         if (run.findPreparedAttempt() == null) {
             run.advance(applying, term.node.getMonotonicMillis(), term::createStamp);
         }

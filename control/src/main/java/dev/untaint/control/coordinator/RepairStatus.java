@@ -7,7 +7,8 @@ import java.util.List;
  * What an administrator sees of a repair.
  *
  * @param blockedOn not empty exactly if the phase is {@link Phase#BLOCKED}, or if it is {@link Phase#DONE} and the
- *     sweep is blocked, or a log group that has lost the repair has yet to apply it again
+ *     sweep is blocked, or a log group that has lost the repair has yet to apply it again, or if it is {@link
+ *     Phase#PLANNED} and lists requests that another process of their service may be able to run
  * @param changedFields the dirty fields until the sweep has ended
  * @param sweptFields the fields that the shards have changed so far
  */

@@ -1,5 +1,6 @@
 package dev.untaint.control.coordinator;
 
+import dev.untaint.model.replay.CodeStop;
 import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.replay.PassDecision;
 import dev.untaint.model.replay.PassState;
@@ -144,6 +145,13 @@ final class ReplayControl {
     /** Returns whether a round has waited for a failed shard, so that its length says nothing about the traffic. */
     static boolean hasShardFailed(List<RunReport> reports) {
         return streamEngineReports(reports).anyMatch(EngineReport::hasShardFailed);
+    }
+
+    static List<CodeStop> listCodeStops(List<RunReport> reports) {
+        return streamEngineReports(reports)
+                .flatMap(report -> report.codeStops().stream())
+                .distinct()
+                .toList();
     }
 
     /**

@@ -1,5 +1,6 @@
 package dev.untaint.control.coordinator;
 
+import dev.untaint.model.replay.CodeStop;
 import dev.untaint.model.id.Stamp;
 import dev.untaint.model.repair.TraceCounts;
 import dev.untaint.model.replay.PassDecision;
@@ -67,6 +68,12 @@ final class RunControl {
     private final Stamp id;
     private final ControlMessage.RunSetup setup;
     private final GroupReports groups;
+    private final long startMillis;
+    private DeploymentCheck.Result deployment = DeploymentCheck.Result.NO_WAITS;
+
+    /** The round has waited for a deployment, so that its length says nothing about the traffic. */
+    private boolean hasAwaitedDeployment;
+
     private RunPhase phase;
     private @Nullable Stamp attempt;
     private long round = 1;
@@ -102,7 +109,26 @@ final class RunControl {
         this.id = id;
         this.setup = setup;
         this.groups = groups;
+        this.startMillis = nowMillis;
         this.roundStartMillis = nowMillis;
+    }
+
+    long getStartMillis() {
+        return startMillis;
+    }
+
+    List<CodeStop> listCodeStops() {
+        return replay == null ? List.of() : ReplayControl.listCodeStops(streamReports().toList());
+    }
+
+    /** Takes the check of {@link #listCodeStops}. Its waits keep a round from completing. */
+    void setDeployment(DeploymentCheck.Result checked) {
+        deployment = checked;
+        hasAwaitedDeployment |= !checked.waits().isEmpty();
+    }
+
+    List<String> describeDeploymentWaits() {
+        return deployment.waits();
     }
 
     ControlMessage.RunSetup getSetup() {
@@ -200,6 +226,9 @@ final class RunControl {
         if (phase == RunPhase.PREPARE || !isRoundComplete() || !getRefusal().isEmpty()) {
             return;
         }
+        if (applying ? !deployment.waits().isEmpty() : deployment.delaysPlan()) {
+            return;
+        }
         completeCounts = getCounts();
         completeRoundStartMillis = roundStartMillis;
         completeRound = round;
@@ -235,7 +264,7 @@ final class RunControl {
         boolean isShorter = elapsedMillis < previousRoundMillis / 4 * 3;
         boolean isShort = elapsedMillis <= (isShorter ? SHORT_ROUND_MILLIS : ACCEPTABLE_ROUND_MILLIS);
         boolean mayGetShorter = true;
-        if (replay != null && !ReplayControl.hasShardFailed(streamReports().toList())) {
+        if (replay != null && !isRoundDisturbed()) {
             mayGetShorter = replay.tryConverge(elapsedMillis, !isShort && !isShorter);
         } else if (previousRoundMillis != Long.MAX_VALUE) {
             convergenceMillis += elapsedMillis;
@@ -252,7 +281,7 @@ final class RunControl {
     /** Ends a drain or a pass, if that is due. Returns whether no further step is possible now. */
     private boolean advanceReplay(ReplayControl control, long nowMillis) {
         List<RunReport> reports = streamReports().toList();
-        if (phase == RunPhase.STAGE && !ReplayControl.hasShardFailed(reports)) {
+        if (phase == RunPhase.STAGE && !isRoundDisturbed()) {
             control.throttleIfOverdue(nowMillis - roundStartMillis, previousRoundMillis);
         }
         if (phase == RunPhase.DRAIN) {
@@ -298,6 +327,10 @@ final class RunControl {
         return false;
     }
 
+    private boolean isRoundDisturbed() {
+        return hasAwaitedDeployment || ReplayControl.hasShardFailed(streamReports().toList());
+    }
+
     private void doubleAttemptTimeout() {
         attemptTimeoutMillis = Math.min(2 * attemptTimeoutMillis, MAX_ATTEMPT_TIMEOUT_MILLIS);
     }
@@ -312,6 +345,7 @@ final class RunControl {
         phase = nextPhase;
         attempt = nextAttempt;
         round++;
+        hasAwaitedDeployment = false;
         roundStartMillis = nowMillis;
         if (replay != null && nextAttempt == null) {
             replay.moveCut(clusterMillis.getAsLong(), streamReports().toList());
@@ -364,6 +398,7 @@ final class RunControl {
 
     List<String> describeWaits() {
         List<String> names = new ArrayList<>(groups.describeSilentGroups());
+        names.addAll(deployment.waits());
         streamReports().forEach(report -> names.addAll(report.activity().waitingFor()));
         if (names.isEmpty()) {
             names.addAll(lastAbortCauses);

@@ -1,5 +1,8 @@
 package dev.untaint.control.group;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
+import dev.untaint.model.replay.CodeStop;
 import dev.untaint.analysis.replay.job.ExecutorPayload;
 import dev.untaint.model.id.Stamp;
 import dev.untaint.model.repair.WorkShare;
@@ -35,6 +38,7 @@ final class ExecutorClient {
     private final GroupTerm term;
     private final Stamp runId;
     private final Map<Integer, Queue> queues = new TreeMap<>();
+    private final Set<CodeStop> codeStops = new LinkedHashSet<>();
     private List<ExecutorPayload> results = new ArrayList<>();
     private long timerMillis = Long.MIN_VALUE;
 
@@ -52,6 +56,10 @@ final class ExecutorClient {
         return queue != null && !queue.sent.isEmpty();
     }
 
+    List<CodeStop> listCodeStops() {
+        return List.copyOf(codeStops);
+    }
+
     List<ExecutorPayload> takeResults() {
         List<ExecutorPayload> taken = results;
         results = new ArrayList<>();
@@ -65,6 +73,7 @@ final class ExecutorClient {
             queue.sentBytes -= ended.task.content().length;
             queue.lastResultMillis = term.node.getMonotonicMillis();
             queue.lastTaskMillis = queue.lastResultMillis - ended.sentMillis;
+            codeStops.addAll(result.codeStops());
             results.add(new ExecutorPayload(shardId, result.taskId(), result.content()));
         }
     }

@@ -2,6 +2,7 @@ package dev.untaint.control.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.model.replay.CodeDigests;
 import dev.untaint.model.placement.Assignment;
 import dev.untaint.model.placement.Member;
 import dev.untaint.model.placement.MemberReport;
@@ -84,7 +85,7 @@ class PlacementPlannerTest {
             shards.add(new ShardReport(assignments.size(), ShardReport.Role.SERVING, 1, false, rate, false, false));
             assignments.add(Assignment.createInitial(assignments.size()).withOwner(nodeId, 1));
         }
-        monitor.addReport(new MemberReport(members.getLast(), 1, false, 0, false, shards));
+        monitor.addReport(new MemberReport(members.getLast(), 1, false, 0, false, shards, new CodeDigests(0, 0)));
     }
 
     private PlacementPlanner createPlanner() {

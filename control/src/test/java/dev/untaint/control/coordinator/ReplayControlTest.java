@@ -135,7 +135,6 @@ class ReplayControlTest {
                         control.createDirective(0).cutTimestamp(),
                         sentCounts,
                         receivedCounts,
-                        pass,
-                        false));
+                        pass, false, List.of()));
     }
 }

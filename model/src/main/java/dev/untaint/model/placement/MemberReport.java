@@ -1,5 +1,6 @@
 package dev.untaint.model.placement;
 
+import dev.untaint.model.replay.CodeDigests;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,8 @@ public record MemberReport(
         boolean stopping,
         long cpuDelayMillis,
         boolean degraded,
-        List<ShardReport> shards) {
+        List<ShardReport> shards,
+ CodeDigests code) {
     public @Nullable ShardReport findShard(int shardId) {
         return shards.stream()
                 .filter(shard -> shard.shardId() == shardId)

@@ -1,5 +1,6 @@
 package dev.untaint.model.step;
 
+import java.util.Collection;
 import dev.untaint.model.record.ByteSlice;
 import dev.untaint.model.record.CallOwner;
 import dev.untaint.model.record.ExternalRequest;
@@ -52,6 +53,11 @@ public final class Digests {
     /** Returns the {@link CallOwner.Caller#targetDigest} of a call. */
     public static int digestTarget(String key, String handler, byte[] input) {
         return (int) hashTarget(0, key, handler, input);
+    }
+
+    /** Returns a hash of {@code names} that does not depend on their order. */
+    public static long digestNames(long seed, Collection<String> names) {
+        return names.stream().mapToLong(name -> ByteSlice.computeHash(seed, name)).sum() + seed;
     }
 
     private static long hashTarget(long seed, String key, String handler, byte[] input) {

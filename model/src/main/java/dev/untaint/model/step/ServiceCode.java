@@ -1,5 +1,7 @@
 package dev.untaint.model.step;
 
+import dev.untaint.model.record.ByteSlice;
+import dev.untaint.model.replay.CodeDigests;
 import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.Value;
@@ -20,6 +22,15 @@ public interface ServiceCode extends Operations, HandlerCode {
     /** Returns the names of the handlers that are {@link HandlerInfo#resubmittable}, for reports. */
     default List<String> listResubmittableHandlers() {
         return List.of();
+    }
+
+    /** Equal digests imply that the processes give the same results in a replay. */
+    default CodeDigests getDigests() {
+        long versions = ByteSlice.computeHash(0, getVersion());
+        for (HandlerCode earlier : listEarlierVersions()) {
+            versions = ByteSlice.computeHash(versions, earlier.getVersion());
+        }
+        return new CodeDigests(Digests.digestNames(0, listResubmittableHandlers()), versions);
     }
 
     /** Returns the seed of a new call. A call that uses it records it. The default is reproducible, for simulations. */

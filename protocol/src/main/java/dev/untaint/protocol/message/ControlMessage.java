@@ -1,5 +1,6 @@
 package dev.untaint.protocol.message;
 
+import dev.untaint.model.replay.CodeStop;
 import dev.untaint.model.codec.Since;
 import dev.untaint.model.codec.Tag;
 import dev.untaint.model.id.Stamp;
@@ -172,6 +173,7 @@ public sealed interface ControlMessage extends Message {
      * @param sentCounts the batches that the engine has created, by receiving group
      * @param receivedCounts the batches that it has taken, by sending group
      * @param hasShardFailed a shard has failed, or got another owner, during the round
+     * @param codeStops the distinct ones of all tasks of the run
      */
     record EngineReport(
             long idleRound,
@@ -180,7 +182,7 @@ public sealed interface ControlMessage extends Message {
             long[] sentCounts,
             long[] receivedCounts,
             PassState pass,
-            boolean hasShardFailed) {}
+            boolean hasShardFailed, List<CodeStop> codeStops) {}
 
     /**
      * The last repair that the group has committed. It is finished when {@code activity} waits for nothing.

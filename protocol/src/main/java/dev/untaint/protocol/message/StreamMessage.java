@@ -1,5 +1,6 @@
 package dev.untaint.protocol.message;
 
+import dev.untaint.model.replay.CodeStop;
 import dev.untaint.model.codec.Since;
 import dev.untaint.model.codec.Tag;
 import dev.untaint.model.id.Ids;
@@ -323,7 +324,7 @@ public sealed interface StreamMessage extends ShardMessage {
     record RunTask(Stamp runId, long taskId, byte[] content) implements TaskRequest {}
 
     @Tag(133)
-    record TaskResult(Stamp runId, long taskId, byte[] content) implements RunMessage {}
+    record TaskResult(Stamp runId, long taskId, byte[] content, List<CodeStop> codeStops) implements RunMessage {}
 
     /** The tasks have no result yet. */
     @Tag(134)

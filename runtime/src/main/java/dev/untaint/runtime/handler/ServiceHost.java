@@ -1,5 +1,7 @@
 package dev.untaint.runtime.handler;
 
+import dev.untaint.model.step.Digests;
+import dev.untaint.model.replay.CodeDigests;
 import dev.untaint.api.EffectDefinition;
 import dev.untaint.api.HandlerDefinition;
 import dev.untaint.api.HandlerOption;
@@ -51,6 +53,7 @@ public final class ServiceHost implements ServiceCode {
 
     private final HandlerCode replayedHandlers;
     private final List<HandlerCode> earlierVersions;
+    private final CodeDigests digests;
     private final CallMemory callMemory;
     private final Map<String, HandlerInfo> handlerInfos = new HashMap<>();
     private final Map<String, HandlerMetrics> handlerMetrics = new HashMap<>();
@@ -121,6 +124,23 @@ public final class ServiceHost implements ServiceCode {
             handlerInfos.put(
                     name, new HandlerInfo(definition instanceof HandlerDefinition.Query, exposed, resubmittable));
         });
+        digests = computeDigests();
+    }
+
+    /** Two builds can have one version, so the names of their handlers and operations count too. */
+    private CodeDigests computeDigests() {
+        CodeDigests declared = ServiceCode.super.getDigests();
+        long versions = Digests.digestNames(declared.versions(), service.handlers().keySet());
+        versions = Digests.digestNames(versions, service.operations().keySet());
+        for (Service earlier : service.earlierVersions()) {
+            versions = Digests.digestNames(versions, earlier.handlers().keySet());
+        }
+        return new CodeDigests(declared.resubmittableHandlers(), versions);
+    }
+
+    @Override
+    public CodeDigests getDigests() {
+        return digests;
     }
 
     /** Returns the output type of a known handler. Thread-safe. */

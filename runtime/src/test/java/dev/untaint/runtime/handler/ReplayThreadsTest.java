@@ -97,7 +97,7 @@ class ReplayThreadsTest {
                 .toList();
         CompletableFuture<byte[]> result = new CompletableFuture<>();
         new ReplayExecutor(code, Limits.DEFAULTS, _ -> {}, _ -> "")
-                .execute(TaskItem.LIST_CODEC.encode(items), result::complete);
+                .execute(TaskItem.LIST_CODEC.encode(items), (content, _) -> result.complete(content));
         return TaskItem.LIST_CODEC.decode(result.get()).stream()
                 .map(item -> Objects.requireNonNull(((ItemResult.CallRun) ItemResult.CODEC.decode(item)).execution()))
                 .toList();

@@ -179,7 +179,7 @@ class ReplayedHandlersTest {
                     service, loop, HandlerScheduler.create(), new ContextTickets(0, loop, null, _ -> null), false);
             CompletableFuture<byte[]> results = new CompletableFuture<>();
             new ReplayExecutor(host, Limits.DEFAULTS, _ -> {}, _ -> "")
-                    .execute(TaskItem.LIST_CODEC.encode(List.of(TaskItem.CODEC.encode(call))), results::complete);
+                    .execute(TaskItem.LIST_CODEC.encode(List.of(TaskItem.CODEC.encode(call))), (content, _) -> results.complete(content));
             ItemResult result = ItemResult.CODEC.decode(
                     TaskItem.LIST_CODEC.decode(results.get()).getFirst());
             ItemResult lastResult = result instanceof ItemResult.OutOfMemory failure ? failure.toStop() : result;

@@ -419,7 +419,7 @@ public final class ShardHost {
                             Stream.concat(
                                             shards.values().stream().map(hosted -> hosted.createReport(nowMillis)),
                                             reportUnopenedShards())
-                                    .toList()));
+                                    .toList(), host.code.getDigests()));
         }
     }
 

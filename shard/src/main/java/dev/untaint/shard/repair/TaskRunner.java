@@ -1,5 +1,8 @@
 package dev.untaint.shard.repair;
 
+import java.util.function.BiConsumer;
+import java.util.List;
+import dev.untaint.model.replay.CodeStop;
 import dev.untaint.model.id.Stamp;
 import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.shard.stream.SessionScope;
@@ -21,7 +24,7 @@ public final class TaskRunner {
     @FunctionalInterface
     public interface Executor {
         /** Calls {@code onResult} once, on the owner thread. */
-        void execute(byte[] task, Consumer<byte[]> onResult);
+        void execute(byte[] task, BiConsumer<byte[], Set<CodeStop.Kind>> onResult);
     }
 
     private record TaskId(Stamp runId, long taskId) {}
@@ -55,13 +58,19 @@ public final class TaskRunner {
         int taskBytes = task.content().length;
         if (runningIds.size() < MAX_RUNNING_TASKS && runningBytes < MAX_RUNNING_BYTES && runningIds.add(id)) {
             runningBytes += taskBytes;
-            executor.execute(task.content(), session.guard(result -> {
+            Consumer<StreamMessage.TaskResult> onResult = session.guard(result -> {
                 runningIds.remove(id);
                 runningBytes -= taskBytes;
-                context.environment
-                        .network()
-                        .send(leaderNodeId, new StreamMessage.TaskResult(id.runId, id.taskId, result));
-            }));
+                context.environment.network().send(leaderNodeId, result);
+            });
+            executor.execute(task.content(), (content, stopKinds) -> onResult.accept(createResult(id, content, stopKinds)));
         }
+    }
+
+    private StreamMessage.TaskResult createResult(TaskId id, byte[] content, Set<CodeStop.Kind> stopKinds) {
+        List<CodeStop> stops = stopKinds.stream()
+                .map(kind -> new CodeStop(context.info.service(), kind, context.code.getDigests().getDigest(kind)))
+                .toList();
+        return new StreamMessage.TaskResult(id.runId, id.taskId, content, stops);
     }
 }

@@ -108,6 +108,18 @@ final class CallReplay implements ItemRun {
         return result;
     }
 
+    /** Returns whether a process with other handlers or versions might run the call, while this one has not. */
+    boolean lacksCode() {
+        return handlerError != null
+                || (original != null && original.unknownReads.isEmpty() && isUnreproduced(original))
+                || isUnreproduced(rerun)
+                || (rerun != null && repetition != null && !isSameRun(rerun, repetition));
+    }
+
+    private static boolean isUnreproduced(@Nullable HandlerRun run) {
+        return run != null && run.stopReason != null && run.stopReason.concernsCode();
+    }
+
     private static boolean isOutOfMemory(@Nullable HandlerRun run) {
         return run != null && run.outOfMemory;
     }

@@ -1,5 +1,8 @@
 package dev.untaint.shard.replay;
 
+import java.util.function.BiConsumer;
+import java.util.Set;
+import dev.untaint.model.replay.CodeStop;
 import dev.untaint.model.step.CallTarget;
 import dev.untaint.model.step.Limits;
 import dev.untaint.model.step.ServiceCode;
@@ -19,9 +22,9 @@ public final class ReplayExecutor {
         context = new ExecutorContext(code, limits, checkTarget, getVersionAt);
     }
 
-    /** Starts {@code task}. Like this method, {@code onResult} runs on the owner thread. */
-    public void execute(byte[] task, Consumer<byte[]> onResult) {
+    /** Starts {@code task}. Like this method, {@code onResult} runs on the owner thread. It gets the result, and why this process's code has stopped items. */
+    public void execute(byte[] task, BiConsumer<byte[], Set<CodeStop.Kind>> onResult) {
         TaskRun run = new TaskRun(context, task);
-        context.code().runBatch(run, () -> onResult.accept(run.getResult()));
+        context.code().runBatch(run, () -> onResult.accept(run.getResult(), run.getCodeStopKinds()));
     }
 }

@@ -1,5 +1,8 @@
 package dev.untaint.shard.replay;
 
+import java.util.EnumSet;
+import java.util.Set;
+import dev.untaint.model.replay.CodeStop;
 import dev.untaint.model.replay.StopReason;
 import dev.untaint.model.step.HandlerBatch;
 import dev.untaint.model.step.HandlerCode;
@@ -17,6 +20,7 @@ final class TaskRun implements HandlerBatch {
     private final byte[] task;
     private final CarriedWrites carried = new CarriedWrites();
     private final List<byte[]> results = new ArrayList<>();
+    private final Set<CodeStop.Kind> codeStopKinds = EnumSet.noneOf(CodeStop.Kind.class);
     private @Nullable List<byte[]> items;
     private @Nullable ItemRun item;
     private @Nullable CodeRun current;
@@ -67,6 +71,10 @@ final class TaskRun implements HandlerBatch {
         return Objects.requireNonNull(result);
     }
 
+    synchronized Set<CodeStop.Kind> getCodeStopKinds() {
+        return codeStopKinds;
+    }
+
     private @Nullable CodeRun createNextRun() {
         if (items == null) {
             items = TaskItem.LIST_CODEC.decode(task);
@@ -81,6 +89,9 @@ final class TaskRun implements HandlerBatch {
                 return run;
             }
             addResult(item.getResult());
+            if (item instanceof CallReplay call && call.lacksCode()) {
+                codeStopKinds.add(CodeStop.Kind.MISSING_CODE);
+            }
             item = null;
         }
         return null;
@@ -96,7 +107,11 @@ final class TaskRun implements HandlerBatch {
                 List<HandlerCode> versions = context.listVersions(handler);
                 HandlerInfo info =
                         versions.isEmpty() ? null : versions.getFirst().findHandler(handler);
-                addResult(new ItemResult.HandlerChecked(info != null && info.resubmittable()));
+                boolean resubmittable = info != null && info.resubmittable();
+                if (!resubmittable) {
+                    codeStopKinds.add(info == null ? CodeStop.Kind.MISSING_CODE : CodeStop.Kind.MISSING_OPTION);
+                }
+                addResult(new ItemResult.HandlerChecked(resubmittable));
             }
             case TaskItem.EvaluateWrites writes -> item = new OperationRun(context.code(), writes);
             case TaskItem.RunCall call -> item = new CallReplay(context, call, carried);

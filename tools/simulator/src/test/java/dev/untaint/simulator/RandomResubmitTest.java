@@ -29,8 +29,6 @@ class RandomResubmitTest extends ResubmitTestBase {
     @ParameterizedTest
     @MethodSource("listRuns")
     void restoresTheValuesOfConcurrentRandomPrograms(long seed, int faultCount) {
-        // A request stops if the process that must rerun it lacks its handler, so no values could be expected.
-        scenario.getSimulation().getDeployment().requireHandler();
         var events = new EventQueue(seed, null);
         List<ServiceKey> keys = IntStream.range(0, 12)
                 .mapToObj(index -> new ServiceKey("s" + index % 2, "k" + index))

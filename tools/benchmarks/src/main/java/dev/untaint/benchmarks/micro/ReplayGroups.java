@@ -254,7 +254,7 @@ final class ReplayGroups {
     private ExecutorPayload runTask(ExecutorPayload task) {
         List<byte[]> results = new ArrayList<>();
         Objects.requireNonNull(executors.get(topology.getShard(task.shardId()).service()))
-                .execute(task.content(), results::add);
+                .execute(task.content(), (content, _) -> results.add(content));
         return new ExecutorPayload(task.shardId(), task.taskId(), results.getFirst());
     }
 

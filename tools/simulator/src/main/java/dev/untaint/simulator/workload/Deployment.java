@@ -12,7 +12,6 @@ public final class Deployment {
 
     private boolean keepsFirstVersion;
     private boolean allowsReplay = true;
-    private boolean mayLackHandler = true;
 
     /** Upgrades all processes at once. No repair may be open, so that each sees one version. */
     public void upgradeCode(int epoch) {
@@ -43,15 +42,6 @@ public final class Deployment {
     /** Removes the declaration that the command handler is resubmittable. */
     public void disableReplay() {
         allowsReplay = false;
-    }
-
-    /** Gives outdated processes the command handler. Otherwise a replay's result would depend on who runs it. */
-    public void requireHandler() {
-        mayLackHandler = false;
-    }
-
-    boolean mayLackHandler() {
-        return mayLackHandler;
     }
 
     public boolean isReplayable(String handler) {

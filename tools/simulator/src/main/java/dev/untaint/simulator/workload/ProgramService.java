@@ -1,5 +1,6 @@
 package dev.untaint.simulator.workload;
 
+import dev.untaint.model.replay.CodeDigests;
 import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.Value;
@@ -54,10 +55,17 @@ public record ProgramService(
 
     @Override
     public @Nullable HandlerInfo findHandler(String name) {
-        if (process.isOutdated() && deployment.mayLackHandler() && name.equals(Program.COMMAND_HANDLER)) {
+        if (process.isOutdated() && name.equals(Program.COMMAND_HANDLER)) {
             return null;
         }
         return new HandlerInfo(name.equals(Program.QUERY_HANDLER), true, deployment.isReplayable(name));
+    }
+
+    @Override
+    public CodeDigests getDigests() {
+        return new CodeDigests(
+                !process.isOutdated() && deployment.isReplayable(Program.COMMAND_HANDLER) ? 1 : 0,
+                2L * deployment.getVersion() + (process.isOutdated() ? 1 : 0));
     }
 
     @Override

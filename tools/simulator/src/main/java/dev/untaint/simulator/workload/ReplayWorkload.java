@@ -31,7 +31,6 @@ final class ReplayWorkload {
         this.administrator = administrator;
         this.deployment = deployment;
         this.keys = keys;
-        deployment.requireHandler();
         if (events.drawBoolean(0.5)) {
             deployment.keepFirstVersion();
         }

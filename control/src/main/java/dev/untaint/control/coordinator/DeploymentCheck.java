@@ -1,0 +1,95 @@
+package dev.untaint.control.coordinator;
+
+import dev.untaint.model.placement.Member;
+import dev.untaint.model.placement.PlacementTable;
+import dev.untaint.model.replay.CodeStop;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * Decides whether the {@link CodeStop}s of a run count. One counts only if all processes of its service have the code
+ * that gave it, so that no request is removed because of which process was asked. A process that is lost has no say.
+ * It lasts for one term of the coordinator. See journal/replay-during-deployments.md.
+ */
+final class DeploymentCheck {
+    /** Missing code counts once the service's code is this old, since even its only process may be rolled back. */
+    static final long MIN_CODE_AGE_MILLIS = 15_000;
+
+    /** Processes that have differed for this long no longer delay a plan. They always delay a commit. */
+    static final long MAX_PLAN_DELAY_MILLIS = 60_000;
+
+    private static final int MAX_NAMED_PROCESSES = 5;
+
+    /**
+     * @param waits describes the services whose stops do not count yet
+     * @param isObsolete no process is known to have the code that gave one of the stops
+     * @param delaysPlan one of {@code waits} is for a deployment that may be about to end
+     */
+    record Result(List<String> waits, boolean isObsolete, boolean delaysPlan) {
+        static final Result NO_WAITS = new Result(List.of(), false, false);
+    }
+
+    private final PlacementTable table;
+    private final MemberMonitor monitor;
+
+    DeploymentCheck(PlacementTable table, MemberMonitor monitor) {
+        this.table = table;
+        this.monitor = monitor;
+    }
+
+    Result checkStops(Collection<CodeStop> stops) {
+        List<String> waits = new ArrayList<>();
+        boolean isObsolete = false;
+        boolean delaysPlan = false;
+        for (CodeStop stop : stops) {
+            List<Member> members = listMembers(stop.service());
+            List<Member> others =
+                    members.stream().filter(member -> !hasCode(member, stop)).toList();
+            long codeAgeMillis = members.stream()
+                    .mapToLong(member -> monitor.getCodeAgeMillis(member.nodeId()))
+                    .min()
+                    .orElse(0);
+            if (members.isEmpty()
+                    || !others.isEmpty()
+                    || (stop.kind() == CodeStop.Kind.MISSING_CODE && codeAgeMillis < MIN_CODE_AGE_MILLIS)) {
+                waits.add("the deployment of service " + stop.service() + describeProcesses(others));
+                isObsolete |= !members.isEmpty()
+                        && others.size() == members.size()
+                        && others.stream().allMatch(member -> monitor.findCode(member.nodeId()) != null);
+                delaysPlan |= codeAgeMillis < MAX_PLAN_DELAY_MILLIS;
+            }
+        }
+        return new Result(waits.stream().distinct().toList(), isObsolete, delaysPlan);
+    }
+
+    /** Returns the processes of {@code service} that are not lost, or else those that have reported in this term. */
+    private List<Member> listMembers(String service) {
+        List<Member> members = table.streamMembers()
+                .filter(member -> member.service().equals(service) && member.state() != Member.State.REMOVED)
+                .toList();
+        List<Member> present = members.stream()
+                .filter(member -> monitor.getHealth(member.nodeId()) != MemberMonitor.Health.LOST)
+                .toList();
+        return present.isEmpty()
+                ? members.stream()
+                        .filter(member -> monitor.findCode(member.nodeId()) != null)
+                        .toList()
+                : present;
+    }
+
+    private boolean hasCode(Member member, CodeStop stop) {
+        var code = monitor.findCode(member.nodeId());
+        return code != null && code.getDigest(stop.kind()) == stop.digest();
+    }
+
+    private static String describeProcesses(List<Member> others) {
+        return others.isEmpty()
+                ? ""
+                : others.stream()
+                        .limit(MAX_NAMED_PROCESSES)
+                        .map(Member::name)
+                        .collect(Collectors.joining(", ", " (other or unknown code on ", ")"));
+    }
+}
