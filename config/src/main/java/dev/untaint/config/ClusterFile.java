@@ -190,11 +190,21 @@ public record ClusterFile(
                 + Long.toHexString(toTopology().getInitialDigest());
     }
 
+    /** Returns the root token that calls send. */
     public String readAdminToken() {
+        return readAdminTokens().getFirst();
+    }
+
+    /** Returns the root tokens that nodes accept, one for each line. A rotation has two. */
+    public List<String> readAdminTokens() {
         try {
-            String token = TextFiles.readString(adminTokenFile).strip();
-            require(!token.isEmpty(), "admin_token_file %s is empty", adminTokenFile);
-            return token;
+            List<String> tokens = TextFiles.readString(adminTokenFile)
+                    .lines()
+                    .map(String::strip)
+                    .filter(line -> !line.isEmpty())
+                    .toList();
+            require(!tokens.isEmpty(), "admin_token_file %s is empty", adminTokenFile);
+            return tokens;
         } catch (IOException e) {
             throw new InvalidConfigException("cannot read admin_token_file " + adminTokenFile, e);
         }

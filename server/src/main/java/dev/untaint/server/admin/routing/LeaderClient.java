@@ -70,7 +70,7 @@ public final class LeaderClient implements AutoCloseable {
 
     private final HttpClient http;
     private final Supplier<ClusterFile> cluster;
-    private volatile String rootAuthorization;
+    private volatile List<String> rootTokens;
     private final Map<Integer, Integer> leaderReplicas = new ConcurrentHashMap<>();
 
     LeaderClient(Supplier<ClusterFile> cluster, String nodeName) {
@@ -81,23 +81,27 @@ public final class LeaderClient implements AutoCloseable {
         AdminTls.createContext(cluster.get(), nodeName).ifPresent(builder::sslContext);
         http = builder.build();
         this.cluster = cluster;
-        rootAuthorization = AccessControl.SCHEME + cluster.get().readAdminToken();
+        rootTokens = cluster.get().readAdminTokens();
     }
 
-    /** Returns {@code text} without the root token and the secrets of named tokens. */
+    /** Returns {@code text} without the root tokens and the secrets of named tokens. */
     public String redactSecrets(String text) {
-        return TokenSecrets.redactSecrets(text, rootAuthorization.substring(AccessControl.SCHEME.length()));
+        return TokenSecrets.redactSecrets(text, rootTokens);
     }
 
     /** Reads the token file at each call, so that a rotation needs no restart. An unusable file changes nothing. */
-    String getRootAuthorization() {
+    List<String> readRootTokens() {
         try {
-            String authorization = AccessControl.SCHEME + cluster.get().readAdminToken();
-            rootAuthorization = authorization;
-            return authorization;
+            List<String> tokens = cluster.get().readAdminTokens();
+            rootTokens = tokens;
+            return tokens;
         } catch (InvalidConfigException _) {
-            return rootAuthorization;
+            return rootTokens;
         }
+    }
+
+    private String getRootAuthorization() {
+        return AccessControl.SCHEME + readRootTokens().getFirst();
     }
 
     public static boolean isForwarded(Context context) {

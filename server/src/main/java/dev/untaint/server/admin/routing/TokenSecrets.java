@@ -1,5 +1,7 @@
 package dev.untaint.server.admin.routing;
 
+import java.util.Comparator;
+import java.util.List;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -31,13 +33,15 @@ public final class TokenSecrets {
     }
 
     /**
-     * Replaces {@code rootToken}, also if it is percent-encoded, and all text with the format of a generated secret.
+     * Replaces {@code rootTokens}, also if they are percent-encoded, and all text with the format of a generated secret.
      */
-    static String redactSecrets(String text, String rootToken) {
-        String rootPattern = rootToken
-                .codePoints()
+    static String redactSecrets(String text, List<String> rootTokens) {
+        // One token may start with another.
+        String rootPattern = rootTokens.stream()
+                .sorted(Comparator.comparingInt(String::length).reversed())
+                .map(token -> token.codePoints()
                 .mapToObj(code -> "(?:\\x{%1$x}|(?i:%%%1$02x))".formatted(code))
-                .collect(Collectors.joining());
+                .collect(Collectors.joining())).collect(Collectors.joining("|"));
         return NAMED_OR_ROOT_SECRET
                 .matcher(text.replaceAll(rootPattern, REDACTED))
                 .replaceAll(REDACTED);
