@@ -15,6 +15,6 @@ Streamed searches had the same mistake between their pages. The failed CI run le
 
 The second read from the connection to detect that, which cut off a half-closed client and broke a pipelined call. Now a list that waits does not count towards the limit, so nothing need be detected.
 
-**Remains.** It stops counting only after its first failed attempt, which takes about 10 s if the group is paused. That has no test.
+It first stopped counting only after a failed attempt, which takes about 10 s if the group is paused. Now another call takes its place once it has waited 1 s. Giving up the place for every wait was rejected: each list would compete again for each page that it already holds.
 
 **Tests.** `ListsDuringElectionsTest`. Both of its tests fail without the fix. `ListRetriesTest` covers a half-closed client and the limit. In a second run with repeated exports, none of 3,284 broke off.

@@ -1,5 +1,7 @@
 package dev.untaint.server.admin.http;
 
+import java.util.HashMap;
+import java.util.Map;
 import dev.untaint.server.admin.format.ApiException;
 import io.javalin.config.JavalinConfig;
 import io.javalin.http.Context;
@@ -36,6 +38,9 @@ public final class ListLimiter {
     private final Predicate<Context> isLimited;
     private final Set<AbstractEndPoint> endPoints = new HashSet<>();
 
+    /** When each counted list that waits for a log group has started to, in nanoseconds. */
+    private final Map<AbstractEndPoint, Long> waitStartNanos = new HashMap<>();
+
     public ListLimiter(int maxCallCount, Predicate<Context> isLimited) {
         this.maxCallCount = maxCallCount;
         this.isLimited = isLimited;
@@ -64,10 +69,13 @@ public final class ListLimiter {
                 handler -> handler.addFilter(filter, "/v1/*", EnumSet.of(DispatcherType.REQUEST)));
     }
 
-    /** Stops counting a list while it waits for a log group. Its client may be gone, which only a write would show. */
+    /**
+     * Lets another call take the place of a list once that has waited a second for a log group. Its client may be gone,
+     * which only a write would show.
+     */
     public static void suspendCall(Context context) {
         if (context.attribute(LIMITER_ATTRIBUTE) instanceof ListLimiter limiter) {
-            limiter.endCall(getEndPoint(context.req()));
+            limiter.startWait(getEndPoint(context.req()));
         }
     }
 
@@ -90,11 +98,27 @@ public final class ListLimiter {
     }
 
     private synchronized boolean tryStartCall(AbstractEndPoint endPoint) {
-        return endPoints.size() < maxCallCount && endPoints.add(endPoint);
+        waitStartNanos.remove(endPoint);
+        if (endPoints.size() >= maxCallCount && !endPoints.contains(endPoint)) {
+            long nowNanos = System.nanoTime();
+            waitStartNanos.entrySet().stream()
+                    .filter(wait -> nowNanos - wait.getValue() >= TimeUnit.MILLISECONDS.toNanos(STALL_MILLIS))
+                    .map(Map.Entry::getKey)
+                    .findAny()
+                    .ifPresent(this::endCall);
+        }
+        return endPoints.contains(endPoint) || (endPoints.size() < maxCallCount && endPoints.add(endPoint));
+    }
+
+    private synchronized void startWait(AbstractEndPoint endPoint) {
+        if (endPoints.contains(endPoint)) {
+            waitStartNanos.putIfAbsent(endPoint, System.nanoTime());
+        }
     }
 
     private synchronized void endCall(AbstractEndPoint endPoint) {
         endPoints.remove(endPoint);
+        waitStartNanos.remove(endPoint);
     }
 
     private synchronized Optional<AbstractEndPoint> findStalled() {

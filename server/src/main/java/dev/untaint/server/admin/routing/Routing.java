@@ -128,10 +128,10 @@ public final class Routing {
     public static <T> LayoutCall<T> addRetriesIfCommitted(Context context, LayoutCall<T> call) {
         return topology -> {
             long deadlineNanos = System.nanoTime() + LEADER_TIMEOUT.toNanos();
-            for (boolean isSuspended = false; ; isSuspended = true) {
+            ListLimiter.suspendCall(context);
+            while (true) {
                 try {
-                    T result = call.call(topology);
-                    return isSuspended ? resumeList(context, result) : result;
+                    return resumeList(context, call.call(topology));
                 } catch (ApiException error) {
                     if (!error.isUnavailable()
                             || !context.res().isCommitted()
@@ -139,7 +139,6 @@ public final class Routing {
                         throw error;
                     }
                 }
-                ListLimiter.suspendCall(context);
                 Thread.sleep(LEADER_RETRY_INTERVAL);
             }
         };

@@ -3,6 +3,8 @@ package dev.untaint.server.admin.routing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.http.ListLimiter;
 import io.javalin.Javalin;
@@ -11,7 +13,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.util.concurrent.CountDownLatch;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(120)
@@ -19,12 +20,14 @@ class ListRetriesTest {
     private final CountDownLatch isWaiting = new CountDownLatch(2);
     private volatile boolean hasLeader;
 
-    @Test
-    void waitingListBlocksNoOtherAndReachesAHalfClosedClient() throws Exception {
+    /** A call of a paused log group does not return, while one of a group without a leader fails at once. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitingListBlocksNoOtherAndReachesAHalfClosedClient(boolean isGroupPaused) throws Exception {
         Javalin server = Javalin.create(config -> {
                     config.startup.showJavalinBanner = false;
                     new ListLimiter(1, _ -> true).register(config);
-                    config.routes.get("/v1/history", this::sendList);
+                    config.routes.get("/v1/history", context -> sendList(context, isGroupPaused));
                     config.routes.get("/v1/audit", context -> context.result("other list"));
                 })
                 .start("127.0.0.1", 0);
@@ -43,10 +46,14 @@ class ListRetriesTest {
         }
     }
 
-    private void sendList(Context context) throws IOException, InterruptedException {
+    private void sendList(Context context, boolean isGroupPaused) throws IOException, InterruptedException {
         context.res().flushBuffer();
         Routing.LayoutCall<String> call = Routing.addRetriesIfCommitted(context, _ -> {
             isWaiting.countDown();
+            while (isGroupPaused && !hasLeader) {
+                Thread.sleep(10);
+                isWaiting.countDown();
+            }
             if (!hasLeader) {
                 throw ApiException.createUnavailable("log group 1 has no leader");
             }
