@@ -10,6 +10,7 @@
 
 **Cost.** One more probe per log node.
 
-**Remains.** `cluster up` or `start-host` that starts no shard can return before the check. `/health/ready` then has the reason.
+**Other hosts.** Only the leader knows whether its log has been checked, so `start-host` also probes the group's replicas on other hosts. The check needs the metadata group, whose hosts may start later.
+So it still returns after 10 s, and then says that the log is unchecked.
 
 **Test.** `LocalClusterTest`.

@@ -1,5 +1,6 @@
 package dev.untaint.launcher;
 
+import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.NodeConfig;
 import dev.untaint.control.lineage.LogIds;
@@ -94,7 +95,7 @@ public final class LocalCluster {
         Optional<String> stopReason;
         try {
             stopReason =
-                    startAndAwait(clusterFile.nodes().stream().filter(selection).toList(), probe, started);
+                    startAndAwait(clusterFile.nodes().stream().filter(selection).toList(), node -> probeWithPeers(node, selection, probe), started);
         } catch (RuntimeException | InterruptedException e) {
             killAll(started);
             throw e;
@@ -102,6 +103,26 @@ public final class LocalCluster {
         if (stopReason.isPresent()) {
             throw new LaunchException("the nodes keep running, but " + stopReason.get());
         }
+    }
+
+    /** Returns whether the log group of a selected node may yet stop for a loss, although {@link #up} has returned. */
+    public boolean hasUncheckedLog(Predicate<NodeConfig> selection) {
+        var readiness = new Readiness(clusterFile);
+        return clusterFile.getLogNodes().stream()
+                .filter(selection)
+                .flatMap(node -> probeWithPeers(node, selection, readiness::findError).stream())
+                .anyMatch(Readiness.UNCHECKED_ERROR::equals);
+    }
+
+    /** Only its leader knows whether a log has been checked for a loss, and that may be a node of another host. */
+    private Optional<String> probeWithPeers(
+            NodeConfig node, Predicate<NodeConfig> selection, Function<NodeConfig, Optional<String>> probe) {
+        return probe.apply(node).or(() -> clusterFile.getLogNodes().stream()
+                .filter(peer -> node instanceof LogNodeConfig own && own.group() == peer.group())
+                .filter(selection.negate())
+                .flatMap(peer -> probe.apply(peer).stream())
+                .filter(error -> error.equals(Readiness.UNCHECKED_ERROR) || error.contains(LogIds.ACCEPT_LOSS_COMMAND))
+                .findFirst());
     }
 
     /** Starts a stopped node and returns its pid without waiting for it to serve. */

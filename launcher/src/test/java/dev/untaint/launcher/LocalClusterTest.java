@@ -2,6 +2,8 @@ package dev.untaint.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import dev.untaint.config.NodeConfig;
 import dev.untaint.control.lineage.LogIds;
 import java.nio.file.Path;
@@ -10,12 +12,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LocalClusterTest {
-    @Test
-    void upWaitsForALogNodeThatReportsALossAfterItWasReady(@TempDir Path path) throws Exception {
+    /** The node that is started is {@code log-0-0}. Its leader may be a peer on another host. */
+    @ParameterizedTest
+    @ValueSource(strings = {"log-0-0", "log-0-1"})
+    void upWaitsForALogNodeThatReportsALossAfterItWasReady(String leaderName, @TempDir Path path) throws Exception {
         ClusterDirectory directory = ClusterDirectory.create(
                 path, ClusterSpec.builder("script").service("s0", 1).build());
         NodeConfig node = directory.readClusterFile().getNode("log-0-0");
@@ -32,7 +35,7 @@ class LocalClusterTest {
             NodeProcess.writePidFile(node, process.pid());
 
             LocalCluster.open(path)
-                    .up(node::equals, _ -> probeResults.isEmpty() ? Optional.empty() : probeResults.remove());
+                    .up(node::equals, probed -> !probed.name().equals(leaderName) || probeResults.isEmpty() ? Optional.empty() : probeResults.remove());
 
             assertThat(probeResults).isEmpty();
         } finally {

@@ -75,6 +75,10 @@ public final class ClusterCommand extends GrowthCommands {
         }
         cluster.up(isOnHost);
         getOut().printf("%d nodes are serving on %s.%n", nodeCount, host);
+        if (cluster.hasUncheckedLog(isOnHost)) {
+            getOut().println("A restarted log has not been checked for a loss yet, so its group may still stop."
+                    + " Start the other hosts, and then run `untaint cluster status`.");
+        }
     }
 
     @Command(name = "start-node", description = "Starts a stopped node, and returns without waiting for it to serve.")
