@@ -20,6 +20,7 @@ A server that stays down is worse than one that recovers, so the setting was rev
 **Fix.** A thread that has waited 1 s for a command with an idempotency key needs a permit, of which the example has half as many as threads. Without one, its client gets 500, which it repeats anyway.
 The command goes on without a thread. The other 100 threads should then suffice for 100 such commands per second, which was not measured.
 
-**Left.** A callee's server still holds a thread for each call that waits for a third service, because a refusal would interrupt the request.
+**The callee's server** cannot refuse a call that waits for a third service, because that would interrupt the request. `EmbeddedShard.callAsync` lets it wait without a thread: in `EmbeddedAsyncCallTest`, one thread serves 20 such calls.
+A server that keeps to `call` can still fill its pool. The heap of many asynchronous requests was not measured.
 
 **Test.** `SpringServicesTest.respondsWhileSalesWaitForAnOutageOfSellers`. Its servers have 4 threads, and a servlet filter blocks the callee.

@@ -80,6 +80,33 @@ public final class EmbeddedShard implements AutoCloseable {
      * @throws UntaintException if the call fails
      */
     public <I, O> Result<O> call(Caller caller, HandlerRef<I, O> handler, String key, @Nullable I input) {
+        CompletableFuture<CallResponse> pending = submitCall(caller, handler, key, input);
+        boolean isRepeatable =
+                caller.idempotencyKey() != null && caller.context() == null && handler instanceof CommandRef;
+        try {
+            return createResult(isRepeatable ? awaitKeyedCommand(pending) : pending.join(), handler);
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof UntaintException refusal ? refusal : e;
+        }
+    }
+
+    /**
+     * Like {@link #call}, but holds no thread. A call with a context can wait for the whole outage of a third service,
+     * and a refusal would interrupt its request. The result completes on a virtual thread, with {@link UntaintException}
+     * if the call fails. Cancelling it does not end the call.
+     *
+     * @throws UntaintException if an argument is invalid
+     */
+    public <I, O> CompletableFuture<Result<O>> callAsync(
+            Caller caller, HandlerRef<I, O> handler, String key, @Nullable I input) {
+        // Unlike thenApplyAsync, this also takes a failure off the event loop.
+        return submitCall(caller, handler, key, input)
+                .whenCompleteAsync((_, _) -> {}, Thread::startVirtualThread)
+                .thenApply(response -> createResult(response, handler));
+    }
+
+    private <I> CompletableFuture<CallResponse> submitCall(
+            Caller caller, HandlerRef<I, ?> handler, String key, @Nullable I input) {
         if (Utf8.findUnpairedSurrogate(key, 0) >= 0) {
             // With a context, the key travels as UTF-8 before any shard checks it.
             throw new InvalidRequestException("key has an unpaired surrogate");
@@ -97,15 +124,10 @@ public final class EmbeddedShard implements AutoCloseable {
                         ? 0
                         : CallOwner.Client.digestInput(StoredJson.encodeWithoutDefaults(input, handler.inputType())),
                 caller.cause());
-        CallResponse response;
-        try {
-            CompletableFuture<CallResponse> pending = server.submit(request, caller.context(), handler);
-            boolean isRepeatable =
-                    caller.idempotencyKey() != null && caller.context() == null && handler instanceof CommandRef;
-            response = isRepeatable ? awaitKeyedCommand(pending) : pending.join();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof UntaintException refusal ? refusal : e;
-        }
+        return server.submit(request, caller.context(), handler);
+    }
+
+    private static <O> Result<O> createResult(CallResponse response, HandlerRef<?, O> handler) {
         if (response.error() != null) {
             throw new UntaintException(response.error(), new String(response.payload(), StandardCharsets.UTF_8));
         }
