@@ -67,4 +67,6 @@ A record with n members grows by 8(n + 2) bytes, and by 8 for each member of its
 - The operations of a failed step have no schema, so repeating an earlier release's needs no confirmation.
 - A forged write of an equal value over an earlier release's bytes taints its readers.
 - A replay does not reproduce an earlier release's request whose passed value is now refused, or whose embedded output is now canonical.
+  A test of that showed something worse for sends, emits and inputs: the record was not checked, but the rerun was, so it failed with 422 after its earlier steps. A refusal that the original did not have now stops the request.
+  `ReplayedHandlersTest.rerunsACallWhoseSentValueIsNowRefused` is expected to fail.
 - The simulator has no JSON fields.

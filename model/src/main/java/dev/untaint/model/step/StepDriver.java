@@ -10,6 +10,9 @@ public interface StepDriver {
      */
     @Nullable StepContext startStep();
 
+    /** Reports that the running step could not send, emit or pass a value, because it would not read back. */
+    default void onValueRefused() {}
+
     /** Runs {@code execution}, which must end each step before {@link Execution#resume} returns. */
     default void runExecution(Execution execution) {
         for (StepContext step; (step = startStep()) != null; ) {

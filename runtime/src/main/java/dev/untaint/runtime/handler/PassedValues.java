@@ -1,5 +1,6 @@
 package dev.untaint.runtime.handler;
 
+import dev.untaint.api.HandlerFailedException;
 import dev.untaint.json.StoredJson;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.step.StepContext;
@@ -12,13 +13,16 @@ import org.jspecify.annotations.Nullable;
  * does not check its recorded values again, since an earlier release has accepted more.
  */
 final class PassedValues {
+    /** Runs in a replay, before the handler gets the exception of a refusal. */
+    static final ScopedValue<Runnable> ON_REFUSAL = ScopedValue.newInstance();
+
     private PassedValues() {}
 
     static byte[] encodeSentValue(StepContext step, @Nullable Object value, Class<?> type) {
         byte[] json = StoredJson.encode(value, type);
         List<Op> recordedOps = step.findRemainingOps();
         if (recordedOps == null || recordedOps.isEmpty() || !hasJson(recordedOps.getFirst(), json)) {
-            StoredJson.verifySentValue(value, json, type);
+            runCheck(() -> StoredJson.verifySentValue(value, json, type));
         }
         return json;
     }
@@ -26,9 +30,22 @@ final class PassedValues {
     /** A record has only the digest of its calls, which follow its last op. */
     static byte[] encodeCallInput(StepContext step, @Nullable Object input, Class<?> type) {
         List<Op> recordedOps = step.findRemainingOps();
-        return recordedOps != null && recordedOps.isEmpty()
-                ? StoredJson.encode(input, type)
-                : StoredJson.encodeCallInput(input, type);
+        byte[] json = StoredJson.encode(input, type);
+        if (recordedOps == null || !recordedOps.isEmpty()) {
+            runCheck(() -> StoredJson.verifyCallValue(input, json, type));
+        }
+        return json;
+    }
+
+    private static void runCheck(Runnable check) {
+        try {
+            check.run();
+        } catch (HandlerFailedException refusal) {
+            if (ON_REFUSAL.isBound()) {
+                ON_REFUSAL.get().run();
+            }
+            throw refusal;
+        }
     }
 
     private static boolean hasJson(Op op, byte[] json) {

@@ -2,7 +2,9 @@ package dev.untaint.runtime.handler;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.api.CommandContext;
 import dev.untaint.api.CommandRef;
 import dev.untaint.api.Field;
@@ -43,11 +45,25 @@ class ReplayedHandlersTest {
 
     record Totals(long sum, int count) {}
 
+    /** Its JSON lacks a field, which an earlier release accepted. */
+    static final class Booking {
+        public long cents;
+        long fee;
+
+        static Booking create(long cents) {
+            var booking = new Booking();
+            booking.cents = cents;
+            booking.fee = 1;
+            return booking;
+        }
+    }
+
     private static final Field<Long> RATE = Field.int64("rate");
     private static final Field<Tier> TIER = Field.json("tier", Tier.class);
     private static final Field<Totals> TOTALS = Field.json("totals", Totals.class);
     private static final Operation<Totals, Long> ADD = new Operation<>(
             "add", TOTALS.type(), ValueType.INT64, (totals, amount) -> new Totals(amount, totals == null ? 0 : 1));
+    private static final CommandRef<Booking, Void> BOOK = CommandRef.of("ledger", "book", Booking.class);
     private static final CommandRef<Void, Void> PAY = CommandRef.of("ledger", "pay", Void.class);
 
     @ParameterizedTest
@@ -122,6 +138,37 @@ class ReplayedHandlersTest {
 
         assertThat(rerun.stopReason()).isEqualTo(StopReason.LIMIT_EXCEEDED);
         assertThat(rerun.output()).isNull();
+    }
+
+    @Test
+    void sentValueThatIsNowRefusedStopsTheCallInsteadOfFailingIt() throws Exception {
+        CallExecution rerun = rerunSendOfBooking();
+
+        assertThat(rerun.stopReason()).isEqualTo(StopReason.NOT_REPRODUCIBLE);
+        assertThat(rerun.output()).isNull();
+    }
+
+    @Test
+    void refusalThatTheOriginalHasCaughtStopsNothing() throws Exception {
+        CallExecution rerun = rerun(context -> {
+            long rate = getRate(context);
+            assertThatThrownBy(() -> context.send(BOOK, "k", Booking.create(rate)))
+                    .isInstanceOf(HandlerFailedException.class);
+        });
+
+        assertThat(rerun.stopReason()).isNull();
+    }
+
+    @Test
+    @ExpectedFailure(message = "the reason of the stop")
+    void rerunsACallWhoseSentValueIsNowRefused() throws Exception {
+        assertThat(rerunSendOfBooking().stopReason()).as("the reason of the stop").isNull();
+    }
+
+    private static CallExecution rerunSendOfBooking() throws Exception {
+        return rerun(
+                context -> context.send(BOOK, "k", Booking.create(getRate(context))),
+                new Op.Send(2, "ledger", "k", "book", "{\"cents\":99}".getBytes(UTF_8), 0));
     }
 
     private static Consumer<CommandContext> createCorrectedPath(Consumer<CommandContext> body) {

@@ -71,6 +71,12 @@ final class CorrectedRun extends HandlerRun {
                 predictions.input(), steps, output == null ? null : encodings.restoreOutput(output), stopReason);
     }
 
+    /** An earlier release has accepted more values. A failure for that would leave an honest request half done. */
+    @Override
+    boolean hasNewRefusal() {
+        return hasRefusedValue && original != null && !original.hasRefusedValue;
+    }
+
     private TaskItem.@Nullable OriginalStep findTimedOriginal() {
         int index = steps.size();
         return original != null

@@ -52,6 +52,9 @@ abstract class HandlerRun implements CodeRun, StepDriver, StepSink, Operations {
     /** The last step has stopped with an {@link OutOfMemoryError}. */
     boolean outOfMemory;
 
+    /** A step could not pass a value, because that would not read back. */
+    volatile boolean hasRefusedValue;
+
     private final HandlerInfo info;
     private final byte[] input;
     private @Nullable StepExecutor executor;
@@ -126,7 +129,7 @@ abstract class HandlerRun implements CodeRun, StepDriver, StepSink, Operations {
         if (ended.isOutOfMemory(result)) {
             outOfMemory = true;
             stopReason = StopReason.LIMIT_EXCEEDED;
-        } else if (result instanceof StepResult.Defer || needsOtherVersion) {
+        } else if (result instanceof StepResult.Defer || needsOtherVersion || hasNewRefusal()) {
             stopReason = StopReason.NOT_REPRODUCIBLE;
         } else if (end != null) {
             output = new RecordedOutput(end.outcome(), end.body());
@@ -135,6 +138,16 @@ abstract class HandlerRun implements CodeRun, StepDriver, StepSink, Operations {
         }
         boolean failed = stopReason != null || (end != null && end.outcome() != Outcome.OK);
         closeStep(ended, failed ? ended.getObservations() : ended.getOps(), result);
+    }
+
+    @Override
+    public final void onValueRefused() {
+        hasRefusedValue = true;
+    }
+
+    /** Returns whether a value is refused although the original has passed all of its own. */
+    boolean hasNewRefusal() {
+        return false;
     }
 
     @Override
