@@ -14,6 +14,7 @@ An `OutOfMemoryError` failed its handler, so a child request stayed half done an
 
 The aborted step records its reads. A child request runs again, and shares the bound of timeouts: 6 attempts and 2 minutes, after which it is listed as interrupted. An operation in a repair blocks that repair.
 The tests inject the error. A really full heap was not tested, and it can still end the event loop's thread outside the shard's tasks, which stops the process's shards until a failover or a restart.
+`NodeEventLoopTest` shows that, and is expected to fail. Restarting the loop was rejected: a message that it has half read would be lost or repeated without a disconnect.
 
 ## A long task
 

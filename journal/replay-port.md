@@ -25,3 +25,5 @@ Whether `cluster up` changes a shard's files before the refusal is not tested.
 
 `346f68fe` demands full speed from the first step if traffic loses nothing. `keepsMostOfTheThroughputInAShortRepair` demands a share below 0.3 in the first step if it loses everything.
 Until the first measurement both have the same input, so no controller passes both. The ramp after that measurement could be shorter. That changes a repair's speed, and was not tried.
+
+The controller now also knows which shards are short of CPU. Where none is, the test again demands full speed in every step, exactly as in `346f68fe`. Only a cluster that is short of CPU has a ramp.

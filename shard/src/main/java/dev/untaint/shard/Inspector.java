@@ -166,7 +166,8 @@ final class Inspector {
                                 counters,
                                 keys,
                                 effects,
-                                query.flush() ? context.code.listResubmittableHandlers() : List.of(), effects.isEmpty() ? List.of() : List.copyOf(context.code.getReconciledTypes())));
+                                query.flush() ? context.code.listResubmittableHandlers() : List.of(),
+                                effects.isEmpty() ? List.of() : List.copyOf(context.code.getReconciledTypes())));
     }
 
     private EffectState getEffectState(EffectPreview effect) {

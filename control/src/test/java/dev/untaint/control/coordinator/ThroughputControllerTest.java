@@ -31,8 +31,14 @@ class ThroughputControllerTest {
     }
 
     private static Means runController(Totals baseline, DoubleFunction<Totals> cluster, int stepCount) {
+        return runController(baseline, cluster, stepCount, baseline.requestCount());
+    }
+
+    /** {@code constrainedRate} is the part of the baseline on shards that are short of CPU. */
+    private static Means runController(
+            Totals baseline, DoubleFunction<Totals> cluster, int stepCount, long constrainedRate) {
         var controller = new ThroughputController(
-                new LiveLoad(baseline.requestCount(), baseline.requestCount(), Totals.ZERO, Totals.ZERO), 0, 0);
+                new LiveLoad(baseline.requestCount(), constrainedRate, Totals.ZERO, Totals.ZERO), 0, 0);
         var delayed = new ArrayDeque<>(Collections.nCopies(DELAY_STEPS, LiveLoad.NONE));
         Totals actual = Totals.ZERO;
         double rateSum = 0;
@@ -46,7 +52,7 @@ class ThroughputControllerTest {
             double stepSeconds = STEP_MILLIS / 1e3;
             delayed.add(new LiveLoad(
                     baseline.requestCount(),
-                    baseline.requestCount(),
+                    constrainedRate,
                     baseline.multiply(step * stepSeconds),
                     actual.multiply(stepSeconds)));
             controller.updateShare(delayed.remove(), step < TRACE_STEPS ? 0 : 1, step * STEP_MILLIS);
@@ -108,8 +114,13 @@ class ThroughputControllerTest {
         assertThat(runController(Totals.ZERO, _ -> Totals.ZERO).share()).isEqualTo(1);
     }
 
-    /** No start can have full speed: until the first measurement, the input equals that of a repair with a loss. */
+    /**
+     * With spare CPU, every step has full speed. Without, no start can have it: until the first measurement, the input
+     * equals that of a repair with a loss.
+     */
     private static void assertFullSpeedAfterEachStart(Totals actual) {
+        assertThat(runController(BASELINE, _ -> actual, 400, 0).share()).isEqualTo(1);
+
         List<Double> shares = new ArrayList<>();
         runController(BASELINE, share -> {
             shares.add(share);

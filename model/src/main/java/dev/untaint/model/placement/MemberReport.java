@@ -18,7 +18,7 @@ public record MemberReport(
         long cpuDelayMillis,
         boolean degraded,
         List<ShardReport> shards,
- CodeDigests code) {
+        CodeDigests code) {
     public @Nullable ShardReport findShard(int shardId) {
         return shards.stream()
                 .filter(shard -> shard.shardId() == shardId)

@@ -1,11 +1,11 @@
 package dev.untaint.model.step;
 
-import java.util.Collection;
 import dev.untaint.model.record.ByteSlice;
 import dev.untaint.model.record.CallOwner;
 import dev.untaint.model.record.ExternalRequest;
 import dev.untaint.model.record.Suspension;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Collection;
 import java.util.List;
 
 /** The hashes that step records hold, or that they imply. They are part of the stored format, and not cryptographic. */
@@ -57,7 +57,10 @@ public final class Digests {
 
     /** Returns a hash of {@code names} that does not depend on their order. */
     public static long digestNames(long seed, Collection<String> names) {
-        return names.stream().mapToLong(name -> ByteSlice.computeHash(seed, name)).sum() + seed;
+        return names.stream()
+                        .mapToLong(name -> ByteSlice.computeHash(seed, name))
+                        .sum()
+                + seed;
     }
 
     private static long hashTarget(long seed, String key, String handler, byte[] input) {

@@ -1,6 +1,5 @@
 package dev.untaint.protocol.message;
 
-import dev.untaint.model.replay.CodeStop;
 import dev.untaint.model.codec.Since;
 import dev.untaint.model.codec.Tag;
 import dev.untaint.model.id.Stamp;
@@ -13,6 +12,7 @@ import dev.untaint.model.repair.Pin;
 import dev.untaint.model.repair.Policy;
 import dev.untaint.model.repair.TraceCounts;
 import dev.untaint.model.repair.WorkShare;
+import dev.untaint.model.replay.CodeStop;
 import dev.untaint.model.replay.PassDecision;
 import dev.untaint.model.replay.PassState;
 import dev.untaint.model.selector.Selector;
@@ -182,7 +182,8 @@ public sealed interface ControlMessage extends Message {
             long[] sentCounts,
             long[] receivedCounts,
             PassState pass,
-            boolean hasShardFailed, List<CodeStop> codeStops) {}
+            boolean hasShardFailed,
+            List<CodeStop> codeStops) {}
 
     /**
      * The last repair that the group has committed. It is finished when {@code activity} waits for nothing.

@@ -42,7 +42,8 @@ public sealed interface InspectionMessage extends ShardMessage {
             Counters counters,
             List<KeyResult> keys,
             List<EffectState> effects,
-            List<String> resubmittableHandlers, List<String> reconciledTypes)
+            List<String> resubmittableHandlers,
+            List<String> reconciledTypes)
             implements Response {}
 
     /** Asks for a page of the child requests that the shard has sent, and that are interrupted or wait. */

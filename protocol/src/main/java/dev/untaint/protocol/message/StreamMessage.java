@@ -1,6 +1,5 @@
 package dev.untaint.protocol.message;
 
-import dev.untaint.model.replay.CodeStop;
 import dev.untaint.model.codec.Since;
 import dev.untaint.model.codec.Tag;
 import dev.untaint.model.id.Ids;
@@ -21,6 +20,7 @@ import dev.untaint.model.repair.Finding;
 import dev.untaint.model.repair.LiveLoad;
 import dev.untaint.model.repair.Policy;
 import dev.untaint.model.repair.WorkShare;
+import dev.untaint.model.replay.CodeStop;
 import dev.untaint.model.selector.RequestOrigin;
 import dev.untaint.model.topology.LayoutChange;
 import it.unimi.dsi.fastutil.HashCommon;

@@ -419,7 +419,8 @@ public final class ShardHost {
                             Stream.concat(
                                             shards.values().stream().map(hosted -> hosted.createReport(nowMillis)),
                                             reportUnopenedShards())
-                                    .toList(), host.code.getDigests()));
+                                    .toList(),
+                            host.code.getDigests()));
         }
     }
 

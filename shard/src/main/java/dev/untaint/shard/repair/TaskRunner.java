@@ -1,15 +1,15 @@
 package dev.untaint.shard.repair;
 
-import java.util.function.BiConsumer;
-import java.util.List;
-import dev.untaint.model.replay.CodeStop;
 import dev.untaint.model.id.Stamp;
+import dev.untaint.model.replay.CodeStop;
 import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.shard.stream.SessionScope;
 import dev.untaint.shard.stream.ShardContext;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -63,13 +63,15 @@ public final class TaskRunner {
                 runningBytes -= taskBytes;
                 context.environment.network().send(leaderNodeId, result);
             });
-            executor.execute(task.content(), (content, stopKinds) -> onResult.accept(createResult(id, content, stopKinds)));
+            executor.execute(
+                    task.content(), (content, stopKinds) -> onResult.accept(createResult(id, content, stopKinds)));
         }
     }
 
     private StreamMessage.TaskResult createResult(TaskId id, byte[] content, Set<CodeStop.Kind> stopKinds) {
         List<CodeStop> stops = stopKinds.stream()
-                .map(kind -> new CodeStop(context.info.service(), kind, context.code.getDigests().getDigest(kind)))
+                .map(kind -> new CodeStop(
+                        context.info.service(), kind, context.code.getDigests().getDigest(kind)))
                 .toList();
         return new StreamMessage.TaskResult(id.runId, id.taskId, content, stops);
     }

@@ -1,11 +1,11 @@
 package dev.untaint.shard.replay;
 
-import java.util.function.BiConsumer;
-import java.util.Set;
 import dev.untaint.model.replay.CodeStop;
 import dev.untaint.model.step.CallTarget;
 import dev.untaint.model.step.Limits;
 import dev.untaint.model.step.ServiceCode;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 

@@ -1,7 +1,5 @@
 package dev.untaint.shard.replay;
 
-import java.util.EnumSet;
-import java.util.Set;
 import dev.untaint.model.replay.CodeStop;
 import dev.untaint.model.replay.StopReason;
 import dev.untaint.model.step.HandlerBatch;
@@ -10,8 +8,10 @@ import dev.untaint.model.step.HandlerInfo;
 import dev.untaint.protocol.task.ItemResult;
 import dev.untaint.protocol.task.TaskItem;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the items of one task in order. Its monitor is held between the entries into the service's code. */

@@ -347,6 +347,18 @@ class LossWitnessTest {
     }
 
     @Test
+    @ExpectedFailure(message = "the write that only the store has")
+    void acceptanceAdoptsAStoreThatIsAheadOfTheLog() {
+        GroupBackup old = GroupBackup.create(cluster, 0);
+        scenario.runCommand(USER, B, set(500));
+        scenario.runFor(2_000);
+
+        scenario.restoreAndAcceptLoss(old);
+
+        assertThat(scenario.readField(B)).as("the write that only the store has").isEqualTo(new Value.Int(500));
+    }
+
+    @Test
     void acceptanceKeepsTheRemovalOfAProcessThatOwnsAShardAgain() {
         ShardNode home = scenario.getShard(B);
         ShardNode joined = cluster.startJoinedNode(B.service());
