@@ -1,7 +1,7 @@
 package dev.untaint.launcher;
 
-import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.ClusterFile;
+import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.NodeConfig;
 import dev.untaint.control.lineage.LogIds;
 import java.nio.file.Path;
@@ -94,8 +94,10 @@ public final class LocalCluster {
         List<ProcessHandle> started = new ArrayList<>();
         Optional<String> stopReason;
         try {
-            stopReason =
-                    startAndAwait(clusterFile.nodes().stream().filter(selection).toList(), node -> probeWithPeers(node, selection, probe), started);
+            stopReason = startAndAwait(
+                    clusterFile.nodes().stream().filter(selection).toList(),
+                    node -> probeWithPeers(node, selection, probe),
+                    started);
         } catch (RuntimeException | InterruptedException e) {
             killAll(started);
             throw e;
@@ -117,12 +119,14 @@ public final class LocalCluster {
     /** Only its leader knows whether a log has been checked for a loss, and that may be a node of another host. */
     private Optional<String> probeWithPeers(
             NodeConfig node, Predicate<NodeConfig> selection, Function<NodeConfig, Optional<String>> probe) {
-        return probe.apply(node).or(() -> clusterFile.getLogNodes().stream()
-                .filter(peer -> node instanceof LogNodeConfig own && own.group() == peer.group())
-                .filter(selection.negate())
-                .flatMap(peer -> probe.apply(peer).stream())
-                .filter(error -> error.equals(Readiness.UNCHECKED_ERROR) || error.contains(LogIds.ACCEPT_LOSS_COMMAND))
-                .findFirst());
+        return probe.apply(node)
+                .or(() -> clusterFile.getLogNodes().stream()
+                        .filter(peer -> node instanceof LogNodeConfig own && own.group() == peer.group())
+                        .filter(selection.negate())
+                        .flatMap(peer -> probe.apply(peer).stream())
+                        .filter(error ->
+                                error.equals(Readiness.UNCHECKED_ERROR) || error.contains(LogIds.ACCEPT_LOSS_COMMAND))
+                        .findFirst());
     }
 
     /** Starts a stopped node and returns its pid without waiting for it to serve. */

@@ -2,8 +2,6 @@ package dev.untaint.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import dev.untaint.config.NodeConfig;
 import dev.untaint.control.lineage.LogIds;
 import java.nio.file.Path;
@@ -13,6 +11,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LocalClusterTest {
     /** The node that is started is {@code log-0-0}. Its leader may be a peer on another host. */
@@ -35,7 +35,11 @@ class LocalClusterTest {
             NodeProcess.writePidFile(node, process.pid());
 
             LocalCluster.open(path)
-                    .up(node::equals, probed -> !probed.name().equals(leaderName) || probeResults.isEmpty() ? Optional.empty() : probeResults.remove());
+                    .up(
+                            node::equals,
+                            probed -> !probed.name().equals(leaderName) || probeResults.isEmpty()
+                                    ? Optional.empty()
+                                    : probeResults.remove());
 
             assertThat(probeResults).isEmpty();
         } finally {

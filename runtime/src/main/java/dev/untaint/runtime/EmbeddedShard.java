@@ -92,8 +92,8 @@ public final class EmbeddedShard implements AutoCloseable {
 
     /**
      * Like {@link #call}, but holds no thread. A call with a context can wait for the whole outage of a third service,
-     * and a refusal would interrupt its request. The result completes on a virtual thread, with {@link UntaintException}
-     * if the call fails. Cancelling it does not end the call.
+     * and a refusal would interrupt its request. The result completes on a virtual thread, with
+     * {@link UntaintException} if the call fails. Cancelling it does not end the call.
      *
      * @throws UntaintException if an argument is invalid
      */

@@ -6,8 +6,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import tools.jackson.databind.JsonNode;
-import java.time.Duration;
 import dev.untaint.api.CommandContext;
 import dev.untaint.api.CommandRef;
 import dev.untaint.api.EffectType;
@@ -17,10 +15,12 @@ import dev.untaint.client.AdminClient;
 import dev.untaint.client.RepairRequest;
 import dev.untaint.client.Selector;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** A replay lowers two executed payouts of each seller, whose reconciler then books a negative balance. */
 @Timeout(120)
@@ -71,7 +71,10 @@ class ReconciledViolationsTest {
             Selector selector = Selector.ofPrincipal("attacker");
             for (RepairRequest request : List.of(RepairRequest.remove(selector), RepairRequest.replay(selector))) {
                 String planId = admin.createRepair(request, false);
-                assertViolations(admin, planId, "bank/: not evaluated: the changes of reconcilers that run after the commit (2)");
+                assertViolations(
+                        admin,
+                        planId,
+                        "bank/: not evaluated: the changes of reconcilers that run after the commit (2)");
                 admin.cancelRepair(planId);
             }
 
@@ -90,9 +93,11 @@ class ReconciledViolationsTest {
     private static void assertViolations(AdminClient admin, String id, String... expected) throws InterruptedException {
         String path = AdminClient.getRepairPath(id) + "/violations";
         admin.awaitSummarySection(id, "changes");
-        for (Iterable<JsonNode> rows : List.of(admin.getList(path), admin.get(path + "?limit=10").path("items"))) {
+        for (Iterable<JsonNode> rows :
+                List.of(admin.getList(path), admin.get(path + "?limit=10").path("items"))) {
             assertThat(rows)
-                    .map(row -> row.path("service").asString() + "/" + row.path("key").asString("") + ": "
+                    .map(row -> row.path("service").asString() + "/"
+                            + row.path("key").asString("") + ": "
                             + row.path("rule").asString())
                     .containsExactlyInAnyOrder(expected);
         }

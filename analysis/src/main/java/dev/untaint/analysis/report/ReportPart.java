@@ -1,6 +1,5 @@
 package dev.untaint.analysis.report;
 
-import dev.untaint.analysis.report.change.ReconcilerChildren;
 import dev.untaint.analysis.history.History;
 import dev.untaint.analysis.history.Index;
 import dev.untaint.analysis.history.StreamState;
@@ -10,6 +9,7 @@ import dev.untaint.analysis.report.block.ReportRow;
 import dev.untaint.analysis.report.block.RowBlock;
 import dev.untaint.analysis.report.block.RowBlockWriter;
 import dev.untaint.analysis.report.change.ChangeScan;
+import dev.untaint.analysis.report.change.ReconcilerChildren;
 import dev.untaint.analysis.report.exposed.ExposedScan;
 import dev.untaint.analysis.report.honest.HonestScan;
 import dev.untaint.analysis.report.lost.LostReplyScan;

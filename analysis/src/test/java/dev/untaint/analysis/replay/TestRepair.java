@@ -202,7 +202,8 @@ final class TestRepair {
             new ReplayExecutor(cluster.code, Limits.DEFAULTS, _ -> {}, _ -> "")
                     .execute(
                             task.content(),
-                            (result, _) -> group.results.add(new ExecutorPayload(task.shardId(), task.taskId(), result)));
+                            (result, _) ->
+                                    group.results.add(new ExecutorPayload(task.shardId(), task.taskId(), result)));
         }
     }
 

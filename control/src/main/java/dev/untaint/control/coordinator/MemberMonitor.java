@@ -1,10 +1,10 @@
 package dev.untaint.control.coordinator;
 
-import dev.untaint.model.replay.CodeDigests;
 import dev.untaint.model.placement.Assignment;
 import dev.untaint.model.placement.Member;
 import dev.untaint.model.placement.MemberReport;
 import dev.untaint.model.placement.ShardReport;
+import dev.untaint.model.replay.CodeDigests;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package dev.untaint.control.coordinator;
 
-import dev.untaint.model.replay.CodeStop;
 import dev.untaint.model.id.Timestamps;
+import dev.untaint.model.replay.CodeStop;
 import dev.untaint.model.replay.PassDecision;
 import dev.untaint.model.replay.PassState;
 import dev.untaint.model.replay.StepOrder;

@@ -1,8 +1,8 @@
 package dev.untaint.control.coordinator;
 
-import dev.untaint.model.replay.CodeStop;
 import dev.untaint.model.id.Stamp;
 import dev.untaint.model.repair.TraceCounts;
+import dev.untaint.model.replay.CodeStop;
 import dev.untaint.model.replay.PassDecision;
 import dev.untaint.protocol.message.ControlMessage;
 import dev.untaint.protocol.message.ControlMessage.RunPhase;
@@ -118,7 +118,9 @@ final class RunControl {
     }
 
     List<CodeStop> listCodeStops() {
-        return replay == null ? List.of() : ReplayControl.listCodeStops(streamReports().toList());
+        return replay == null
+                ? List.of()
+                : ReplayControl.listCodeStops(streamReports().toList());
     }
 
     /** Takes the check of {@link #listCodeStops}. Its waits keep a round from completing. */
@@ -328,7 +330,8 @@ final class RunControl {
     }
 
     private boolean isRoundDisturbed() {
-        return hasAwaitedDeployment || ReplayControl.hasShardFailed(streamReports().toList());
+        return hasAwaitedDeployment
+                || ReplayControl.hasShardFailed(streamReports().toList());
     }
 
     private void doubleAttemptTimeout() {

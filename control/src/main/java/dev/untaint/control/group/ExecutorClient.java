@@ -1,17 +1,17 @@
 package dev.untaint.control.group;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
-import dev.untaint.model.replay.CodeStop;
 import dev.untaint.analysis.replay.job.ExecutorPayload;
 import dev.untaint.model.id.Stamp;
 import dev.untaint.model.repair.WorkShare;
+import dev.untaint.model.replay.CodeStop;
 import dev.untaint.protocol.message.StreamMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**

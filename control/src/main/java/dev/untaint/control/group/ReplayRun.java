@@ -252,7 +252,8 @@ final class ReplayRun extends TraceRun {
                 driver.exchange.listSentCounts(),
                 driver.exchange.listTakenCounts(),
                 driver.getOutput().pass(),
-                roundOwnerDigest != digestOwners(), driver.executors.listCodeStops());
+                roundOwnerDigest != digestOwners(),
+                driver.executors.listCodeStops());
     }
 
     /** Returns a number that changes when a shard fails or gets another owner. */

@@ -2,11 +2,11 @@ package dev.untaint.control.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.untaint.model.replay.CodeDigests;
 import dev.untaint.model.placement.Assignment;
 import dev.untaint.model.placement.Member;
 import dev.untaint.model.placement.MemberReport;
 import dev.untaint.model.placement.ShardReport;
+import dev.untaint.model.replay.CodeDigests;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -135,6 +135,8 @@ class ReplayControlTest {
                         control.createDirective(0).cutTimestamp(),
                         sentCounts,
                         receivedCounts,
-                        pass, false, List.of()));
+                        pass,
+                        false,
+                        List.of()));
     }
 }

@@ -40,7 +40,8 @@ record ReplayedHandlers(
         try (CallMemory.Account memory = callMemory.openChildAccount(invocation.handler(), invocation.callPath())) {
             ReplayedSteps steps = new ReplayedSteps(driver);
             var context = new HandlerContext(present, invocation, steps, tickets, memory);
-            steps.endStep(ScopedValue.where(ValueCodec.ON_LATER_VERSION, steps::deferAtEndOfStep).where(PassedValues.ON_REFUSAL, driver::onValueRefused)
+            steps.endStep(ScopedValue.where(ValueCodec.ON_LATER_VERSION, steps::deferAtEndOfStep)
+                    .where(PassedValues.ON_REFUSAL, driver::onValueRefused)
                     .call(() -> invoker.invoke(definition, invocation, memory, context)));
         }
     }

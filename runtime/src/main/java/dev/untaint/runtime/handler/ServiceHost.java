@@ -1,7 +1,5 @@
 package dev.untaint.runtime.handler;
 
-import dev.untaint.model.step.Digests;
-import dev.untaint.model.replay.CodeDigests;
 import dev.untaint.api.EffectDefinition;
 import dev.untaint.api.HandlerDefinition;
 import dev.untaint.api.HandlerOption;
@@ -14,6 +12,8 @@ import dev.untaint.metrics.MetricsPage;
 import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.Value;
+import dev.untaint.model.replay.CodeDigests;
+import dev.untaint.model.step.Digests;
 import dev.untaint.model.step.Execution;
 import dev.untaint.model.step.HandlerBatch;
 import dev.untaint.model.step.HandlerCode;
@@ -130,7 +130,8 @@ public final class ServiceHost implements ServiceCode {
     /** Two builds can have one version, so the names of their handlers and operations count too. */
     private CodeDigests computeDigests() {
         CodeDigests declared = ServiceCode.super.getDigests();
-        long versions = Digests.digestNames(declared.versions(), service.handlers().keySet());
+        long versions =
+                Digests.digestNames(declared.versions(), service.handlers().keySet());
         versions = Digests.digestNames(versions, service.operations().keySet());
         for (Service earlier : service.earlierVersions()) {
             versions = Digests.digestNames(versions, earlier.handlers().keySet());

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.api.CommandContext;
 import dev.untaint.api.CommandRef;
 import dev.untaint.api.Field;
@@ -12,6 +11,7 @@ import dev.untaint.api.HandlerFailedException;
 import dev.untaint.api.Operation;
 import dev.untaint.api.Service;
 import dev.untaint.api.ValueType;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.Outcome;
@@ -162,7 +162,9 @@ class ReplayedHandlersTest {
     @Test
     @ExpectedFailure(message = "the reason of the stop")
     void rerunsACallWhoseSentValueIsNowRefused() throws Exception {
-        assertThat(rerunSendOfBooking().stopReason()).as("the reason of the stop").isNull();
+        assertThat(rerunSendOfBooking().stopReason())
+                .as("the reason of the stop")
+                .isNull();
     }
 
     private static CallExecution rerunSendOfBooking() throws Exception {
@@ -226,7 +228,9 @@ class ReplayedHandlersTest {
                     service, loop, HandlerScheduler.create(), new ContextTickets(0, loop, null, _ -> null), false);
             CompletableFuture<byte[]> results = new CompletableFuture<>();
             new ReplayExecutor(host, Limits.DEFAULTS, _ -> {}, _ -> "")
-                    .execute(TaskItem.LIST_CODEC.encode(List.of(TaskItem.CODEC.encode(call))), (content, _) -> results.complete(content));
+                    .execute(
+                            TaskItem.LIST_CODEC.encode(List.of(TaskItem.CODEC.encode(call))),
+                            (content, _) -> results.complete(content));
             ItemResult result = ItemResult.CODEC.decode(
                     TaskItem.LIST_CODEC.decode(results.get()).getFirst());
             ItemResult lastResult = result instanceof ItemResult.OutOfMemory failure ? failure.toStop() : result;

@@ -22,7 +22,10 @@ public final class ReplayExecutor {
         context = new ExecutorContext(code, limits, checkTarget, getVersionAt);
     }
 
-    /** Starts {@code task}. Like this method, {@code onResult} runs on the owner thread. It gets the result, and why this process's code has stopped items. */
+    /**
+     * Starts {@code task}. Like this method, {@code onResult} runs on the owner thread. It gets the result, and why
+     * this process's code has stopped items.
+     */
     public void execute(byte[] task, BiConsumer<byte[], Set<CodeStop.Kind>> onResult) {
         TaskRun run = new TaskRun(context, task);
         context.code().runBatch(run, () -> onResult.accept(run.getResult(), run.getCodeStopKinds()));

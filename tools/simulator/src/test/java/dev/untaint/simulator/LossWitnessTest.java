@@ -355,7 +355,9 @@ class LossWitnessTest {
 
         scenario.restoreAndAcceptLoss(old);
 
-        assertThat(scenario.readField(B)).as("the write that only the store has").isEqualTo(new Value.Int(500));
+        assertThat(scenario.readField(B))
+                .as("the write that only the store has")
+                .isEqualTo(new Value.Int(500));
     }
 
     @Test

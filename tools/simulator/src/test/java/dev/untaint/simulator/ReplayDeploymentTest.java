@@ -137,8 +137,8 @@ class ReplayDeploymentTest {
     }
 
     private void applyPlan() {
-        var apply = new MetadataCommand.Apply(
-                getStatus().repair().id(), Long.MAX_VALUE, Long.MAX_VALUE, List.of(), false);
+        var apply =
+                new MetadataCommand.Apply(getStatus().repair().id(), Long.MAX_VALUE, Long.MAX_VALUE, List.of(), false);
         scenario.getSimulation().getAdministrator().submitAfter(0, apply);
     }
 

@@ -1,8 +1,5 @@
 package dev.untaint.analysis.report.change;
 
-import dev.untaint.protocol.message.InspectionMessage.EffectState;
-import java.util.function.Consumer;
-import java.util.Map;
 import dev.untaint.analysis.report.block.PartOutput;
 import dev.untaint.analysis.report.block.ReportRow;
 import dev.untaint.analysis.report.block.RowBlock.Category;
@@ -17,12 +14,15 @@ import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.EffectBatch;
 import dev.untaint.model.repair.FeedItem;
 import dev.untaint.model.topology.ShardInfo;
+import dev.untaint.protocol.message.InspectionMessage.EffectState;
 import dev.untaint.protocol.message.InspectionMessage.KeyPreview;
 import dev.untaint.protocol.message.InspectionMessage.KeyResult;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the rows of one task of a {@link ChangeScan}, after the shards have evaluated what they need. */
@@ -76,7 +76,8 @@ final class ChangeRows {
             if (kinds.contains(Kind.EFFECT)) {
                 addEffect(shard, planned.effect(), state);
             }
-            if (state != EffectState.PENDING && getEvaluator().hasReconciler(shard, planned.effect().type())) {
+            if (state != EffectState.PENDING
+                    && getEvaluator().hasReconciler(shard, planned.effect().type())) {
                 onReconciler.accept(shard.service());
             }
         });

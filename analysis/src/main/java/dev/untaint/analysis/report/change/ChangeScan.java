@@ -1,6 +1,5 @@
 package dev.untaint.analysis.report.change;
 
-import java.util.concurrent.ConcurrentSkipListMap;
 import dev.untaint.analysis.history.StreamState;
 import dev.untaint.analysis.report.block.PartOutput;
 import dev.untaint.analysis.report.block.ReportBlock;
@@ -22,6 +21,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

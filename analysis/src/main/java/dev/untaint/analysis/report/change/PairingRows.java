@@ -1,6 +1,5 @@
 package dev.untaint.analysis.report.change;
 
-import java.util.function.Consumer;
 import dev.untaint.analysis.report.block.PartOutput;
 import dev.untaint.analysis.report.block.ReportBlock;
 import dev.untaint.analysis.report.block.ReportRow;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the pairings that the shards preview as rows of a plan's list of effects. It belongs to one task. */
@@ -41,7 +41,8 @@ final class PairingRows {
     private @Nullable ShardInfo shard;
     private long byteCount;
 
-    private PairingRows(ShardAccess shards, PartOutput output, Set<ShardInfo> unresponsiveShards, Consumer<String> onReconciler) {
+    private PairingRows(
+            ShardAccess shards, PartOutput output, Set<ShardInfo> unresponsiveShards, Consumer<String> onReconciler) {
         this.onReconciler = onReconciler;
         this.shards = shards;
         this.output = output;
@@ -49,8 +50,12 @@ final class PairingRows {
         this.unresponsiveShards = unresponsiveShards;
     }
 
-    /** Writes the effects of a plan of the replay engine. Returns the shards that did not evaluate theirs. {@code onReconciler} gets the service of each reconciler that would run. */
-    static Set<ShardInfo> writePlannedRows(ClosureScan scan, ShardAccess shards, PartOutput output, Consumer<String> onReconciler) {
+    /**
+     * Writes the effects of a plan of the replay engine. Returns the shards that did not evaluate theirs. {@code
+     * onReconciler} gets the service of each reconciler that would run.
+     */
+    static Set<ShardInfo> writePlannedRows(
+            ClosureScan scan, ShardAccess shards, PartOutput output, Consumer<String> onReconciler) {
         Set<ShardInfo> unresponsiveShards = ConcurrentHashMap.newKeySet();
         RevisionScan.visitKeys(scan, keys -> {
             var rows = new PairingRows(shards, output, unresponsiveShards, onReconciler);

@@ -1,9 +1,9 @@
 package dev.untaint.analysis.report.change;
 
-import dev.untaint.model.record.Op;
 import dev.untaint.analysis.report.scan.GroupClosure;
 import dev.untaint.analysis.report.scan.ReportMemory;
 import dev.untaint.model.record.EffectPairing;
+import dev.untaint.model.record.Op;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.topology.ShardInfo;
 import java.util.LinkedHashMap;

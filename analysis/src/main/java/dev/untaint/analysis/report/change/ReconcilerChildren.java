@@ -54,7 +54,8 @@ public final class ReconcilerChildren {
                 }
             }
             if (step.outcome() != null && step.request().parentId() != Ids.NONE) {
-                writer.addRequestId(Category.of(Kind.ENDED_CHILD), step.request().id());
+                writer.addRequestId(
+                        Category.of(Kind.ENDED_CHILD), step.request().id());
             }
         });
         writer.flush();

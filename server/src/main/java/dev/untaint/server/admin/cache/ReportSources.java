@@ -1,6 +1,5 @@
 package dev.untaint.server.admin.cache;
 
-import dev.untaint.server.admin.scan.ViolationParts;
 import dev.untaint.analysis.report.ReportPart;
 import dev.untaint.analysis.report.block.ReportBlock;
 import dev.untaint.control.coordinator.Coordinator;
@@ -12,6 +11,7 @@ import dev.untaint.server.admin.routing.GroupCalls;
 import dev.untaint.server.admin.routing.LeaderClient;
 import dev.untaint.server.admin.routing.LocalReplicas;
 import dev.untaint.server.admin.scan.GroupReportEndpoints;
+import dev.untaint.server.admin.scan.ViolationParts;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;

@@ -1,7 +1,5 @@
 package dev.untaint.server.admin.http;
 
-import java.util.HashMap;
-import java.util.Map;
 import dev.untaint.server.admin.format.ApiException;
 import io.javalin.config.JavalinConfig;
 import io.javalin.http.Context;
@@ -11,7 +9,9 @@ import jakarta.servlet.Filter;
 import jakarta.servlet.ServletRequest;
 import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;

@@ -1,6 +1,5 @@
 package dev.untaint.server.admin.report;
 
-import dev.untaint.server.admin.scan.ViolationParts;
 import dev.untaint.analysis.report.ReportPart;
 import dev.untaint.analysis.report.block.ReportBlock;
 import dev.untaint.analysis.report.block.ReportGaps;
@@ -32,6 +31,7 @@ import dev.untaint.server.admin.routing.GroupCalls;
 import dev.untaint.server.admin.routing.LeaderClient;
 import dev.untaint.server.admin.routing.Routing;
 import dev.untaint.server.admin.scan.GroupReportEndpoints;
+import dev.untaint.server.admin.scan.ViolationParts;
 import dev.untaint.server.admin.search.Lookups;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
@@ -174,9 +174,11 @@ public final class ReportEndpoints {
         if (list == RepairList.LOST_REPLIES) {
             parts = LostReplyList.combineParts(
                     parts, GroupReportEndpoints.mergeParts(groups, repairId, ReportPart.CORRUPTED_KEYS));
-        } else if (list == RepairList.VIOLATIONS && (!isGroupPart || routing.selectGroups(context).test(0))) {
+        } else if (list == RepairList.VIOLATIONS
+                && (!isGroupPart || routing.selectGroups(context).test(0))) {
             // The exports of all groups together have the rows of the unfinished children once.
-            parts = ViolationParts.awaitReconcilerChildren(parts, groups, repairId, services.replicas().getContext().tracerBudget());
+            parts = ViolationParts.awaitReconcilerChildren(
+                    parts, groups, repairId, services.replicas().getContext().tracerBudget());
         }
         ReportGaps gaps = new ReportGaps();
         try (SpooledBlocks blocks = SpooledBlocks.readAll(

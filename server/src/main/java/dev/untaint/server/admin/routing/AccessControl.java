@@ -138,9 +138,10 @@ public final class AccessControl {
 
     private @Nullable Identity findIdentity(Context context, String header) throws IOException {
         String authorization = SCHEME_FORMAT.matcher(header).replaceFirst(SCHEME);
-        if (leaders.readRootTokens().stream().anyMatch(token -> MessageDigest.isEqual(
-                authorization.getBytes(StandardCharsets.UTF_8),
-                (SCHEME + token).getBytes(StandardCharsets.UTF_8)))) {
+        if (leaders.readRootTokens().stream()
+                .anyMatch(token -> MessageDigest.isEqual(
+                        authorization.getBytes(StandardCharsets.UTF_8),
+                        (SCHEME + token).getBytes(StandardCharsets.UTF_8)))) {
             return new Identity(ROOT_NAME, OPERATOR);
         }
         if (!authorization.startsWith(SCHEME) || !TokenSecrets.isWellFormed(authorization.substring(SCHEME.length()))) {

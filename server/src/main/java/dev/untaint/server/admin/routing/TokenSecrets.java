@@ -1,12 +1,12 @@
 package dev.untaint.server.admin.routing;
 
-import java.util.Comparator;
-import java.util.List;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
+import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -33,15 +33,17 @@ public final class TokenSecrets {
     }
 
     /**
-     * Replaces {@code rootTokens}, also if they are percent-encoded, and all text with the format of a generated secret.
+     * Replaces {@code rootTokens}, also if they are percent-encoded, and all text with the format of a generated
+     * secret.
      */
     static String redactSecrets(String text, List<String> rootTokens) {
         // One token may start with another.
         String rootPattern = rootTokens.stream()
                 .sorted(Comparator.comparingInt(String::length).reversed())
                 .map(token -> token.codePoints()
-                .mapToObj(code -> "(?:\\x{%1$x}|(?i:%%%1$02x))".formatted(code))
-                .collect(Collectors.joining())).collect(Collectors.joining("|"));
+                        .mapToObj(code -> "(?:\\x{%1$x}|(?i:%%%1$02x))".formatted(code))
+                        .collect(Collectors.joining()))
+                .collect(Collectors.joining("|"));
         return NAMED_OR_ROOT_SECRET
                 .matcher(text.replaceAll(rootPattern, REDACTED))
                 .replaceAll(REDACTED);

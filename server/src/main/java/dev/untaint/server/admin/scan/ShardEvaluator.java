@@ -1,6 +1,5 @@
 package dev.untaint.server.admin.scan;
 
-import java.util.HashMap;
 import dev.untaint.analysis.report.scan.ShardEvaluation;
 import dev.untaint.model.codec.Codecs;
 import dev.untaint.model.repair.FeedItem;
@@ -13,6 +12,7 @@ import dev.untaint.protocol.message.InspectionMessage.KeyResult;
 import dev.untaint.server.replica.ShardInspector;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

@@ -3,8 +3,6 @@ package dev.untaint.server.admin.routing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.http.ListLimiter;
 import io.javalin.Javalin;
@@ -14,6 +12,8 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class ListRetriesTest {

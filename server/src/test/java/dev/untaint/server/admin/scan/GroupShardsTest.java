@@ -52,9 +52,9 @@ class GroupShardsTest implements ShardInspector {
             int shardId, boolean flush, List<KeyPreview> keys, List<EffectPreview> effects, Duration timeout) {
         assertThat(flush).isTrue();
         boolean responses = queryCounts.merge(shardId, 1, Integer::sum) > getMissedCount.applyAsInt(shardId);
-        return CompletableFuture.completedFuture(
-                Optional.of(new Inspected(0, 0, false, new Counters(0, 0, 0), List.of(), List.of(), List.of(), List.of()))
-                        .filter(_ -> responses));
+        return CompletableFuture.completedFuture(Optional.of(
+                        new Inspected(0, 0, false, new Counters(0, 0, 0), List.of(), List.of(), List.of(), List.of()))
+                .filter(_ -> responses));
     }
 
     @Override

@@ -101,7 +101,8 @@ class ShardEvaluatorTest {
                     .toList();
             return silentShardIds.contains(shardId)
                     ? Optional.empty()
-                    : Optional.of(new Inspected(0, 0, true, new Counters(0, 0, 0), results, List.of(), List.of(), List.of()));
+                    : Optional.of(
+                            new Inspected(0, 0, true, new Counters(0, 0, 0), results, List.of(), List.of(), List.of()));
         }
     }
 }

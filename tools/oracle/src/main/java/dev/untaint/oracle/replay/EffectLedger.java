@@ -116,8 +116,10 @@ final class EffectLedger {
             boolean hasReconciler = application.hasReconciler(group.key.service(), group.type);
             boolean losesEmit = !keepsPairs
                     && effects.stream()
-                            .anyMatch(effect ->
-                                    effect.isAttempted && effect.pairedEmit != null && !partners.containsKey(effect) && !facts.isAbandoned().test(effect.id));
+                            .anyMatch(effect -> effect.isAttempted
+                                    && effect.pairedEmit != null
+                                    && !partners.containsKey(effect)
+                                    && !facts.isAbandoned().test(effect.id));
             effects.forEach(effect -> resolveEffect(
                     effect, keepsPairs ? effect.pairedEmit : partners.get(effect), hasReconciler, result));
             addTypes(group, effects, losesEmit && application.hasCompensator(group.key.service(), group.type), result);

@@ -94,7 +94,8 @@ public final class ExactlyOnceInvariant implements Invariant {
             for (RepairStatus status : poll.statuses()) {
                 boolean isWorking = switch (status.phase()) {
                     case TRACING, STAGING, FENCING, APPLYING -> true;
-                    case DONE -> status.repair().isSweeping() && status.blockedOn().isEmpty();
+                    case DONE ->
+                        status.repair().isSweeping() && status.blockedOn().isEmpty();
                     case PLANNED, BLOCKED, CANCELLED -> false;
                 };
                 if (isWorking && poll.timeMillis() - first.timeMillis() > MAX_UNCHANGED_MILLIS) {

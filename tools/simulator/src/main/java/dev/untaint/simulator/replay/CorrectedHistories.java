@@ -1,6 +1,5 @@
 package dev.untaint.simulator.replay;
 
-import java.util.function.BiConsumer;
 import dev.untaint.control.coordinator.Repair;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.Timestamps;
@@ -51,6 +50,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
@@ -297,7 +297,8 @@ public final class CorrectedHistories {
                     } else if (durable.record() instanceof StreamRecord.EffectsPaired paired) {
                         paired.pairings().forEach(pairing -> addStatus.accept(pairing.getEffectId(), pairing.status()));
                     }
-                    EffectBatch.forEachStatus(durable.record(), resolved -> addStatus.accept(resolved.effectId(), resolved.status()));
+                    EffectBatch.forEachStatus(
+                            durable.record(), resolved -> addStatus.accept(resolved.effectId(), resolved.status()));
                 });
         Set<Key> reportedKeys = new HashSet<>();
         for (DurableRecord durable : state.getRecords()) {
@@ -307,7 +308,12 @@ public final class CorrectedHistories {
                                 reportedKeys.add(new Key(durable.shard().service(), pairing.key())));
             }
         }
-        return new EffectFacts(attemptedIds::contains, compensatedIds::contains, reportedKeys::contains, _ -> false, abandonedIds::contains);
+        return new EffectFacts(
+                attemptedIds::contains,
+                compensatedIds::contains,
+                reportedKeys::contains,
+                _ -> false,
+                abandonedIds::contains);
     }
 
     private Map<ServiceKey, Map<String, Value>> copyState() {

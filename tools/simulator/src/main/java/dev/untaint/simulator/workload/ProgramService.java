@@ -1,9 +1,9 @@
 package dev.untaint.simulator.workload;
 
-import dev.untaint.model.replay.CodeDigests;
 import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.Value;
+import dev.untaint.model.replay.CodeDigests;
 import dev.untaint.model.step.Execution;
 import dev.untaint.model.step.HandlerCode;
 import dev.untaint.model.step.HandlerInfo;
