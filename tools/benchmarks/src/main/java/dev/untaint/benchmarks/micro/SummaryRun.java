@@ -145,6 +145,11 @@ final class SummaryRun implements ShardAccess, ShardEvaluation, RowSink {
     }
 
     @Override
+    public boolean hasReconciler(ShardInfo shard, String effectType) {
+        return false;
+    }
+
+    @Override
     public boolean mayHaveRules(ShardInfo shard) {
         return false;
     }
