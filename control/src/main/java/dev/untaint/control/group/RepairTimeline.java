@@ -39,6 +39,9 @@ public record RepairTimeline(long repairId, List<Phase> phases) {
         EXECUTED(""),
         /** The group's own number of dirty fields has changed for the last time. */
         FIELDS_FOUND("dirty fields"),
+        /** The group's own number of requests that run again has changed for the last time. */
+        RERUNS_FOUND("rerun requests"),
+        LAST_PASS_STARTED("passes so far"),
         /** The tracer or the replay engine is idle. */
         TRACED("dirty fields"),
         STAGED("feed bytes"),

@@ -67,6 +67,11 @@ final class TimelineRecorder {
             phase.recordCount(Step.MARKED_SEARCH, counts.markedRequests());
             phase.recordCount(Step.FIELDS_FOUND, counts.dirtyFields());
         }
+        ControlMessage.EngineDirective engine = directive.engine();
+        if (engine != null && directive.phase() != RunPhase.DRAIN) {
+            phase.recordCount(Step.RERUNS_FOUND, counts.getRerunRequests());
+            phase.recordCount(Step.LAST_PASS_STARTED, engine.decision().sequence() + 1);
+        }
         if (directive.phase() != RunPhase.DRAIN) {
             phase.recordStep(Step.TRACED, null, run.isRoundStarted() && run.isSettled(), counts.dirtyFields());
         }

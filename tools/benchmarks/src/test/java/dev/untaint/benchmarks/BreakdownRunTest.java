@@ -88,7 +88,7 @@ class BreakdownRunTest {
             assertThat(breakdowns.getFirst().toMarkdown())
                     .contains("| marked search |", "| fenced |", "| committed |", "| log machines' disks |");
             assertThat(breakdowns.getLast().toMarkdown())
-                    .contains("1 measurements are missing", "samples of " + host, "| swept |");
+                    .contains("Missing measurements: 1,", "samples of " + host, "| swept |");
         }
     }
 }

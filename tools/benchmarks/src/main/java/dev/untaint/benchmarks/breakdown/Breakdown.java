@@ -110,7 +110,7 @@ public final class Breakdown {
                         cores -> text.append(" Sampling took %s cores per machine.".formatted(formatNumber(cores, 2))));
         List<String> failures = recording.failures();
         if (!failures.isEmpty()) {
-            text.append("\n%d measurements are missing, such as: ".formatted(failures.size()))
+            text.append("\nMissing measurements: %d, such as ".formatted(failures.size()))
                     .append(String.join("; ", failures.subList(0, Math.min(failures.size(), MAX_PRINTED_FAILURES))));
         }
         return text.append('\n').toString();

@@ -19,6 +19,9 @@ record LimitTable(Recording recording) {
     /** The submission, two rounds, the feeds, the fence, its round, the prepare, the decision, the activation. */
     private static final int ROUND_TRIP_COUNT = 9;
 
+    /** Below this, the repair takes its cores from the live traffic, and the added work says nothing. */
+    private static final double MIN_IDLE_SHARE = 0.1;
+
     String formatLimits() {
         var table = new MarkdownTable(List.of("resource", "work", "capacity", "least ms"));
         List<Samples> logMachines = recording.logNodes().stream()
@@ -71,7 +74,7 @@ record LimitTable(Recording recording) {
                 resource,
                 formatNumber(micros / 1e6, 1) + " CPU s",
                 formatNumber(freeCores, 1) + " of " + coreCount + " cores were idle before",
-                freeCores < 0.1 ? "" : formatNumber(Math.max(0, micros) / 1e3 / freeCores, 0)));
+                freeCores < MIN_IDLE_SHARE * coreCount ? "" : formatNumber(Math.max(0, micros) / 1e3 / freeCores, 0)));
     }
 
     private void addDiskRows(MarkdownTable table, List<Samples> machines, Collection<DiskSpeed> disks) {

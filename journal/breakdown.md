@@ -1,0 +1,31 @@
+# Measuring where the time goes, and cold runs
+
+## Problem
+
+The last run at full size had only the leaders' log lines, and `top` on two machines. It could not say which shard or group the others had waited for, nor whether a
+machine had computed, read or waited. The next one can be run once.
+
+## Options
+
+| option | verdict |
+|---|---|
+| Parse the process logs | A line per shard and step would be written while commands are held, and clocks differ by tens of milliseconds, as long as a round. |
+| Timings in the reports to the coordinator | It changes the protocol, and a failover of the coordinator loses everything. |
+| **Each leader observes the state from which it makes its reports** | Chosen. Nothing is sent or decided, and `bench` asks each node afterwards. It relates the monotonic clocks by the fastest of five calls. |
+| JFR on every node | It sees neither steal, disks nor the wait for a core, and a fetch of all machines has 64 MiB. |
+| **`/proc` every 100 ms** | Chosen. With each thread's `schedstat` kept open, it takes 0.02 cores for 2 to 4 nodes, and 0.06 for 19. |
+
+**Wrong guess:** that the time at which each tracer ends shows the tail. Every group gets every member, so all end within milliseconds of the last. The tables
+therefore also have the time for which each was not idle. In the first run that was 12.5 s for one group, and 4.7 s for the other.
+
+## Runs that were not cold
+
+A halved `incident-local.yaml` left 5.5 GB mapped, where 4a12fc92 had left little. We suspected the warm-up's larger span. That only raised the amount. The causes are from reading the code:
+
+| cause | fix |
+|---|---|
+| A generated history's replicas on one machine are hard links. Since followers warm up too, three processes map the same pages, and `MADV_PAGEOUT` skips a page that has several mappings. | Every node unmaps its pages first, on request. That needs no `CAP_SYS_NICE`. |
+| The plan's direct reads stay on the heap for 15 s, so a repair soon after it did not read them again. No figure showed that. | The same request drops them. |
+| The readahead remembers its requests for up to 9 s, and did not repeat them for evicted pages. That made a repair slower than a cold one. | The same request forgets them. |
+
+`unevicted_history_bytes` was the mapped part of the files. It is now what `mincore` finds of them, and was 0 in a run with 1.2 million commands on two groups.
