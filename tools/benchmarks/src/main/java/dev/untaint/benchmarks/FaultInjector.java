@@ -33,7 +33,6 @@ public final class FaultInjector {
 
     private final Profile.Faults faults;
     private final Set<String> victims;
-    private final Predicate<NodeConfig> isInLostZone;
     private final Consumer<String> progress;
 
     /** Chooses the victims by their present roles. */
@@ -45,8 +44,9 @@ public final class FaultInjector {
         this.faults = faults;
         this.progress = progress;
         victims = chooseShards(faults, seed, file);
-        isInLostZone = node -> isInLostZone(faults, file, node);
-        file.nodes().stream().filter(isInLostZone).forEach(node -> victims.add(node.name()));
+        file.nodes().stream()
+                .filter(node -> isInLostZone(faults, file, node))
+                .forEach(node -> victims.add(node.name()));
         if (faults.killHotKeyHosts()) {
             victims.addAll(chooseHotKeyProcesses(file, admin.getPlacement().shards()));
         }
@@ -161,12 +161,14 @@ public final class FaultInjector {
             Thread.sleep(faults.delayMillis());
             progress.accept(
                     faults.killsZone()
-                            ? "Killing %d nodes, with all of %s".formatted(victims.size(), faults.killZone())
+                            ? "Killing the %d nodes of %s".formatted(victims.size(), faults.killZone())
                             : "Killing " + String.join(", ", victims));
             cluster.killNodes(victims);
             Thread.sleep(faults.downMillis());
-            cluster.startStoppedNodes(isInLostZone.negate());
-            progress.accept(faults.killsZone() ? "The other zones' nodes serve" : "The killed nodes serve again");
+            if (!faults.killsZone()) {
+                cluster.startStoppedNodes();
+                progress.accept("The killed nodes serve again");
+            }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new BenchmarkException("interrupted while injecting faults", e);

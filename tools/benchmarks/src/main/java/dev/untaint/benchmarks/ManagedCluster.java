@@ -85,14 +85,9 @@ public final class ManagedCluster implements AutoCloseable {
     }
 
     /** Returns when all nodes serve. On failure, none of those that it started is left running. */
-    void startStoppedNodes() throws InterruptedException {
-        startStoppedNodes(_ -> true);
-    }
-
-    /** As {@link #startStoppedNodes()}, for the nodes of {@code selection} only. */
-    synchronized void startStoppedNodes(Predicate<NodeConfig> selection) throws InterruptedException {
+    synchronized void startStoppedNodes() throws InterruptedException {
         if (!stopped) {
-            cluster.up(isLocal.and(selection));
+            cluster.up(isLocal);
         }
     }
 

@@ -256,6 +256,9 @@ public record Profile(
             int downMillis) {
         public Faults {
             requireRange("faults.kill_shard_share", killShardShare, 0, 1);
+            if (!killZone.isEmpty() && (killLogLeader || killCoordinator || killHotKeyHosts || killShardShare > 0)) {
+                throw new InvalidProfileException("faults.kill_zone excludes the other faults");
+            }
             requireRange("faults.delay_millis", delayMillis, 0, 600_000);
             requireRange("faults.down_millis", downMillis, 0, 600_000);
         }
