@@ -165,7 +165,7 @@ public final class AdminServer implements AutoCloseable {
         new LossEndpoints(services, cluster).register(routes);
         new BackupEndpoints(services).register(routes);
         new ClusterEndpoints(services).register(routes);
-        new HistoryEndpoints(services).register(routes);
+        new HistoryEndpoints(services, scans).register(routes);
         new ScanEndpoint(services, cluster.get().clusterId()).register(routes);
         new ImportEndpoint(services).register(routes);
         new ChangeEndpoint(services, cluster.get().clusterId()).register(routes);

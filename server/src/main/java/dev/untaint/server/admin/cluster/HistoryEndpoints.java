@@ -16,6 +16,7 @@ import dev.untaint.server.admin.format.Parameters;
 import dev.untaint.server.admin.format.QueryCheck;
 import dev.untaint.server.admin.routing.AdminServices;
 import dev.untaint.server.admin.routing.Routing;
+import dev.untaint.server.admin.scan.ScanThreads;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
@@ -36,9 +37,11 @@ public final class HistoryEndpoints {
     private record OffsetRange(long fromOffset, long toOffset) {}
 
     private final AdminServices services;
+    private final ScanThreads scans;
 
-    public HistoryEndpoints(AdminServices services) {
+    public HistoryEndpoints(AdminServices services, ScanThreads scans) {
         this.services = services;
+        this.scans = scans;
     }
 
     public void register(RoutesConfig routes) {
@@ -101,7 +104,7 @@ public final class HistoryEndpoints {
         Json.respond(context, new OffsetRange(history.getStartOffset(), history.getEndOffset()));
     }
 
-    private void getPage(Context context, History history) throws IOException {
+    private void getPage(Context context, History history) throws Exception {
         long fromOffset = parseOffset(context, "from_offset");
         long toOffset = parseOffset(context, "to_offset");
         KeySlice keys = parseKeySlice(context.queryParam("key_slice"));
@@ -113,6 +116,7 @@ public final class HistoryEndpoints {
         Topology topology = services.getTopology();
         boolean hasDetails = Parameters.isTrue(context, "details");
         var page = new HistoryPageWriter(Parameters.isTrue(context, "trace_ids"), hasDetails);
+        byte[] compressed = scans.runPage(() -> {
         history.scan(fromOffset, toOffset, stored -> {
             if (!(stored.record() instanceof StreamRecord.Step step
                     && ((step.ops().isEmpty() && !hasDetails) || !keys.contains(step.key())))) {
@@ -120,15 +124,16 @@ public final class HistoryEndpoints {
             }
             return true;
         });
+        try (var zstd = new ZstdCompressCtx()) {
+            return zstd.setLevel(ZSTD_LEVEL).setChecksum(true).compress(page.toByteArray());
+        }
+        });
         // After the scan, which skips the records that expire while it runs.
         if (fromOffset < history.getStartOffset()) {
             throw new ApiException(HttpStatus.GONE, "expired", "the record at offset " + fromOffset + " has expired");
         }
         AuditEndpoints.recordClusterExport(services.leaders(), context);
-        try (var zstd = new ZstdCompressCtx()) {
-            context.contentType("application/zstd")
-                    .result(zstd.setLevel(ZSTD_LEVEL).setChecksum(true).compress(page.toByteArray()));
-        }
+        context.contentType("application/zstd").result(compressed);
     }
 
     private static long parseOffset(Context context, String name) {

@@ -4,8 +4,10 @@ import dev.untaint.analysis.report.ReportPart;
 import dev.untaint.analysis.report.scan.ScanTasks;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.transport.BackgroundPool;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -27,9 +29,10 @@ public final class ScanThreads implements AutoCloseable {
             Math.clamp(Math.min(CORE_COUNT, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_THREAD), 1, 8);
     private static final int MAX_WAITING_SCANS = 16;
 
-    private final ThreadPoolExecutor logExecutor = createExecutor();
-    private final ThreadPoolExecutor memberExecutor = createExecutor();
-    private final ThreadPoolExecutor changeExecutor = createExecutor();
+    private final ThreadPoolExecutor logExecutor = createExecutor(1);
+    private final ThreadPoolExecutor memberExecutor = createExecutor(1);
+    private final ThreadPoolExecutor changeExecutor = createExecutor(1);
+    private final ThreadPoolExecutor pageExecutor = createExecutor(CORE_COUNT);
 
     /** Throws 503 if too many scans are waiting. */
     void requireCapacity(ReportPart part) {
@@ -52,8 +55,20 @@ public final class ScanThreads implements AutoCloseable {
                 pool.submit(task, result::complete, result::completeExceptionally);
             }
         });
+        getResult(result);
+    }
+
+    /**
+     * Runs {@code encodePage}, and waits for it. On the caller's virtual thread, as many pages as there are cores would
+     * keep all other admin calls from running.
+     */
+    public byte[] runPage(Callable<byte[]> encodePage) throws Exception {
+        return getResult(pageExecutor.submit(encodePage));
+    }
+
+    private static <T> T getResult(Future<T> result) throws Exception {
         try {
-            result.get();
+            return result.get();
         } catch (ExecutionException error) {
             throw error.getCause() instanceof Exception cause ? cause : error;
         }
@@ -65,6 +80,7 @@ public final class ScanThreads implements AutoCloseable {
         logExecutor.shutdown();
         memberExecutor.shutdown();
         changeExecutor.shutdown();
+        pageExecutor.shutdown();
     }
 
     private ThreadPoolExecutor selectExecutor(ReportPart part) {
@@ -74,10 +90,10 @@ public final class ScanThreads implements AutoCloseable {
         return part == ReportPart.MEMBERS ? memberExecutor : changeExecutor;
     }
 
-    private static ThreadPoolExecutor createExecutor() {
+    private static ThreadPoolExecutor createExecutor(int threadCount) {
         return new ThreadPoolExecutor(
-                1,
-                1,
+                threadCount,
+                threadCount,
                 0,
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),

@@ -57,6 +57,7 @@ public final class ScopedReplayOracle {
     private final Outbox outbox = new Outbox();
     private final EffectLedger effects = new EffectLedger();
     private final Map<Key, WriteRuns> exportedRuns = new ConcurrentHashMap<>();
+    private final Map<WriteQuery, WriteRuns> fetchedRuns = new ConcurrentHashMap<>();
     private final LongSet effectIdsAttemptedBeforeRepair = new LongOpenHashSet();
     private final LongSet adoptedEffectIds = new LongOpenHashSet();
     private final LongList cancelledEffectIds = new LongArrayList();
@@ -220,7 +221,12 @@ public final class ScopedReplayOracle {
         return new EffectAttempts.Checksum(StepCodec.readLong(input), StepCodec.readLong(input));
     }
 
+    /** Most queries of a pass repeat those of the pass before it. */
     private WriteRuns fetchRuns(WriteQuery query) {
+        return fetchedRuns.computeIfAbsent(query, this::querySlice);
+    }
+
+    private WriteRuns querySlice(WriteQuery query) {
         ByteBuffer input = ByteBuffer.wrap(slices.readWrites(slices.findSlice(query.key()), query.encode()));
         return new WriteRuns(StepCodec.readNames(input), StepCodec.readArray(input));
     }
