@@ -117,16 +117,16 @@ public final class HistoryEndpoints {
         boolean hasDetails = Parameters.isTrue(context, "details");
         var page = new HistoryPageWriter(Parameters.isTrue(context, "trace_ids"), hasDetails);
         byte[] compressed = scans.runPage(() -> {
-        history.scan(fromOffset, toOffset, stored -> {
-            if (!(stored.record() instanceof StreamRecord.Step step
-                    && ((step.ops().isEmpty() && !hasDetails) || !keys.contains(step.key())))) {
-                page.addRecord(topology.getShard(stored.shardId()), stored.position(), stored.record());
+            history.scan(fromOffset, toOffset, stored -> {
+                if (!(stored.record() instanceof StreamRecord.Step step
+                        && ((step.ops().isEmpty() && !hasDetails) || !keys.contains(step.key())))) {
+                    page.addRecord(topology.getShard(stored.shardId()), stored.position(), stored.record());
+                }
+                return true;
+            });
+            try (var zstd = new ZstdCompressCtx()) {
+                return zstd.setLevel(ZSTD_LEVEL).setChecksum(true).compress(page.toByteArray());
             }
-            return true;
-        });
-        try (var zstd = new ZstdCompressCtx()) {
-            return zstd.setLevel(ZSTD_LEVEL).setChecksum(true).compress(page.toByteArray());
-        }
         });
         // After the scan, which skips the records that expire while it runs.
         if (fromOffset < history.getStartOffset()) {

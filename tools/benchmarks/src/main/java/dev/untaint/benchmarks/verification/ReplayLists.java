@@ -13,6 +13,7 @@ import dev.untaint.oracle.replay.Key;
 import dev.untaint.oracle.replay.RepairClaim;
 import dev.untaint.oracle.replay.RepairResult;
 import dev.untaint.oracle.replay.Reply;
+import dev.untaint.oracle.replay.Request;
 import dev.untaint.oracle.replay.StopCause;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -36,7 +37,12 @@ import tools.jackson.databind.json.JsonMapper;
 /** Parses the lists of a replay, and compares them with what the oracle expects. Immutable. */
 final class ReplayLists {
     /** An effect that is not unchanged, or with {@code status} null a held emit of the request {@code id}. */
-    private record EffectRow(long id, EffectPairing.@Nullable Status status, Value.@Nullable Bytes newPayload) {}
+    private record EffectRow(long id, EffectPairing.@Nullable Status status, Value.@Nullable Bytes newPayload) {
+        /** The oracle derives other ids for new children than the cluster does, so their senders stand for them. */
+        static EffectRow ofHeld(long requestId, Map<Long, Long> senderIdsByNewChild, Value.Bytes payload) {
+            return new EffectRow(senderIdsByNewChild.getOrDefault(requestId, requestId), null, payload);
+        }
+    }
 
     private record ResponseRow(long requestId, Reply reply) {}
 
@@ -44,7 +50,7 @@ final class ReplayLists {
 
     /** Starts the downloads. */
     ReplayLists(List<GroupClient> groups, String repairId, Tasks tasks) {
-        for (String name : List.of("replayed", "stopped", "effects")) {
+        for (String name : List.of("replayed", "stopped", "new-children", "effects")) {
             String path = AdminClient.getRepairPath(repairId) + "/" + name;
             downloadsByName.put(name, tasks.startAll(groups, group -> CompressedList.download(group, path)));
         }
@@ -53,10 +59,8 @@ final class ReplayLists {
     /** Returns the requests that ran again, and the senders of stopped children, whose sends can start new ones. */
     LongSet parseScopeIds() throws InterruptedException {
         LongSet ids = new LongOpenHashSet(parseRows(getLists("replayed"), _ -> true, ReplayLists::parseRequestId));
-        ids.addAll(parseRows(
-                getLists("stopped"),
-                row -> row.hasNonNull("parent_request_id"),
-                row -> RequestIds.parse(row.required("parent_request_id").stringValue())));
+        ids.addAll(
+                parseRows(getLists("stopped"), row -> row.hasNonNull("parent_request_id"), ReplayLists::parseSenderId));
         return ids;
     }
 
@@ -106,13 +110,23 @@ final class ReplayLists {
      * Returns the number of reported effects by type and status. The statuses of {@code isAdopted} ones are not
      * checked.
      */
-    Map<String, Map<String, Long>> checkEffects(EffectPairing expected, LongPredicate isAdopted, Violations violations)
+    Map<String, Map<String, Long>> checkEffects(RepairResult expected, LongPredicate isAdopted, Violations violations)
             throws InterruptedException {
         List<EffectRow> expectedRows = new ArrayList<>();
-        expected.pairs().forEach((id, pair) -> expectedRows.add(new EffectRow(id, pair.status(), pair.payload())));
-        expected.held().forEach(emit -> expectedRows.add(new EffectRow(emit.requestId(), null, emit.payload())));
+        Map<Long, Long> expectedSenderIds = expected.newChildren().stream()
+                .map(RepairResult.Child::request)
+                .collect(Collectors.toMap(Request::id, Request::senderId));
+        Map<Long, Long> reportedSenderIds = parseRows(getLists("new-children"), _ -> true, row -> row).stream()
+                .collect(Collectors.toMap(ReplayLists::parseRequestId, ReplayLists::parseSenderId));
+        expected.effects()
+                .pairs()
+                .forEach((id, pair) -> expectedRows.add(new EffectRow(id, pair.status(), pair.payload())));
+        expected.effects()
+                .held()
+                .forEach(emit ->
+                        expectedRows.add(EffectRow.ofHeld(emit.requestId(), expectedSenderIds, emit.payload())));
         List<EffectRow> reportedRows =
-                parseRows(getLists("effects"), row -> !isUnchanged(row), ReplayLists::parseEffect);
+                parseRows(getLists("effects"), row -> !isUnchanged(row), row -> parseEffect(row, reportedSenderIds));
         List.of(expectedRows, reportedRows).forEach(rows -> rows.removeIf(row -> isAdopted.test(row.id)));
         violations.compareRows(Check.EFFECTS, expectedRows, reportedRows);
         return ReportChecks.countEffects(getLists("effects"));
@@ -150,10 +164,10 @@ final class ReplayLists {
                 || (status.equals("unknown") && row.path("new_payload").equals(row.path("payload")));
     }
 
-    private static EffectRow parseEffect(JsonNode row) {
+    private static EffectRow parseEffect(JsonNode row, Map<Long, Long> senderIdsByNewChild) {
         String status = row.required("status").stringValue();
         if (status.equals("held")) {
-            return new EffectRow(parseRequestId(row), null, encodeJson(row.required("payload")));
+            return EffectRow.ofHeld(parseRequestId(row), senderIdsByNewChild, encodeJson(row.required("payload")));
         }
         return new EffectRow(
                 Ids.parseEffectId(row.required("effect_id").stringValue()),
@@ -170,6 +184,10 @@ final class ReplayLists {
 
     private static long parseRequestId(JsonNode row) {
         return RequestIds.parse(row.required("request_id").stringValue());
+    }
+
+    private static long parseSenderId(JsonNode row) {
+        return RequestIds.parse(row.required("parent_request_id").stringValue());
     }
 
     private static Value.Bytes encodeJson(JsonNode json) {

@@ -85,8 +85,7 @@ final class ReplayVerifier {
                     samples,
                     sample -> oracle.checkAcknowledgement(sample.requestId(), sample.callCount(), sample.epoch()));
             lists.checkResponses(expected, violations);
-            Map<String, Map<String, Long>> effectCounts =
-                    lists.checkEffects(expected.effects(), oracle::isAdopted, violations);
+            Map<String, Map<String, Long>> effectCounts = lists.checkEffects(expected, oracle::isAdopted, violations);
             finishStage("checked the acknowledgements, responses and effects");
             List<String> messages = checkStatus(status, closure, expected, Tasks.getResult(changeCount));
             if (status.getStoppedRequests() < oracle.getLostCount()) {
