@@ -38,6 +38,16 @@ public final class SystemClock implements Clock {
     }
 
     @Override
+    public void consumeCpu(long durationMillis) {
+        long endMillis = getMonotonicMillis() + durationMillis;
+        Thread.ofPlatform().name("cpu-test").daemon().start(() -> {
+            while (getMonotonicMillis() < endMillis) {
+                Thread.onSpinWait();
+            }
+        });
+    }
+
+    @Override
     public void schedule(long delayMillis, Runnable task) {
         if (delayMillis <= 0) {
             loop.execute(task);

@@ -7,6 +7,7 @@ import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.protocol.environment.LogNodeContext;
 import dev.untaint.protocol.environment.ReplicaControl;
 import dev.untaint.protocol.health.CandidateProber;
+import dev.untaint.protocol.health.CandidateProber.Suspicion;
 import dev.untaint.protocol.health.Degradation;
 import dev.untaint.protocol.health.HealthJudge;
 import dev.untaint.protocol.health.HealthJudge.Observation;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.slf4j.Logger;
@@ -29,6 +31,10 @@ import org.slf4j.LoggerFactory;
 final class LeaderHealth {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderHealth.class);
     private static final int DISK_OBSERVER_ID = -1;
+    private static final int CPU_OBSERVER_ID = -2;
+
+    /** A trace reads only the leader's disk, and would start again on the successor's. It may add this lag. */
+    private static final long TRACE_DISK_DELAY_MILLIS = 500;
 
     /** The coordinator and each group's leader send each other several lineage checks in this time. */
     private static final long WITNESS_TIMEOUT_MILLIS = 600;
@@ -85,7 +91,10 @@ final class LeaderHealth {
         if (leader == replica && mayObserve(observerId, observerNodeId)) {
             // Of two leaders that do not reach each other, the one with the higher log id yields first.
             boolean isEssential = !NodeIds.isShard(observerId) && observerId <= getObserverId();
-            addObservation(observerId, observerNodeId, isEssential ? HealthJudge.ESSENTIAL : 1, probe.delaysMillis());
+            // Only the leader can compare its own CPU time with that of its idle followers.
+            long[] delaysMillis = probe.delaysMillis().clone();
+            delaysMillis[replica] = delaysMillis[replica] == HealthJudge.NO_RESPONSE ? HealthJudge.NO_RESPONSE : 0;
+            addObservation(observerId, observerNodeId, isEssential ? HealthJudge.ESSENTIAL : 1, delaysMillis);
         } else if (mayRelay
                 && leader >= 0
                 && leader != replica
@@ -138,12 +147,20 @@ final class LeaderHealth {
         exchangeStartMillis = isExchanging ? Math.min(exchangeStartMillis, node.getMonotonicMillis()) : Long.MAX_VALUE;
     }
 
-    void onTick(long nowMillis) {
+    /** Returns whether this replica leads a group that takes part in a run or a transfer. */
+    boolean isTracing() {
+        return log.getLeaderReplica() == replica && exchangeStartMillis != Long.MAX_VALUE;
+    }
+
+    /** {@code isNodeTracing} includes the node's other log, which shares the disk. */
+    void onTick(long nowMillis, boolean isNodeTracing) {
         boolean isLeader = log.getLeaderReplica() == replica;
         disks.onTick(nowMillis, other -> isLeader || other == replica);
         degradation.onTick(nowMillis, getOwnDelayMillis());
         if (isLeader) {
             observeLogs(nowMillis);
+            compareDisks(isNodeTracing);
+            compareCpus();
             judgeLeader(nowMillis);
             return;
         }
@@ -173,7 +190,8 @@ final class LeaderHealth {
             } else {
                 hasSuspicion = nowMillis - EXCHANGE_MILLIS > exchangeStartMillis;
             }
-            observed.prober.onTick(nowMillis, hasSuspicion);
+            Suspicion suspicion = otherLogId == logId ? Suspicion.OWN_CPU : Suspicion.SILENCE;
+            observed.prober.onTick(nowMillis, hasSuspicion ? suspicion : Suspicion.NONE);
         }
     }
 
@@ -184,10 +202,30 @@ final class LeaderHealth {
                 nowMillis);
     }
 
+    /** The part of the leader's lag that its late threads or its trace explain is no fault of its disk. */
+    private void compareDisks(boolean isNodeTracing) {
+        long[] delaysMillis = new long[NodeIds.REPLICA_COUNT];
+        Arrays.setAll(delaysMillis, disks::getDelayMillis);
+        long explainedMillis = loop.getTotalDelayMillis() + (isNodeTracing ? TRACE_DISK_DELAY_MILLIS : 0);
+        if (delaysMillis[replica] - explainedMillis < HealthJudge.SLOW_MILLIS) {
+            delaysMillis[replica] = 0;
+        }
+        addObservation(DISK_OBSERVER_ID, node.nodeId(), HealthJudge.ESSENTIAL, delaysMillis);
+    }
+
+    private void compareCpus() {
+        CandidateProber prober = Objects.requireNonNull(observedLogs.get(logId)).prober;
+        long ownDelayMillis = loop.getDelayMillis();
+        long[] delaysMillis = new long[NodeIds.REPLICA_COUNT];
+        if (ownDelayMillis >= HealthJudge.SLOW_MILLIS) {
+            Arrays.setAll(
+                    delaysMillis,
+                    other -> other == replica ? ownDelayMillis : prober.estimateDelayMillis(other, ownDelayMillis));
+        }
+        addObservation(CPU_OBSERVER_ID, node.nodeId(), HealthJudge.ESSENTIAL, delaysMillis);
+    }
+
     private void judgeLeader(long nowMillis) {
-        long[] diskDelaysMillis = new long[NodeIds.REPLICA_COUNT];
-        Arrays.setAll(diskDelaysMillis, disks::getDelayMillis);
-        addObservation(DISK_OBSERVER_ID, node.nodeId(), HealthJudge.ESSENTIAL, diskDelaysMillis);
         List<Integer> successors = judge.selectSuccessors(nowMillis);
         if (!isYielding && !successors.isEmpty()) {
             LOG.warn(
@@ -218,9 +256,10 @@ final class LeaderHealth {
                 findings.add(new HealthFinding(HealthFinding.Kind.LAGGING_LOG, nodeId, Member.NONE, diskDelayMillis));
                 continue;
             }
-            long cpuDelayMillis = 0;
-            for (Observation observation : judge.getObservations().values()) {
-                long delayMillis = observation.delaysMillis()[other];
+            long cpuDelayMillis = other == replica ? loop.getDelayMillis() : 0;
+            for (Map.Entry<Integer, Observation> entry : judge.getObservations().entrySet()) {
+                Observation observation = entry.getValue();
+                long delayMillis = entry.getKey() == CPU_OBSERVER_ID ? 0 : observation.delaysMillis()[other];
                 if (delayMillis == HealthJudge.NO_RESPONSE) {
                     findings.add(new HealthFinding(HealthFinding.Kind.BROKEN_LINK, nodeId, observation.nodeId(), 0));
                 } else {

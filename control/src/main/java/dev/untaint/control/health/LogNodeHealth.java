@@ -79,8 +79,9 @@ public final class LogNodeHealth {
         long now = node.getMonotonicMillis();
         loop.onTick(now);
         boolean hasDegradedReplica = false;
+        boolean isTracing = replicasByLogId.values().stream().anyMatch(LeaderHealth::isTracing);
         for (LeaderHealth health : replicasByLogId.values()) {
-            health.onTick(now);
+            health.onTick(now, isTracing);
             hasDegradedReplica |= health.isDegraded();
         }
         isDegraded = hasDegradedReplica;

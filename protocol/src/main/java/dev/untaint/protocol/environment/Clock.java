@@ -13,6 +13,9 @@ public interface Clock {
         return getMonotonicMillis();
     }
 
+    /** Keeps another thread computing for {@code durationMillis}, which shows in {@link #getCpuMillis}. */
+    default void consumeCpu(long durationMillis) {}
+
     /** Runs {@code task} on the owner thread. With a delay of 0, it runs after the events that are already queued. */
     void schedule(long delayMillis, Runnable task);
 }

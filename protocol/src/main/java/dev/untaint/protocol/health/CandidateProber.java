@@ -24,11 +24,22 @@ public final class CandidateProber {
     /** The short interval applies for this long after the set of slow candidates has changed. */
     private static final long CHANGE_MILLIS = 5_000;
 
+    /** Why the observer probes. */
+    public enum Suspicion {
+        NONE,
+        /** The holder has not responded. */
+        SILENCE,
+        /** The observer is the holder, and lacks CPU time. */
+        OWN_CPU
+    }
+
     private final Network network;
     private final int observerId;
     private final int logId;
     private final List<Integer> nodeIds;
     private final long[] delaysMillis;
+
+    private final boolean[] hasPassedCpuTest;
 
     /** 0 for a candidate that has replied since the last probe. */
     private final int[] waitTickCounts;
@@ -45,6 +56,7 @@ public final class CandidateProber {
         this.logId = logId;
         this.nodeIds = nodeIds;
         delaysMillis = new long[nodeIds.size()];
+        hasPassedCpuTest = new boolean[nodeIds.size()];
         waitTickCounts = new int[nodeIds.size()];
     }
 
@@ -63,20 +75,25 @@ public final class CandidateProber {
         return nodeIds.contains(nodeId);
     }
 
-    /** Returns the delay that {@code candidate} last reported, or {@link HealthJudge#NO_RESPONSE}. */
-    public long getDelayMillis(int candidate) {
-        return delaysMillis[candidate];
+    /**
+     * Returns the delay that {@code candidate} would have in the role of a holder that lacks CPU time. Unless it has
+     * passed a {@link CpuTest}, it is assumed to be no faster.
+     */
+    public long estimateDelayMillis(int candidate, long holderDelayMillis) {
+        return Math.max(delaysMillis[candidate], hasPassedCpuTest[candidate] ? 0 : holderDelayMillis);
     }
 
     public void onReply(int senderNodeId, HealthMessage.ProbeReply reply) {
         int candidate = nodeIds.indexOf(senderNodeId);
         if (candidate >= 0) {
             waitTickCounts[candidate] = 0;
+            hasPassedCpuTest[candidate] = reply.hasPassedCpuTest();
             delaysMillis[candidate] = Math.clamp(reply.delayMillis(), 0, HealthJudge.NO_RESPONSE);
         }
     }
 
-    public void onTick(long nowMillis, boolean hasSuspicion) {
+    public void onTick(long nowMillis, Suspicion suspicion) {
+        boolean hasSuspicion = suspicion != Suspicion.NONE;
         int slowMask = 0;
         for (int candidate = 0; candidate < delaysMillis.length; candidate++) {
             if (waitTickCounts[candidate] > TIMEOUT_TICKS) {
@@ -93,7 +110,7 @@ public final class CandidateProber {
         if (hasChanged || (isProbing && nowMillis - probeMillis >= intervalMillis)) {
             probeMillis = nowMillis;
             reportedSlowMask = slowMask;
-            var probe = new HealthMessage.Probe(observerId, logId, delaysMillis.clone());
+            var probe = new HealthMessage.Probe(observerId, logId, delaysMillis.clone(), suspicion == Suspicion.OWN_CPU);
             for (int candidate = 0; candidate < delaysMillis.length; candidate++) {
                 waitTickCounts[candidate] = Math.max(1, waitTickCounts[candidate]);
                 network.send(nodeIds.get(candidate), probe);

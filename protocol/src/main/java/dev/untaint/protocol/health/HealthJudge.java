@@ -123,7 +123,11 @@ public final class HealthJudge {
         long intervalMillis = Math.min(nowMillis - evaluationMillis, MAX_INTERVAL_MILLIS);
         evaluationMillis = nowMillis;
         observations.values().removeIf(observation -> nowMillis > observation.expiryMillis);
-        if (observations.isEmpty() || loop.hasStalledUnderLoad()) {
+        if (loop.hasStalled()) {
+            // That silence shows no broken link. The stall counts in the loop's delay, if the holder lacks CPU time.
+            observations.values().removeIf(observation -> observation.delaysMillis[holder] == NO_RESPONSE);
+        }
+        if (observations.isEmpty()) {
             restartConfirmation();
             return List.of();
         }

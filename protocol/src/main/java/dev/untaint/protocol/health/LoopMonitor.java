@@ -11,6 +11,8 @@ public final class LoopMonitor {
     /** The caller schedules each tick this long after the start of the previous one. */
     public static final long TICK_MILLIS = 50;
 
+    static final int BUSY_PERCENT_OF_CORE = 20;
+
     /** A command waits for its owner's loop, or its leader's, about this many times. */
     private static final int WAITS_PER_REQUEST = 5;
 
@@ -19,21 +21,22 @@ public final class LoopMonitor {
 
     private static final long STALL_MILLIS = 250;
     private static final long CPU_SAMPLE_MILLIS = 500;
-    private static final int BUSY_PERCENT_OF_CORE = 20;
-
+    
     private record CpuSample(long timeMillis, long cpuMillis) {}
 
     private final Clock clock;
+    private final CpuTest cpuTest;
     private final DelayWindow lateness = new DelayWindow();
     private CpuSample previousSample;
     private CpuSample lastSample;
     private long tickMillis;
-    private long delayMillis;
+    private long totalDelayMillis;
     private boolean isBusy = true;
-    private boolean hasStalledUnderLoad;
+    private boolean hasStalled;
 
     public LoopMonitor(Clock clock) {
         this.clock = clock;
+        cpuTest = new CpuTest(clock);
         tickMillis = clock.getMonotonicMillis();
         lastSample = new CpuSample(tickMillis, clock.getCpuMillis());
         previousSample = lastSample;
@@ -50,20 +53,29 @@ public final class LoopMonitor {
             previousSample = lastSample;
             lastSample = sample;
         }
-        hasStalledUnderLoad = isBusy && lateMillis > STALL_MILLIS;
-        delayMillis = isBusy ? 0 : WAITS_PER_REQUEST * lateness.getMedianMillis();
+        hasStalled = lateMillis > STALL_MILLIS;
+        totalDelayMillis = WAITS_PER_REQUEST * lateness.getMedianMillis();
     }
 
     public long getDelayMillis() {
-        return delayMillis;
+        return isBusy ? 0 : totalDelayMillis;
     }
 
+    /** Returns the delay including that of the process's own load. */
+    public long getTotalDelayMillis() {
+        return totalDelayMillis;
+    }
+
+    /** Also starts the test that {@code probe} requests. A later reply has its result. */
     public HealthMessage.ProbeReply createReply(HealthMessage.Probe probe) {
-        return new HealthMessage.ProbeReply(probe.observerId(), probe.logId(), delayMillis);
+        if (probe.requestsCpuTest() && getDelayMillis() < HealthJudge.SLOW_MILLIS) {
+            cpuTest.startIfDue();
+        }
+        return new HealthMessage.ProbeReply(probe.observerId(), probe.logId(), getDelayMillis(), cpuTest.hasPassed());
     }
 
-    /** Returns whether the process's own work delayed the last tick, which explains unanswered probes. */
-    boolean hasStalledUnderLoad() {
-        return hasStalledUnderLoad;
+    /** Returns whether the last tick was so late that this explains unanswered probes. */
+    boolean hasStalled() {
+        return hasStalled;
     }
 }

@@ -10,13 +10,17 @@ public sealed interface HealthMessage extends Message {
      * @param observerId a shard id, or the id of a log's leader as an observer
      * @param logId the log whose replicas are probed; unused between service processes
      * @param delaysMillis the delay of each probed node
+     * @param requestsCpuTest whether the sender lacks CPU time for a role that the receiver could take
      */
     @Tag(200)
-    record Probe(int observerId, int logId, long[] delaysMillis) implements HealthMessage {}
+    record Probe(int observerId, int logId, long[] delaysMillis, boolean requestsCpuTest) implements HealthMessage {}
 
-    /** {@code delayMillis} is what the sender's lack of CPU time adds to a request. */
+    /**
+     * @param delayMillis what the sender's lack of CPU time adds to a request
+     * @param hasPassedCpuTest whether a recent test has shown that the sender would get CPU time for a role
+     */
     @Tag(201)
-    record ProbeReply(int observerId, int logId, long delayMillis) implements HealthMessage {}
+    record ProbeReply(int observerId, int logId, long delayMillis, boolean hasPassedCpuTest) implements HealthMessage {}
 
     /** A follower passes on a probe whose sender does not reach the leader. */
     @Tag(202)

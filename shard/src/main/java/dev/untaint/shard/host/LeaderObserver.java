@@ -4,6 +4,7 @@ import dev.untaint.model.id.NodeIds;
 import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.protocol.environment.Network;
 import dev.untaint.protocol.health.CandidateProber;
+import dev.untaint.protocol.health.CandidateProber.Suspicion;
 import dev.untaint.protocol.message.HealthMessage;
 import dev.untaint.shard.Shard;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,6 @@ final class LeaderObserver {
             prober = CandidateProber.createForLog(network, shardId, info.group(), info.group());
         }
         silentTickCount = Math.min(silentTickCount + 1, ACK_TIMEOUT_TICKS);
-        prober.onTick(nowMillis, silentTickCount == ACK_TIMEOUT_TICKS);
+        prober.onTick(nowMillis, silentTickCount == ACK_TIMEOUT_TICKS ? Suspicion.SILENCE : Suspicion.NONE);
     }
 }

@@ -184,8 +184,8 @@ final class OwnerHealth {
         if (standbyProber == null || !standbyProber.hasCandidate(standbyId)) {
             standbyProber = new CandidateProber(network, info.id(), info.group(), List.of(standbyId));
         }
-        standbyProber.onTick(nowMillis, true);
-        long[] delaysMillis = {delayMillis, standbyProber.getDelayMillis(0)};
+        standbyProber.onTick(nowMillis, CandidateProber.Suspicion.OWN_CPU);
+        long[] delaysMillis = {delayMillis, standbyProber.estimateDelayMillis(0, delayMillis)};
         judge.addObservation(
                 CLIENTS_ID,
                 new Observation(host.self.nodeId(), HealthJudge.ESSENTIAL, delaysMillis, nowMillis + WINDOW_MILLIS));

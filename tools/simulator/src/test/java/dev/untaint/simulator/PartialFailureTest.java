@@ -12,6 +12,7 @@ import dev.untaint.control.coordinator.RepairStatus;
 import dev.untaint.control.health.HealthFinding;
 import dev.untaint.control.health.LogNodeHealth;
 import dev.untaint.model.id.NodeIds;
+import dev.untaint.model.selector.Selector;
 import dev.untaint.model.placement.Move;
 import dev.untaint.model.record.Value;
 import dev.untaint.shard.stream.ShardOptions;
@@ -29,12 +30,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three log groups, and two services of three processes each. Commands call a key of group 1. */
 class PartialFailureTest {
     private static final long SETTLE_MILLIS = 6_000;
     private static final long RECOVERY_MILLIS = 5_000;
     private static final long NORMAL_LATENCY_MILLIS = 100;
+    private static final long IDLE_PERIOD_MILLIS = 10;
 
     private final Scenario scenario =
             new Scenario(new ClusterOptions(3, 2, 3, ClusterOptions.LONG_RETENTION_MILLIS, 0, ShardOptions.DEFAULTS));
@@ -156,6 +159,46 @@ class PartialFailureTest {
         cluster.getShardNodes().forEach(node -> node.getProcess().slowDown(100 + node.getNodeId(), false));
 
         assertNothingMoves();
+    }
+
+    /** An idle process is woken up in time, although it would get no more CPU time than the holder. */
+    @ParameterizedTest
+    @ValueSource(longs = {110, 400, 900})
+    void keepsStarvedLeadersWhoseFollowersArePunctualOnlyWhileIdle(long leaderPeriodMillis) {
+        for (int replica = 0; replica < NodeIds.REPLICA_COUNT; replica++) {
+            int nodeId = NodeIds.ofLogNode(1, replica);
+            boolean isLeader = nodeId == log.findLeader().getNodeId();
+            cluster.getNode(nodeId).getProcess().slowDown(isLeader ? leaderPeriodMillis : IDLE_PERIOD_MILLIS, false);
+        }
+
+        assertNothingMoves();
+    }
+
+    @Test
+    void keepsAStarvedOwnerWhoseStandbyIsPunctualOnlyWhileIdle() {
+        cluster.getShardNodes()
+                .forEach(node -> node.getProcess().slowDown(node.equals(home) ? 100 : IDLE_PERIOD_MILLIS, false));
+
+        assertNothingMoves();
+    }
+
+    @Test
+    void keepsALeaderWhoseTraceMayExplainItsDiskLag() {
+        scenario.runCommand(FORGER, key, add(100));
+        scenario.getSimulation()
+                .getAdministrator()
+                .createRepair(now -> new Selector(FORGER, 0, now, null, null), false, _ -> {});
+        log.setFsyncDelay(NodeIds.getReplica(log.findLeader().getNodeId()), 300_000);
+
+        assertNothingMoves();
+    }
+
+    @Test
+    void movesALeaderWithThatDiskLagOutsideATrace() {
+        log.setFsyncDelay(NodeIds.getReplica(log.findLeader().getNodeId()), 300_000);
+        sendCommands(RECOVERY_MILLIS);
+
+        assertThat(countTransfers()).isEqualTo(1);
     }
 
     @Test
