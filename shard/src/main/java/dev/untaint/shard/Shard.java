@@ -83,6 +83,7 @@ public final class Shard {
     private @Nullable Standby standby;
 
     private boolean preferred;
+    private String ownerDomain = "";
     private boolean handedOver;
     private Phase phase = Phase.OPENING;
     private long phaseDeadlineMillis = Long.MIN_VALUE;
@@ -187,6 +188,13 @@ public final class Shard {
         }
     }
 
+    /** Reports that the shard {@code shardId} has answered after all. */
+    public void onLateReply(int shardId) {
+        if (shardId != context.info.id()) {
+            context.events.execute(() -> session.calls.pendingReplies.onProbeReply(shardId));
+        }
+    }
+
     /** Runs or forwards a client's request. {@code onResponse} is called once, possibly before this returns. */
     public void submit(IngressRequest request, Consumer<IngressResponse> onResponse) {
         context.events.execute(() -> session.ingress.submit(request, onResponse));
@@ -249,9 +257,15 @@ public final class Shard {
         return standby != null && standby.isConfirmed();
     }
 
-    /** Sets whether the group should prefer this standby to others. */
-    public void setPreferred(boolean preferred) {
+    /**
+     * Sets what a standby tells the group about its assignment.
+     *
+     * @param preferred whether the group should prefer this standby to others
+     * @param ownerDomain see {@link StreamMessage.Follow}
+     */
+    public void setAssignment(boolean preferred, String ownerDomain) {
         this.preferred = preferred;
+        this.ownerDomain = ownerDomain;
     }
 
     /** See {@link Standby#prepareTakeover}. */
@@ -352,7 +366,7 @@ public final class Shard {
         context.schedule(TICK_MILLIS, this::onTick);
         long now = context.getMonotonicMillis();
         if (standby != null) {
-            standby.onTick(now, preferred);
+            standby.onTick(now, preferred, ownerDomain);
         } else {
             session.onTick(now);
         }

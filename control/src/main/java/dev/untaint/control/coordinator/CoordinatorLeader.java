@@ -37,6 +37,7 @@ final class CoordinatorLeader {
     private final ReconcileLoop loop;
 
     private @Nullable ThroughputController throughput;
+    private List<Object> failoverVersion = List.of();
     private List<Object> sentVersion = List.of();
     private long directiveMillis;
 
@@ -122,6 +123,9 @@ final class CoordinatorLeader {
     }
 
     private WorkShare updateWorkShare() {
+        List<Object> version = List.of(groups.getLeaders(), state.getPlacement().getFailoverCount());
+        boolean hasFailedOver = !version.equals(failoverVersion);
+        failoverVersion = version;
         if (!scheduler.isWorking()) {
             throughput = null;
             return WorkShare.IDLE;
@@ -131,6 +135,9 @@ final class CoordinatorLeader {
                 groups.streamReports().map(ControlMessage.GroupReport::load).reduce(LiveLoad.NONE, LiveLoad::merge);
         if (throughput == null) {
             throughput = new ThroughputController(load, state.getEpoch(), now);
+        }
+        if (hasFailedOver) {
+            throughput.onFailover(now);
         }
         throughput.updateShare(load, state.getEpoch(), now);
         return throughput.getShare();

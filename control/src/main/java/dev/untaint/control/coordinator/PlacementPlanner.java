@@ -1,5 +1,8 @@
 package dev.untaint.control.coordinator;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import dev.untaint.model.placement.Assignment;
 import dev.untaint.model.placement.Member;
 import dev.untaint.model.placement.MemberReport;
@@ -76,6 +79,10 @@ final class PlacementPlanner {
         if ((usable && countSharedDomains(ownerId, standbyId) == 0) || assignment.isMoving() || !isEligible(ownerId)) {
             return assignment;
         }
+        // The shards of a lost failure domain should go to all others.
+        Map<String, Long> standbyCountsByDomain = assignments.stream()
+                .filter(other -> getDomain(other.ownerId()).equals(getDomain(ownerId)))
+                .collect(groupingBy(other -> getDomain(other.standbyId()), counting()));
         return streamEligibleIds()
                 .filter(nodeId -> nodeId != ownerId
                         && (!usable || countSharedDomains(ownerId, nodeId) < countSharedDomains(ownerId, standbyId)))
@@ -83,6 +90,7 @@ final class PlacementPlanner {
                 .min(Comparator.<Integer>comparingInt(nodeId -> countSharedDomains(ownerId, nodeId))
                         .thenComparing(nodeId -> !hasCopy(nodeId, assignment))
                         .thenComparingLong(this::countCopies)
+                        .thenComparingLong(nodeId -> standbyCountsByDomain.getOrDefault(getDomain(nodeId), 0L))
                         .thenComparing(nodeId -> nodeId < ownerId))
                 .filter(_ -> tryStartCopy.test(assignment.shardId()))
                 .map(assignment::withStandby)
@@ -185,6 +193,11 @@ final class PlacementPlanner {
     private String getHost(int nodeId) {
         Member member = members.get(nodeId);
         return member == null ? "" : member.host();
+    }
+
+    private String getDomain(int nodeId) {
+        Member member = members.get(nodeId);
+        return member == null ? "" : member.failureDomain();
     }
 
     private long countCopies(int nodeId) {

@@ -41,6 +41,10 @@ public final class PlacementState {
         return new Snapshot(table.createDelta(Stamp.ZERO), List.copyOf(moves), moveCount, failoverCount);
     }
 
+    long getFailoverCount() {
+        return failoverCount;
+    }
+
     PlacementTable getTable() {
         return table;
     }

@@ -3,6 +3,7 @@ package dev.untaint.control.coordinator;
 import dev.untaint.model.repair.LiveLoad;
 import dev.untaint.model.repair.LiveLoad.Totals;
 import dev.untaint.model.repair.WorkShare;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,6 +68,22 @@ final class ThroughputController {
     /** Below this many requests per second, one request would move the share too far. */
     private static final double MIN_MEASURABLE_RATE = 30;
 
+    /** After a change of leader, owners that failed with it keep their leases for most of this time. */
+    private static final long FAILOVER_MILLIS = 2_000;
+
+    /** A failure precedes its failover by at most this long. */
+    private static final long DETECTION_MILLIS = 2_000;
+
+    /** Failovers explain at most this long a loss in each period, since the repair's own load may cause them. */
+    private static final long MAX_OUTAGE_MILLIS = 4_000;
+
+    private static final long OUTAGE_PERIOD_MILLIS = 20_000;
+
+    private record Sample(long timeMillis, double excessSeconds) {}
+
+    private final ArrayDeque<Sample> recentSamples = new ArrayDeque<>();
+    private long outageStartMillis = Long.MIN_VALUE / 2;
+    private long outageEndMillis = Long.MIN_VALUE;
     private final long startMillis;
     private @Nullable LiveLoad previousLoad;
     private int epoch;
@@ -92,6 +109,20 @@ final class ThroughputController {
         return WorkShare.FULL.multiply(Math.max(MIN_SHARE, Math.exp(-GAIN * excessSeconds)));
     }
 
+    /**
+     * Call it when a leader or a failed owner is replaced. The clients' wait for that is no cost of the repair, so the
+     * share returns to its value from before the failure, and no loss counts until the outage has ended.
+     */
+    void onFailover(long nowMillis) {
+        if (nowMillis - outageStartMillis >= OUTAGE_PERIOD_MILLIS) {
+            outageStartMillis = nowMillis;
+        }
+        outageEndMillis = Math.min(nowMillis + FAILOVER_MILLIS, outageStartMillis + MAX_OUTAGE_MILLIS);
+        if (nowMillis < outageEndMillis && !recentSamples.isEmpty()) {
+            excessSeconds = Math.min(excessSeconds, recentSamples.getFirst().excessSeconds);
+        }
+    }
+
     /** A new epoch starts a sweep, whose cost does not follow from that of the trace. */
     void updateShare(LiveLoad load, int nextEpoch, long nowMillis) {
         double seconds = (nowMillis - updateMillis) / 1e3;
@@ -99,12 +130,18 @@ final class ThroughputController {
         updateMillis = nowMillis;
         previousLoad = load;
         double target = nowMillis - startMillis < INITIAL_MILLIS ? INITIAL_TARGET_LOSS : TARGET_LOSS;
+        lossSeconds = nowMillis < outageEndMillis ? 0 : lossSeconds;
         excessSeconds += lossSeconds - target * seconds;
         calibrateDemand(lossSeconds, seconds);
         excessSeconds = Math.clamp(excessSeconds, MIN_EXCESS_SECONDS, MAX_EXCESS_SECONDS);
         if (nextEpoch != epoch) {
             epoch = nextEpoch;
             limitToStartShare(load);
+            recentSamples.clear();
+        }
+        recentSamples.add(new Sample(nowMillis, excessSeconds));
+        while (nowMillis - recentSamples.getFirst().timeMillis > DETECTION_MILLIS) {
+            recentSamples.removeFirst();
         }
         if (excessSeconds > 0 && nowMillis - logMillis >= LOG_INTERVAL_MILLIS) {
             logMillis = nowMillis;

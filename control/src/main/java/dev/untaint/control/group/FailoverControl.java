@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks the standbys of a group's streams, and offers a stream to one of them when its owner has released it or has
@@ -22,7 +23,12 @@ final class FailoverControl {
     private static final long OFFER_INTERVAL_MILLIS = 200;
     /** A longer time between two reconciliations is a pause of this leader. */
     private static final long PAUSE_MILLIS = 250;
-    /** If at least this many owners and more than half of all are unresponsive, the network is the likelier cause. */
+    /** A standby that looks for the leader reaches a new one within this time, unless the network fails. */
+    private static final long DISCOVERY_MILLIS = 500;
+    /**
+     * If at least this many owners and more than half of all are unresponsive, the network is the likelier cause, unless
+     * the loss of one failure domain explains it.
+     */
     private static final int MIN_MASS_FAILURE_COUNT = 8;
 
     private static final long MASS_FAILURE_DELAY_MILLIS = 4_000;
@@ -35,13 +41,43 @@ final class FailoverControl {
     private final Map<Integer, Map<Integer, Standby>> standbysByShard = new TreeMap<>();
     private final Map<Integer, Long> nextOfferMillisByShard = new HashMap<>();
     private final Map<Integer, Long> cutOffMillisByShard = new HashMap<>();
+    private final Map<Integer, String> ownerDomainsByShard = new HashMap<>();
+    private final long startMillis;
     private long reconcileMillis;
     private long massFailureUntilMillis = Long.MIN_VALUE;
 
     FailoverControl(GroupTerm term, Map<Integer, ShardSession> sessions) {
         this.term = term;
         this.sessions = sessions;
-        reconcileMillis = term.node.getMonotonicMillis();
+        startMillis = term.node.getMonotonicMillis();
+        reconcileMillis = startMillis;
+    }
+
+    /**
+     * Starts the standby's observation of the owner's lease while a new leader still waits for its witnesses. No offer
+     * follows before {@link #onFollow} has taken it as current.
+     */
+    void recordPresence(int shardId, StreamMessage.Follow follow) {
+        if (follow.ownerDomain().isEmpty()) {
+            ownerDomainsByShard.remove(shardId);
+        } else if (sessions.containsKey(shardId)) {
+            ownerDomainsByShard.put(shardId, follow.ownerDomain());
+        }
+        if (follow.current() && sessions.containsKey(shardId)) {
+            putStandby(shardId, false, false);
+        }
+    }
+
+    private void putStandby(int shardId, boolean current, boolean claiming) {
+        long now = term.node.getMonotonicMillis();
+        int nodeId = term.node.shardAddresses().getNodeId(shardId);
+        Map<Integer, Standby> standbys = standbysByShard.computeIfAbsent(shardId, _ -> new TreeMap<>());
+        Standby previous = standbys.get(nodeId);
+        long arrivalMillis = now - startMillis <= DISCOVERY_MILLIS ? startMillis : now;
+        standbys.put(
+                nodeId,
+                new Standby(
+                        nodeId, previous == null ? arrivalMillis : previous.presentSinceMillis, now, current, claiming));
     }
 
     /** The group must have checked the receipt of {@code follow}. */
@@ -57,18 +93,7 @@ final class FailoverControl {
             }
             return;
         }
-        long now = term.node.getMonotonicMillis();
-        int nodeId = term.node.shardAddresses().getNodeId(shardId);
-        Map<Integer, Standby> standbys = standbysByShard.computeIfAbsent(shardId, _ -> new TreeMap<>());
-        Standby previous = standbys.get(nodeId);
-        standbys.put(
-                nodeId,
-                new Standby(
-                        nodeId,
-                        previous == null ? now : previous.presentSinceMillis,
-                        now,
-                        follow.current(),
-                        follow.claiming()));
+        putStandby(shardId, follow.current(), follow.claiming());
         term.node.send(
                 shardId,
                 new StreamMessage.Followed(
@@ -78,7 +103,7 @@ final class FailoverControl {
                         session.getStream().getState().endPosition(),
                         term.node.getClusterMillisOrUnknown()));
         if (follow.current() && follow.cutOffCallerCount() > 0) {
-            reportCutOffCallers(session, follow.cutOffCallerCount(), now);
+            reportCutOffCallers(session, follow.cutOffCallerCount(), term.node.getMonotonicMillis());
         }
     }
 
@@ -152,19 +177,29 @@ final class FailoverControl {
     }
 
     private void detectMassFailure(long nowMillis) {
+        if (isMajorityUnresponsive(nowMillis, null)
+                && ownerDomainsByShard.values().stream()
+                        .distinct()
+                        .allMatch(domain -> isMajorityUnresponsive(nowMillis, domain))) {
+            massFailureUntilMillis = nowMillis + MASS_FAILURE_DELAY_MILLIS;
+        }
+    }
+
+    /** Without an {@code excludedDomain}, the majority must also have {@link #MIN_MASS_FAILURE_COUNT} owners. */
+    private boolean isMajorityUnresponsive(long nowMillis, @Nullable String excludedDomain) {
         int openCount = 0;
         int unresponsiveCount = 0;
         for (ShardSession session : sessions.values()) {
             long unresponsiveMillis = session.getStream().getUnresponsiveMillis(nowMillis);
             if (unresponsiveMillis < MASS_FAILURE_DELAY_MILLIS
-                    && !session.getStream().getState().released()) {
+                    && !session.getStream().getState().released()
+                    && (excludedDomain == null || !excludedDomain.equals(ownerDomainsByShard.get(session.getId())))) {
                 openCount++;
                 unresponsiveCount += unresponsiveMillis > Leases.EXPIRY_MILLIS / 2 ? 1 : 0;
             }
         }
-        if (unresponsiveCount >= MIN_MASS_FAILURE_COUNT && 2 * unresponsiveCount > openCount) {
-            massFailureUntilMillis = nowMillis + MASS_FAILURE_DELAY_MILLIS;
-        }
+        return 2 * unresponsiveCount > openCount
+                && (excludedDomain != null || unresponsiveCount >= MIN_MASS_FAILURE_COUNT);
     }
 
     private void offerStreamIfVacant(int shardId, long nowMillis) {

@@ -145,6 +145,9 @@ final class GroupLeader {
     }
 
     void onShardMessage(int shardId, StreamMessage.FromShard message) {
+        if (message instanceof StreamMessage.Follow follow && !guard.isAwaitingReceipts()) {
+            failover.recordPresence(shardId, follow);
+        }
         if (message instanceof StreamMessage.CheckReceipt(StreamReceipt receipt)) {
             if (checkReceipt(shardId, receipt) == StreamLineages.Verdict.OBSOLETE_STORE) {
                 term.node.send(shardId, new StreamMessage.StreamClosed(receipt.getWriterEpoch()));

@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.slf4j.Logger;
@@ -214,13 +213,13 @@ final class LeaderHealth {
     }
 
     private void compareCpus() {
-        CandidateProber prober = Objects.requireNonNull(observedLogs.get(logId)).prober;
+        ObservedLog own = observedLogs.get(logId); // Null until the group has joined the layout.
         long ownDelayMillis = loop.getDelayMillis();
         long[] delaysMillis = new long[NodeIds.REPLICA_COUNT];
-        if (ownDelayMillis >= HealthJudge.SLOW_MILLIS) {
+        if (own != null && ownDelayMillis >= HealthJudge.SLOW_MILLIS) {
             Arrays.setAll(
                     delaysMillis,
-                    other -> other == replica ? ownDelayMillis : prober.estimateDelayMillis(other, ownDelayMillis));
+                    other -> other == replica ? ownDelayMillis : own.prober.estimateDelayMillis(other, ownDelayMillis));
         }
         addObservation(CPU_OBSERVER_ID, node.nodeId(), HealthJudge.ESSENTIAL, delaysMillis);
     }

@@ -1,5 +1,7 @@
 package dev.untaint.control.coordinator;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.model.placement.Assignment;
@@ -39,6 +41,21 @@ class PlacementPlannerTest {
         planner.replaceUnusableMembers();
 
         assertThat(planner.getAssignments()).extracting(Assignment::standbyId).containsExactly(2, 3, 0, 1);
+    }
+
+    @Test
+    void spreadsTheStandbysOfAZoneOverTheOtherZones() {
+        for (int index = 0; index < 30; index++) {
+            addMemberInZone("host-" + index, "zone-" + index % 3, 0);
+        }
+        PlacementPlanner planner = createPlanner();
+        planner.replaceUnusableMembers();
+
+        assertThat(planner.getAssignments().stream()
+                        .collect(groupingBy(next -> List.of(next.ownerId() % 3, next.standbyId() % 3), counting()))
+                        .values())
+                .hasSize(6)
+                .allMatch(shardCount -> shardCount >= 4 && shardCount <= 6);
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.DoubleFunction;
+import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -107,6 +108,32 @@ class ThroughputControllerTest {
 
         controller.updateShare(new LiveLoad(10_000, 10_000, Totals.ZERO, Totals.ZERO), 2, 2 * STEP_MILLIS);
         assertThat(controller.getShare().permille()).isBetween(249, 251);
+    }
+
+    @Test
+    void doesNotSlowARepairForTheOutageOfAFailover() {
+        assertThat(runOutage(2_500, timeMillis -> timeMillis == 900 || timeMillis == 2_400))
+                .isEqualTo(1_000);
+        assertThat(runOutage(2_500, _ -> false)).isLessThan(100);
+    }
+
+    @Test
+    void slowsARepairWhileFailoversContinue() {
+        assertThat(runOutage(6_000, _ -> true)).isLessThan(100);
+    }
+
+    /** Returns the share's permille after a time in which the clients wait, and half of their requests complete. */
+    private static int runOutage(long durationMillis, LongPredicate hasFailover) {
+        var controller = new ThroughputController(LiveLoad.NONE, 0, 0);
+        for (long timeMillis = 0; timeMillis <= durationMillis; timeMillis += STEP_MILLIS) {
+            if (hasFailover.test(timeMillis)) {
+                controller.onFailover(timeMillis);
+            }
+            double seconds = timeMillis / 1e3;
+            Totals actual = new Totals(5_000, 200_000).multiply(seconds);
+            controller.updateShare(new LiveLoad(10_000, 0, BASELINE.multiply(seconds), actual), 0, timeMillis);
+        }
+        return controller.getShare().permille();
     }
 
     @Test

@@ -150,6 +150,7 @@ public sealed interface StreamMessage extends ShardMessage {
      *
      * @param current its store lacks so little that it could take over at once
      * @param claiming it is the process that should get the stream next
+     * @param ownerDomain the owner's failure domain, or an empty string if that is unknown or also the standby's
      */
     @Tag(14)
     record Follow(
@@ -158,7 +159,8 @@ public sealed interface StreamMessage extends ShardMessage {
             StreamReceipt receipt,
             boolean current,
             boolean claiming,
-            int cutOffCallerCount)
+            int cutOffCallerCount,
+            String ownerDomain)
             implements FromShard {}
 
     /** A current standby counts {@code callerCount} processes that reach it, but not the owner. */

@@ -35,6 +35,8 @@ public final class PendingReplies {
     private static final long MIN_HOLD_MILLIS = 200;
     /** A process that has handed a shard over has answered all its calls, but those answers may still be in transit. */
     private static final long PREVIOUS_OWNER_TIMEOUT_MILLIS = 750;
+    /** A process that has refused a probe answers it once it serves, so a repetition only replaces a lost probe. */
+    private static final long PROBE_INTERVAL_MILLIS = 200;
     /** Bounds the damage of a call that makes its receiver fail. */
     private static final int MAX_LOST_ATTEMPTS = 2;
 
@@ -104,7 +106,7 @@ public final class PendingReplies {
 
         Outage(long startMillis) {
             this.startMillis = startMillis;
-            probeMillis = startMillis - 1;
+            probeMillis = startMillis - PROBE_INTERVAL_MILLIS;
         }
     }
 
@@ -139,7 +141,7 @@ public final class PendingReplies {
         if (outage == null || outage.finishingCalls) {
             sender.send(entry.nodeId, entry.createMessage(entry.callId));
         } else {
-            sendProbe(entry.nodeId, holdEntry(entry));
+            sendProbeIfDue(entry.nodeId, holdEntry(entry));
         }
     }
 
@@ -211,8 +213,9 @@ public final class PendingReplies {
                 entry.deadlineMillis = clock.getMonotonicMillis() + PREVIOUS_OWNER_TIMEOUT_MILLIS;
             }
         }
-        if (outages.containsKey(shardId)) {
-            sendProbe(shardId, outages.get(shardId));
+        Outage outage = outages.get(shardId);
+        if (outage != null) {
+            sendProbe(shardId, outage);
         }
     }
 
@@ -226,7 +229,7 @@ public final class PendingReplies {
         if (heldCount > 0) {
             outages.forEach((shardId, outage) -> {
                 if (!outage.heldEntries.isEmpty()) {
-                    sendProbe(shardId, outage);
+                    sendProbeIfDue(shardId, outage);
                 }
             });
         }
@@ -317,11 +320,14 @@ public final class PendingReplies {
         return outage;
     }
 
-    private void sendProbe(int shardId, Outage outage) {
-        long now = clock.getMonotonicMillis();
-        if (now > outage.probeMillis) {
-            outage.probeMillis = now;
-            sender.send(shardId, new CallMessage.Probe());
+    private void sendProbeIfDue(int shardId, Outage outage) {
+        if (clock.getMonotonicMillis() - outage.probeMillis >= PROBE_INTERVAL_MILLIS) {
+            sendProbe(shardId, outage);
         }
+    }
+
+    private void sendProbe(int shardId, Outage outage) {
+        outage.probeMillis = clock.getMonotonicMillis();
+        sender.send(shardId, new CallMessage.Probe());
     }
 }

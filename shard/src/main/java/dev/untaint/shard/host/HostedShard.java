@@ -175,7 +175,10 @@ final class HostedShard {
         if (isOwnerUnknown()) {
             host.router.send(NodeIds.ofForwarder(nodeId), 0, info.id(), new CallMessage.Probe());
         }
-        shard.setPreferred(assignment.targetId() == nodeId);
+        Member owner = host.table.findMember(assignment.ownerId());
+        String ownerDomain = owner == null ? "" : owner.failureDomain();
+        shard.setAssignment(
+                assignment.targetId() == nodeId, ownerDomain.equals(host.self.failureDomain()) ? "" : ownerDomain);
         host.router.setOwner(info.id(), nodeId, writerEpoch);
         respondToProbes();
         if (writerEpoch != 0 && nowMillis - takeoverRequestMillis < TAKEOVER_REQUEST_MILLIS) {

@@ -126,6 +126,12 @@ public final class ShardHost {
             forwarder.pendingReplies.onUnresponsive(shardId);
             shards.values().forEach(hosted -> hosted.shard.onUnresponsive(shardId));
         }
+
+        @Override
+        public void onLateReply(int shardId) {
+            forwarder.pendingReplies.onProbeReply(shardId);
+            shards.values().forEach(hosted -> hosted.shard.onLateReply(shardId));
+        }
     }
 
     /** {@code onMember} gets each member of the cluster that is new or has changed. */

@@ -21,11 +21,18 @@ import java.util.stream.IntStream;
  *
  * <p>A shard's route leads to the process with the highest known writer epoch, which every message of a shard and the
  * placement table carry. A wrong route costs only time, since a process refuses calls for a shard that it does not
- * serve. A probe goes to every process that may have taken the shard, so routes also heal without the metadata group.
+ * serve. If the owner refuses or stays silent, a probe goes to every process that may have taken the shard, so routes
+ * also heal without the metadata group.
  */
 final class ShardRouter {
     /** A shard counts as unresponsive if nothing has arrived from it for this many ticks after a request. */
     private static final int UNRESPONSIVE_TICKS = 3;
+
+    /**
+     * Probes go to a silent owner alone for this many ticks. That is less than a lease, so no other process can have
+     * replaced it, and on a congested network more probes would add to the delay.
+     */
+    private static final int OWNER_ONLY_TICKS = 10;
 
     /** After probes without any message from the owner for this many ticks, a process that refuses one is told so. */
     private static final int UNREACHABLE_TICKS = 60;
@@ -38,6 +45,9 @@ final class ShardRouter {
         void onOwnerChanged(int shardId, int previousNodeId);
 
         void onUnresponsive(int shardId);
+
+        /** A reply has arrived after {@link #onUnresponsive}, so the owner was only slow. */
+        void onLateReply(int shardId);
     }
 
     private static final class Route {
@@ -54,6 +64,9 @@ final class ShardRouter {
         int siblingIndex;
         boolean watched;
         boolean unresponsive;
+
+        /** The owner's last message was a refusal, so the shard may have moved. */
+        boolean refusing;
 
         Route(int shardId) {
             this.shardId = shardId;
@@ -91,10 +104,10 @@ final class ShardRouter {
         Route route = getRoute(receiverId);
         network.send(route.nodeId, routed);
         if (message instanceof CallMessage.Probe) {
-            if (route.firstProbeTick == 0 || tick - route.lastProbeTick > MAX_PROBE_GAP_TICKS) {
-                route.firstProbeTick = tick;
+            recordProbe(route);
+            if (!mayHaveMoved(route)) {
+                return;
             }
-            route.lastProbeTick = tick;
             IntStream.concat(
                             table.getAssignment(receiverId).streamNodeIds(),
                             IntStream.of(receiverId, selectSiblingId(route)))
@@ -108,6 +121,19 @@ final class ShardRouter {
                 watchedRoutes.add(route);
             }
         }
+    }
+
+    private void recordProbe(Route route) {
+        if (route.firstProbeTick == 0 || tick - route.lastProbeTick > MAX_PROBE_GAP_TICKS) {
+            route.firstProbeTick = tick;
+        }
+        route.lastProbeTick = tick;
+    }
+
+    private boolean mayHaveMoved(Route route) {
+        return route.refusing
+                || tick - route.firstProbeTick >= OWNER_ONLY_TICKS
+                || table.getAssignment(route.shardId).ownerId() == Member.NONE;
     }
 
     /** Without a known owner, the home processes of the service take turns. With one, returns the shard's own. */
@@ -132,9 +158,16 @@ final class ShardRouter {
             changeRoute(route, senderNodeId, message.writerEpoch());
         }
         if (senderNodeId == route.nodeId) {
+            boolean isLate = route.unresponsive && !route.refusing;
             route.waitTickCount = 0;
-            route.unresponsive = message.body() instanceof CallMessage.Refused;
+            route.refusing = message.body() instanceof CallMessage.Refused;
+            route.unresponsive = route.refusing;
             route.firstProbeTick = 0;
+            if (isLate
+                    && (message.body() instanceof CallMessage.Reply
+                            || message.body() instanceof CallMessage.ForwardReply)) {
+                listener.onLateReply(route.shardId);
+            }
         } else if (message.body() instanceof CallMessage.Refused && isUnreachable(route.shardId)) {
             // The refusal proves that messages reach this process, so the fault is not its own.
             network.send(senderNodeId, new PlacementMessage.OwnerUnreachable(route.shardId));
@@ -175,10 +208,13 @@ final class ShardRouter {
         tick++;
         for (Route route : List.copyOf(watchedRoutes)) {
             if (route.waitTickCount > 0 && route.waitTickCount++ == UNRESPONSIVE_TICKS) {
-                route.waitTickCount = 0;
                 route.unresponsive = true;
-                send(NodeIds.ofForwarder(nodeId), 0, route.shardId, new CallMessage.Probe());
+                recordProbe(route);
                 listener.onUnresponsive(route.shardId);
+            }
+            if (route.waitTickCount > UNRESPONSIVE_TICKS && mayHaveMoved(route)) {
+                route.waitTickCount = 0;
+                send(NodeIds.ofForwarder(nodeId), 0, route.shardId, new CallMessage.Probe());
             }
             route.watched = route.waitTickCount > 0;
         }
@@ -190,7 +226,9 @@ final class ShardRouter {
         route.nodeId = ownerNodeId;
         route.writerEpoch = writerEpoch;
         route.unresponsive = false;
+        route.refusing = false;
         route.firstProbeTick = 0;
+        route.waitTickCount = Math.min(route.waitTickCount, 1);
         if (previousNodeId != ownerNodeId) {
             listener.onOwnerChanged(route.shardId, previousNodeId);
         }

@@ -79,7 +79,7 @@ public final class Standby {
     }
 
     /** With {@code preferred}, the assignment wants this process to own the stream. */
-    public void onTick(long nowMillis, boolean preferred) {
+    public void onTick(long nowMillis, boolean preferred, String ownerDomain) {
         recovery.onTick(nowMillis);
         boolean takingOver = nowMillis < takeoverEndMillis;
         StreamReceipt receipt = receipts.findReceipt();
@@ -96,7 +96,8 @@ public final class Standby {
                 receipt,
                 isCurrent(),
                 preferred || takingOver,
-                takingOver ? cutOffCallerCount : 0);
+                takingOver ? cutOffCallerCount : 0,
+                ownerDomain);
         if (awaitingResponse) {
             context.group.sendToAll(follow);
         } else {

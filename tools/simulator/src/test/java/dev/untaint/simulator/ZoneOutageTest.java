@@ -7,6 +7,7 @@ import static dev.untaint.simulator.Scenario.call;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.model.topology.ShardInfo;
+import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.shard.stream.ShardOptions;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.ClusterOptions;
@@ -44,6 +45,36 @@ class ZoneOutageTest {
         assertThat(scenario.getSimulation().finish()).isEmpty();
     }
 
+    /** All owners of group 0 are in the zone of its leader. */
+    @Test
+    void groupWhoseOwnersAreAllInTheLostZoneDoesNotSuspectTheNetwork() {
+        Scenario scenario = startScenario(6, 30, true);
+        Cluster cluster = scenario.getCluster();
+        assertThat(cluster.getTopology().getShards())
+                .filteredOn(shard -> shard.group() == 0)
+                .hasSize(10)
+                .allMatch(shard -> ClusterOptions.getZone(shard.id()) == 0);
+
+        var _ = createInjector(scenario).isolateZone(0);
+        scenario.runFor(3_000);
+
+        assertThat(listUnservedShards(cluster, 0)).isEmpty();
+    }
+
+    @Test
+    void groupThatLosesTheAppendsFromAllZonesMovesNoShardAtFirst() {
+        Scenario scenario = startScenario(1, 6, true);
+
+        Runnable heal = scenario.getCluster()
+                .getNetwork()
+                .addFilter(envelope -> envelope.message() instanceof StreamMessage.Append ? null : envelope);
+        scenario.runFor(2_500);
+        heal.run();
+        scenario.runFor(5_000);
+
+        assertThat(scenario.getCluster().getDurableState().getMoves()).isEmpty();
+    }
+
     @Test
     void massFailureDelaysAShardWithoutAnyCopyOnlyForSeconds() {
         Scenario scenario = startScenario(false);
@@ -64,8 +95,18 @@ class ZoneOutageTest {
     }
 
     private static Scenario startScenario(boolean hasZones) {
-        var scenario = new Scenario(
-                new ClusterOptions(2, 2, 6, ClusterOptions.LONG_RETENTION_MILLIS, 0, ShardOptions.DEFAULTS, hasZones));
+        return startScenario(2, 6, hasZones);
+    }
+
+    private static Scenario startScenario(int groupCount, int shardsPerService, boolean hasZones) {
+        var scenario = new Scenario(new ClusterOptions(
+                groupCount,
+                2,
+                shardsPerService,
+                ClusterOptions.LONG_RETENTION_MILLIS,
+                0,
+                ShardOptions.DEFAULTS,
+                hasZones));
         scenario.runCommand(USER, B, add(5));
         scenario.runFor(20_000);
         return scenario;
