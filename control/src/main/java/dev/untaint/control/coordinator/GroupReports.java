@@ -7,8 +7,10 @@ import dev.untaint.protocol.message.ControlMessage.GroupReport;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +76,10 @@ final class GroupReports {
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    Set<Integer> listVacantShardIds() {
+        return streamReports().flatMap(report -> report.vacantShardIds().stream()).collect(Collectors.toSet());
     }
 
     /** Returns the last known leaders, in group order. */

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * The newest heartbeat of each member, and the health that follows from it. It lasts for one term of the coordinator.
  */
 final class MemberMonitor {
+    /** A heartbeat is overdue. That counts only together with a log group's observation. */
+    private static final long LATE_MILLIS = 1_250;
+
     private static final long SUSPECT_MILLIS = 2_500;
     private static final long DOWN_MILLIS = 4_000;
     private static final long LOST_MILLIS = 15_000;
@@ -95,6 +98,15 @@ final class MemberMonitor {
         return isMajorityResponsive
                 && IntStream.of(assignment.ownerId(), assignment.standbyId(), assignment.targetId())
                         .allMatch(nodeId -> getUnresponsiveMillis(nodeId) >= MINORITY_FAILURE_TIMEOUT_MILLIS);
+    }
+
+    /** Returns whether most members respond, but no member of {@code assignment} has sent its last heartbeat. */
+    boolean areAllCopiesLate(Assignment assignment) {
+        return isMajorityResponsive && assignment.streamNodeIds().allMatch(this::isLate);
+    }
+
+    boolean isLate(int nodeId) {
+        return getUnresponsiveMillis(nodeId) >= LATE_MILLIS;
     }
 
     /** Returns whether this term is so young that a live member may not have reported yet. */

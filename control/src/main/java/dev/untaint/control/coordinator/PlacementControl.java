@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -59,6 +60,7 @@ final class PlacementControl {
     private Stamp sentVersion;
     private int sentLayoutVersion;
     private long planMillis = Long.MIN_VALUE / 2;
+    private long nextBalanceRoundMillis = Long.MIN_VALUE;
     private int pendingProposalCount;
     private boolean urgent;
     private boolean tableLost;
@@ -165,6 +167,8 @@ final class PlacementControl {
         Topology topology = term.state.getLayout().getTopology();
         boolean layoutChanged = topology.getVersion() != sentLayoutVersion;
         boolean changed = !sentVersion.equals(table.getVersion()) || layoutChanged;
+        Set<Integer> vacantShardIds = term.groups.listVacantShardIds();
+        urgent |= vacantShardIds.stream().map(table::getAssignment).anyMatch(monitor::areAllCopiesLate);
         if (pendingProposalCount > 0
                 || subscribers.isEmpty()
                 || now - planMillis < (urgent || changed ? MIN_PLAN_INTERVAL_MILLIS : PLAN_INTERVAL_MILLIS)) {
@@ -188,10 +192,10 @@ final class PlacementControl {
         lostRemovalsByName.values().forEach(this::repeatRemoval);
         unsavedMembers.clear();
         lostRemovalsByName.clear();
-        planAssignments(now);
+        planAssignments(now, vacantShardIds);
     }
 
-    private void planAssignments(long nowMillis) {
+    private void planAssignments(long nowMillis, Set<Integer> vacantShardIds) {
         Topology topology = term.state.getLayout().getTopology();
         monitor.detectMassFailure(table.streamMembers()
                 .filter(member -> member.state() == Member.State.ACTIVE)
@@ -211,8 +215,13 @@ final class PlacementControl {
                 callsByHost.merge(target.host(), monitor.getCallsPerSecond(assignment), Long::sum);
             }
         }
-        boolean mayBalance = term.state.findCurrent() == null
+        // Balancing compares each shard with each process of its service, which is too slow for the urgent rounds.
+        boolean mayBalance = nowMillis >= nextBalanceRoundMillis
+                && term.state.findCurrent() == null
                 && term.state.getLayout().getState().transfer() == null;
+        if (mayBalance) {
+            nextBalanceRoundMillis = nowMillis + PLAN_INTERVAL_MILLIS;
+        }
         List<Assignment> changes = new ArrayList<>();
         List<Move> moves = new ArrayList<>();
         table.streamMembers()
@@ -224,6 +233,7 @@ final class PlacementControl {
                             members,
                             recordOwners(shardsByService.getOrDefault(service, List.of()), members, moves),
                             shardId -> copyCounts[topology.getShard(shardId).group()]++ < MAX_COPIES_PER_GROUP);
+                    planner.replaceLostStandbys(vacantShardIds);
                     planner.replaceUnusableMembers();
                     if (moves.size() > moveCount
                             || (mayBalance

@@ -13,7 +13,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
@@ -52,6 +54,30 @@ final class PlacementPlanner {
         }
     }
 
+    /**
+     * Gives a new standby to each shard that has lost all its processes. If the owner is only restarting, it keeps the
+     * shard.
+     *
+     * @param vacantShardIds the shards for which the log groups have neither an owner nor a standby
+     */
+    void replaceLostStandbys(Set<Integer> vacantShardIds) {
+        for (int index = 0; index < assignments.size(); index++) {
+            Assignment assignment = assignments.get(index);
+            if (vacantShardIds.contains(assignment.shardId()) && monitor.areAllCopiesLate(assignment)) {
+                assignments.set(index, selectThirdProcess(assignment, assignment::withStandby));
+            }
+        }
+    }
+
+    private Assignment selectThirdProcess(Assignment assignment, Function<Integer, Assignment> assign) {
+        return streamEligibleIds()
+                .filter(nodeId -> !monitor.isLate(nodeId))
+                .min(Comparator.comparingLong(this::countCopies))
+                .filter(_ -> tryStartCopy.test(assignment.shardId()))
+                .map(assign)
+                .orElse(assignment);
+    }
+
     private Assignment selectTarget(Assignment assignment) {
         int targetId = assignment.targetId();
         if (!members.containsKey(targetId)
@@ -65,18 +91,14 @@ final class PlacementPlanner {
                 return assignment.withTarget(nodeId);
             }
         }
-        return streamEligibleIds()
-                .min(Comparator.comparingLong(this::countCopies))
-                .filter(_ -> tryStartCopy.test(assignment.shardId()))
-                .map(assignment::withTarget)
-                .orElse(assignment);
+        return selectThirdProcess(assignment, assignment::withTarget);
     }
 
     private Assignment selectStandby(Assignment assignment) {
         int ownerId = assignment.ownerId();
         int standbyId = assignment.standbyId();
         boolean usable = isUsable(standbyId) && monitor.getHealth(standbyId) != MemberMonitor.Health.LOST;
-        if ((usable && countSharedDomains(ownerId, standbyId) == 0) || assignment.isMoving() || !isEligible(ownerId)) {
+        if ((usable && countSharedDomains(ownerId, standbyId) == 0) || assignment.isMoving() || !isEligible(ownerId) || monitor.isLate(ownerId)) {
             return assignment;
         }
         // The shards of a lost failure domain should go to all others.

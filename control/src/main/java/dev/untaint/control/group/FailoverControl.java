@@ -6,6 +6,7 @@ import dev.untaint.protocol.environment.Leases;
 import dev.untaint.protocol.message.StreamMessage;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -33,8 +34,9 @@ final class FailoverControl {
 
     private static final long MASS_FAILURE_DELAY_MILLIS = 4_000;
 
+    /** A {@code replacement} came with an empty store while the stream was vacant, so no partition has just ended for it. */
     private record Standby(
-            int nodeId, long presentSinceMillis, long lastMessageMillis, boolean current, boolean claiming) {}
+            int nodeId, long presentSinceMillis, long lastMessageMillis, boolean current, boolean claiming, boolean replacement) {}
 
     private final GroupTerm term;
     private final Map<Integer, ShardSession> sessions;
@@ -64,11 +66,11 @@ final class FailoverControl {
             ownerDomainsByShard.put(shardId, follow.ownerDomain());
         }
         if (follow.current() && sessions.containsKey(shardId)) {
-            putStandby(shardId, false, false);
+            putStandby(shardId, false, false, false);
         }
     }
 
-    private void putStandby(int shardId, boolean current, boolean claiming) {
+    private void putStandby(int shardId, boolean current, boolean claiming, boolean replacement) {
         long now = term.node.getMonotonicMillis();
         int nodeId = term.node.shardAddresses().getNodeId(shardId);
         Map<Integer, Standby> standbys = standbysByShard.computeIfAbsent(shardId, _ -> new TreeMap<>());
@@ -77,7 +79,7 @@ final class FailoverControl {
         standbys.put(
                 nodeId,
                 new Standby(
-                        nodeId, previous == null ? arrivalMillis : previous.presentSinceMillis, now, current, claiming));
+                        nodeId, previous == null ? arrivalMillis : previous.presentSinceMillis, now, current, claiming, previous == null ? replacement : previous.replacement));
     }
 
     /** The group must have checked the receipt of {@code follow}. */
@@ -93,7 +95,7 @@ final class FailoverControl {
             }
             return;
         }
-        putStandby(shardId, follow.current(), follow.claiming());
+        putStandby(shardId, follow.current(), follow.claiming(), follow.receipt().getWriterEpoch() == 0 && isVacant(session));
         term.node.send(
                 shardId,
                 new StreamMessage.Followed(
@@ -148,7 +150,7 @@ final class FailoverControl {
         if (gapMillis > PAUSE_MILLIS) {
             sessions.values().forEach(session -> session.getStream().excludePause(gapMillis));
         }
-        if (gapMillis == 0 || standbysByShard.isEmpty()) {
+        if (gapMillis == 0) {
             return;
         }
         detectMassFailure(now);
@@ -167,6 +169,24 @@ final class FailoverControl {
                 .filter(Objects::nonNull)
                 .mapToLong(session -> session.getStream().getUnresponsiveMillis(now))
                 .anyMatch(millis -> millis > 2 * Leases.HEARTBEAT_MILLIS && millis < MASS_FAILURE_DELAY_MILLIS);
+    }
+
+    /** The coordinator gives these a new standby, if it misses the heartbeats of their processes too. */
+    List<Integer> listVacantShardIds() {
+        return sessions.values().stream().filter(this::isVacant).map(ShardSession::getId).toList();
+    }
+
+    private boolean isVacant(ShardSession session) {
+        StreamSession stream = session.getStream();
+        return !standbysByShard.containsKey(session.getId())
+                && hasOwnerTimedOut(stream, term.node.getMonotonicMillis())
+                && stream.getState().writerEpoch() > 0
+                && !stream.getState().released();
+    }
+
+    private boolean hasOwnerTimedOut(StreamSession stream, long nowMillis) {
+        return stream.getUnresponsiveMillis(nowMillis)
+                >= Leases.EXPIRY_MILLIS + (nowMillis < massFailureUntilMillis ? MASS_FAILURE_DELAY_MILLIS : 0);
     }
 
     /** Offers a released stream without waiting for the next reconciliation. */
@@ -209,9 +229,7 @@ final class FailoverControl {
         }
         StreamSession stream = session.getStream();
         boolean released = stream.getState().released();
-        long timeoutMillis =
-                Leases.EXPIRY_MILLIS + (nowMillis < massFailureUntilMillis ? MASS_FAILURE_DELAY_MILLIS : 0);
-        if ((!released && stream.getUnresponsiveMillis(nowMillis) < timeoutMillis)
+        if ((!released && !hasOwnerTimedOut(stream, nowMillis))
                 || stream.mayHoldLease()
                 || stream.isChangingOwner()
                 || nowMillis < nextOfferMillisByShard.getOrDefault(shardId, Long.MIN_VALUE)) {
@@ -219,7 +237,7 @@ final class FailoverControl {
         }
         standbysByShard.getOrDefault(shardId, Map.of()).values().stream()
                 .filter(standby ->
-                        standby.current && ((released && standby.claiming) || hasWitnessedLease(standby, nowMillis)))
+                        standby.current && ((released && standby.claiming) || standby.replacement || hasWitnessedLease(standby, nowMillis)))
                 .max(Comparator.comparing(Standby::claiming).thenComparingLong(Standby::lastMessageMillis))
                 .ifPresent(standby -> {
                     nextOfferMillisByShard.put(shardId, nowMillis + OFFER_INTERVAL_MILLIS);

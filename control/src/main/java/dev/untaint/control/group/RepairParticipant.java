@@ -281,7 +281,7 @@ final class RepairParticipant {
         }
     }
 
-    ControlMessage.GroupReport createReport(ControlMessage.LayoutReport layout, ControlMessage.PolicyReport policy) {
+    ControlMessage.GroupReport createReport(ControlMessage.LayoutReport layout, ControlMessage.PolicyReport policy, List<Integer> vacantShardIds) {
         PreparedRepair prepared = term.state.getPrepared();
         ControlMessage.FinishReport finish = createFinishReport();
         term.timelines.recordFinish(finish, sessions);
@@ -292,7 +292,8 @@ final class RepairParticipant {
                 finish,
                 layout,
                 policy,
-                sessions.stream().map(ShardSession::getLoad).reduce(LiveLoad.NONE, LiveLoad::merge));
+                sessions.stream().map(ShardSession::getLoad).reduce(LiveLoad.NONE, LiveLoad::merge),
+                vacantShardIds);
     }
 
     private ControlMessage.FinishReport createFinishReport() {

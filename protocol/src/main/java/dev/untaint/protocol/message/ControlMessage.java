@@ -129,6 +129,7 @@ public sealed interface ControlMessage extends Message {
      * The state of a group, sent by its leader on each change and periodically.
      *
      * @param prepared the undecided attempt that the group has durably promised to commit on demand
+     * @param vacantShardIds the streams whose owners have failed, and for which no standby reaches the group
      */
     @Tag(34)
     record GroupReport(
@@ -138,7 +139,8 @@ public sealed interface ControlMessage extends Message {
             FinishReport finish,
             LayoutReport layout,
             PolicyReport policy,
-            LiveLoad load)
+            LiveLoad load,
+            List<Integer> vacantShardIds)
             implements ControlMessage {}
 
     /**

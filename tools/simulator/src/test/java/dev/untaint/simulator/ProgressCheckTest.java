@@ -90,6 +90,7 @@ class ProgressCheckTest {
                 finish,
                 report.layout(),
                 report.policy(),
-                report.load()));
+                report.load(),
+                report.vacantShardIds()));
     }
 }

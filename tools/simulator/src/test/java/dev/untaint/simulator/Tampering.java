@@ -211,7 +211,8 @@ final class Tampering {
                 report.finish(),
                 report.layout(),
                 report.policy(),
-                report.load()));
+                report.load(),
+                report.vacantShardIds()));
     }
 
     /** Makes each reconciler book nothing. */

@@ -76,13 +76,14 @@ class ZoneOutageTest {
     }
 
     @Test
-    void massFailureDelaysAShardWithoutAnyCopyOnlyForSeconds() {
+    void thirdProcessServesAShardThatHasLostItsOwnerAndItsStandby() {
         Scenario scenario = startScenario(false);
+        assertThat(scenario.getCluster().getShardNodes().get(1).getNewestInstance().host().findShard(0))
+                .as("the standby of shard 0 is in its zone")
+                .isNotNull();
 
         createInjector(scenario).crashZone(0);
-        scenario.runFor(6_000);
-        assertThat(listUnservedShards(scenario.getCluster(), 0)).isNotEmpty();
-        scenario.runFor(5_000);
+        scenario.runFor(3_500);
 
         assertThat(listUnservedShards(scenario.getCluster(), 0)).isEmpty();
     }
