@@ -532,13 +532,17 @@ public final class Shard {
 
     private void onFollowed(Standby follower, int senderNodeId, StreamMessage.Followed followed) {
         boolean wasStopped = !context.groupStopReason.isEmpty();
-        if (!follower.onFollowed(senderNodeId, followed) || wasStopped) {
+        if (!receipts.checkPrefetchedStore(0) || !follower.onFollowed(senderNodeId, followed) || wasStopped) {
             restartSession("follows another history");
         }
     }
 
     private void onStreamOpened(int senderNodeId, StreamMessage.StreamOpened opened) {
         if (phase != Phase.OPENING || opened.processId() != processId || opened.openSequence() != openSequence) {
+            return;
+        }
+        if (!receipts.checkPrefetchedStore(opened.copyId())) {
+            restartSession("has prefetched another copy of its stream");
             return;
         }
         openAttemptCount = 0;

@@ -241,7 +241,7 @@ final class FakeGroup {
                 idLimitMillis,
                 process.getWallMillis(),
                 lineage,
-                List.of()));
+                List.of(), 0));
         if (feed == null) {
             sendDirective();
         } else {

@@ -26,6 +26,9 @@ final class CopyTarget {
     /** The copy and the new shard's store count as current for this long after they were. */
     private static final long CURRENT_MILLIS = 1_000;
 
+    /** A time in milliseconds since 1970 fits in this many bits. */
+    private static final int TIME_BITS = 44;
+
     private final GroupTerm term;
     private final GroupLayout layout;
     private long requestMillis = Long.MIN_VALUE;
@@ -104,10 +107,7 @@ final class CopyTarget {
                 && copy.cursor().phase() == CopyCursor.Phase.RETAINED
                 && layout.getTransfer().change() instanceof LayoutChange.SplitShard split
                 && split.shardId() == shardId;
-        // A log that has lost entries may use a stream id again.
-        long copyId = copy == null
-                ? 0
-                : copy.streamId() + term.state.getLineage().getAcceptance().timeMillis();
+        long copyId = copy == null ? 0 : createCopyId(term.state, layout.getTransfer().id(), copy.streamId());
         if (message instanceof StreamMessage.OpenStream && layout.getTopology().findShard(shardId) == null) {
             term.node.send(shardId, new StreamMessage.StreamPending(term.number, canPrefetch, copyId));
         } else if (message instanceof StreamMessage.Fetch fetch
@@ -118,6 +118,11 @@ final class CopyTarget {
             // Only a store that is filled from this copy may count as current.
             fetchCopy(shardId, copy, fetch);
         }
+    }
+
+    /** Each restart of a copy has a new stream id. Another log, or one that has lost entries, may use that again. */
+    static long createCopyId(GroupState state, long transferId, int streamId) {
+        return (transferId << TIME_BITS) + state.getLineage().getAcceptance().timeMillis() + streamId;
     }
 
     private void fetchCopy(int shardId, IncomingCopy copy, StreamMessage.Fetch fetch) {

@@ -192,6 +192,7 @@ final class StreamSession {
 
     private void sendOpened() {
         StreamState stream = getState();
+        StoredStream stored = term.state.getLayout().getStoredStream(shard.id());
         term.node.send(
                 shard.id(),
                 new StreamMessage.StreamOpened(
@@ -203,7 +204,8 @@ final class StreamSession {
                         stream.idLimitMillis(),
                         term.node.getClusterMillisOrUnknown(),
                         term.state.getStreamLineages().get(shard.id()),
-                        term.state.getLayout().getTopology().getChanges()));
+                        term.state.getLayout().getTopology().getChanges(),
+ CopyTarget.createCopyId(term.state, stored.transferId(), stored.streamId())));
     }
 
     void onAppend(Append append) {

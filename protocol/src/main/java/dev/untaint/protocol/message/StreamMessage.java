@@ -70,6 +70,7 @@ public sealed interface StreamMessage extends ShardMessage {
      * @param idLimitMillis no earlier owner created an id with a later time
      * @param lineage its last branch is the new owner's, and starts at {@code writerEpoch}
      * @param layoutChanges the group's layout, which has the receivers of all pending sends
+     * @param copyId the copy that has become the stream, as in {@link StreamPending}
      */
     @Tag(1)
     record StreamOpened(
@@ -81,7 +82,8 @@ public sealed interface StreamMessage extends ShardMessage {
             long idLimitMillis,
             long clusterTimeMillis,
             Lineage lineage,
-            List<LayoutChange> layoutChanges)
+            List<LayoutChange> layoutChanges,
+            long copyId)
             implements FromGroup {}
 
     /**

@@ -7,6 +7,7 @@ import dev.untaint.model.lineage.HistoryMark;
 import dev.untaint.model.lineage.Lineage;
 import dev.untaint.model.lineage.StreamReceipt;
 import dev.untaint.protocol.message.StreamMessage;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,6 +145,20 @@ public final class ReceiptKeeper {
             storeWriter.wipe();
         }
         return !isOtherCopy;
+    }
+
+    /**
+     * Call it before the shard starts or follows a branch. Until its first one, an added shard's store has only prefetched
+     * records, which no receipt identifies, and their copy may have been discarded since. Returns false if the session
+     * must restart.
+     *
+     * @param copyId the copy that has become the stream, or 0 if that is unknown
+     */
+    public boolean checkPrefetchedStore(long copyId) {
+        return mark == null
+                || !mark.branch().equals(Branch.INITIAL)
+                || context.topology.withChanges(List.of()).findShard(context.info.id()) != null
+                || prepareForPrefetch(copyId);
     }
 
     public void onAck(StreamMessage.AppendAck ack, long durablePosition) {

@@ -47,7 +47,6 @@ class CongestionTest {
         List<ClientRequest> requests = sendQueries(5_000);
 
         assertThat(cluster.getDurableState().getMoves()).isEmpty();
-        System.out.println("PROBES " + probeCount);
         assertThat(probeCount).isLessThan(2L * requests.size());
         requests.forEach(scenario::waitForOutcome);
         assertThat(requests).allMatch(ClientRequest::isAcknowledged);

@@ -27,6 +27,7 @@ import dev.untaint.model.topology.LayoutChange;
 import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.protocol.environment.Leases;
 import dev.untaint.protocol.message.ControlMessage;
+import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.shard.Shard;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.GroupBackup;
@@ -440,6 +441,34 @@ class LossTest {
         keys.forEach(key -> scenario.runCommand(USER, key, set(1)));
         copies.discard();
         reports.discard();
+        scenario.waitUntil(
+                "the split is complete", () -> !cluster.getDurableState().hasTransfer());
+
+        assertThat(keys).anyMatch(key -> scenario.getShard(key).getInfo().equals(added));
+        keys.forEach(key -> assertValue(key, 1));
+    }
+
+    @Test
+    void newShardDiscardsAPrefetchedCopyThatIsReplacedDuringTheHandover() {
+        List<ServiceKey> keys = IntStream.range(0, 8)
+                .mapToObj(index -> new ServiceKey(B.service(), "k" + index))
+                .toList();
+        keys.forEach(key -> scenario.runCommand(USER, key, set(1)));
+        GroupBackup old = GroupBackup.create(cluster, 1);
+        keys.forEach(key -> scenario.runCommand(USER, key, set(500)));
+        ShardInfo added = cluster.startShard(B.service(), 0).getInfo();
+        submit(new MetadataCommand.ChangeLayout(cluster.getTopology().createSplit(1, added)));
+        var handover = scenario.holdMessages(
+                envelope -> envelope.message() instanceof ControlMessage.GroupDirective directive
+                        && directive.layout().transfer() != null
+                        && directive.layout().transfer().handingOver());
+        handover.waitForMessage();
+
+        var _ = scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.StreamPending);
+        old.restore();
+        assertStopped(B, 1);
+        old.acceptLoss();
+        handover.discard();
         scenario.waitUntil(
                 "the split is complete", () -> !cluster.getDurableState().hasTransfer());
 
