@@ -32,8 +32,8 @@ final class LeaderHealth {
     private static final int DISK_OBSERVER_ID = -1;
     private static final int CPU_OBSERVER_ID = -2;
 
-    /** A trace reads only the leader's disk, and would start again on the successor's. It may add this lag. */
-    private static final long TRACE_DISK_DELAY_MILLIS = 500;
+    /** A repair uses only the leader's disk, and may add this lag. */
+    private static final long REPAIR_DISK_DELAY_MILLIS = 500;
 
     /** The coordinator and each group's leader send each other several lineage checks in this time. */
     private static final long WITNESS_TIMEOUT_MILLIS = 600;
@@ -52,6 +52,14 @@ final class LeaderHealth {
         }
     }
 
+    /** Whether a repair works, as the directives of this replica's present leadership tell. */
+    private enum RepairWork {
+        UNKNOWN,
+        NONE,
+        STARTED,
+        INHERITED
+    }
+
     private final LogNodeContext node;
     private final int logId;
     private final int replica;
@@ -62,6 +70,7 @@ final class LeaderHealth {
     private final Degradation degradation = new Degradation();
     private final Map<Integer, ObservedLog> observedLogs = new TreeMap<>();
     private long exchangeStartMillis = Long.MAX_VALUE;
+    private RepairWork repairWork = RepairWork.UNKNOWN;
     private boolean isYielding;
 
     LeaderHealth(LogNodeContext node, int logId, ReplicaControl log, LoopMonitor loop) {
@@ -142,23 +151,37 @@ final class LeaderHealth {
     }
 
     void onDirective(ControlMessage.GroupDirective directive) {
+        if (log.getLeaderReplica() == replica) {
+            RepairWork working = switch (repairWork) {
+                case UNKNOWN, INHERITED -> RepairWork.INHERITED;
+                case NONE, STARTED -> RepairWork.STARTED;
+            };
+            repairWork = directive.workShare().isIdle() ? RepairWork.NONE : working;
+        }
         boolean isExchanging = !directive.runs().isEmpty() || directive.layout().transfer() != null;
         exchangeStartMillis = isExchanging ? Math.min(exchangeStartMillis, node.getMonotonicMillis()) : Long.MAX_VALUE;
     }
 
-    /** Returns whether this replica leads a group that takes part in a run or a transfer. */
-    boolean isTracing() {
-        return log.getLeaderReplica() == replica && exchangeStartMillis != Long.MAX_VALUE;
+    /**
+     * Returns how much disk lag a repair's work on this leader may explain. A leader that has taken over in mid-repair
+     * ascribes any lag to it, since that load follows the role, and each move starts the work again.
+     */
+    long getRepairDiskDelayMillis() {
+        return switch (repairWork) {
+            case UNKNOWN, NONE -> 0;
+            case STARTED -> REPAIR_DISK_DELAY_MILLIS;
+            case INHERITED -> HealthJudge.NO_RESPONSE;
+        };
     }
 
-    /** {@code isNodeTracing} includes the node's other log, which shares the disk. */
-    void onTick(long nowMillis, boolean isNodeTracing) {
+    /** {@code repairDiskDelayMillis} includes the node's other log, which shares the disk. */
+    void onTick(long nowMillis, long repairDiskDelayMillis) {
         boolean isLeader = log.getLeaderReplica() == replica;
         disks.onTick(nowMillis, other -> isLeader || other == replica);
         degradation.onTick(nowMillis, getOwnDelayMillis());
         if (isLeader) {
             observeLogs(nowMillis);
-            compareDisks(isNodeTracing);
+            compareDisks(repairDiskDelayMillis);
             compareCpus();
             judgeLeader(nowMillis);
             return;
@@ -172,6 +195,7 @@ final class LeaderHealth {
         }
         judge.clearObservations();
         observedLogs.clear();
+        repairWork = RepairWork.UNKNOWN;
         boolean isUnfit = degradation.isDegraded() || loop.getDelayMillis() >= HealthJudge.SLOW_MILLIS;
         log.setVerdict(List.of(), isUnfit ? Set.of(replica) : Set.of());
     }
@@ -201,11 +225,11 @@ final class LeaderHealth {
                 nowMillis);
     }
 
-    /** The part of the leader's lag that its late threads or its trace explain is no fault of its disk. */
-    private void compareDisks(boolean isNodeTracing) {
+    /** The part of the leader's lag that its late threads or a repair explain is no fault of its disk. */
+    private void compareDisks(long repairDiskDelayMillis) {
         long[] delaysMillis = new long[NodeIds.REPLICA_COUNT];
         Arrays.setAll(delaysMillis, disks::getDelayMillis);
-        long explainedMillis = loop.getTotalDelayMillis() + (isNodeTracing ? TRACE_DISK_DELAY_MILLIS : 0);
+        long explainedMillis = loop.getTotalDelayMillis() + repairDiskDelayMillis;
         if (delaysMillis[replica] - explainedMillis < HealthJudge.SLOW_MILLIS) {
             delaysMillis[replica] = 0;
         }

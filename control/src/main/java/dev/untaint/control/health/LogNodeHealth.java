@@ -79,9 +79,9 @@ public final class LogNodeHealth {
         long now = node.getMonotonicMillis();
         loop.onTick(now);
         boolean hasDegradedReplica = false;
-        boolean isTracing = replicasByLogId.values().stream().anyMatch(LeaderHealth::isTracing);
+        long repairDiskDelayMillis = replicasByLogId.values().stream().mapToLong(LeaderHealth::getRepairDiskDelayMillis).sum();
         for (LeaderHealth health : replicasByLogId.values()) {
-            health.onTick(now, isTracing);
+            health.onTick(now, repairDiskDelayMillis);
             hasDegradedReplica |= health.isDegraded();
         }
         isDegraded = hasDegradedReplica;

@@ -448,27 +448,32 @@ class LossTest {
         keys.forEach(key -> assertValue(key, 1));
     }
 
+    /** A delayed report starts the handover before the new shard knows that the copy has started again. */
     @Test
-    void newShardDiscardsAPrefetchedCopyThatIsReplacedDuringTheHandover() {
+    void newShardDiscardsAStoreThatItPrefetchedFromALostCopy() {
         List<ServiceKey> keys = IntStream.range(0, 8)
                 .mapToObj(index -> new ServiceKey(B.service(), "k" + index))
                 .toList();
-        keys.forEach(key -> scenario.runCommand(USER, key, set(1)));
         GroupBackup old = GroupBackup.create(cluster, 1);
         keys.forEach(key -> scenario.runCommand(USER, key, set(500)));
+        var readyReports = scenario.holdMessages(envelope -> envelope.message()
+                        instanceof ControlMessage.GroupReport report
+                && report.layout().progress() == ControlMessage.TransferProgress.READY);
         ShardInfo added = cluster.startShard(B.service(), 0).getInfo();
         submit(new MetadataCommand.ChangeLayout(cluster.getTopology().createSplit(1, added)));
-        var handover = scenario.holdMessages(
-                envelope -> envelope.message() instanceof ControlMessage.GroupDirective directive
-                        && directive.layout().transfer() != null
-                        && directive.layout().transfer().handingOver());
-        handover.waitForMessage();
-
+        int targetLeaderId = readyReports.waitForMessage().sender();
+        var laterReports = scenario.holdMessages(envelope ->
+                envelope.message() instanceof ControlMessage.GroupReport && envelope.sender() == targetLeaderId);
         var _ = scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.StreamPending);
+
         old.restore();
         assertStopped(B, 1);
         old.acceptLoss();
-        handover.discard();
+        scenario.waitUntilServing(B);
+        keys.forEach(key -> scenario.runCommand(USER, key, set(1)));
+        readyReports.release();
+        scenario.runFor(100);
+        laterReports.discard();
         scenario.waitUntil(
                 "the split is complete", () -> !cluster.getDurableState().hasTransfer());
 

@@ -12,14 +12,15 @@ import dev.untaint.control.coordinator.RepairStatus;
 import dev.untaint.control.health.HealthFinding;
 import dev.untaint.control.health.LogNodeHealth;
 import dev.untaint.model.id.NodeIds;
-import dev.untaint.model.selector.Selector;
 import dev.untaint.model.placement.Move;
 import dev.untaint.model.record.Value;
+import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.shard.stream.ShardOptions;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.cluster.LogNode;
 import dev.untaint.simulator.cluster.ShardNode;
+import dev.untaint.simulator.environment.Replica;
 import dev.untaint.simulator.environment.ReplicaSet;
 import dev.untaint.simulator.environment.SimulatedNetwork;
 import dev.untaint.simulator.workload.ClientRequest;
@@ -183,18 +184,29 @@ class PartialFailureTest {
     }
 
     @Test
-    void keepsALeaderWhoseTraceMayExplainItsDiskLag() {
-        scenario.runCommand(FORGER, key, add(100));
-        scenario.getSimulation()
-                .getAdministrator()
-                .createRepair(now -> new Selector(FORGER, 0, now, null, null), false, _ -> {});
+    void keepsALeaderWhoseRepairMayExplainItsDiskLag() {
+        startEndlessRepair();
         log.setFsyncDelay(NodeIds.getReplica(log.findLeader().getNodeId()), 300_000);
 
         assertNothingMoves();
     }
 
     @Test
-    void movesALeaderWithThatDiskLagOutsideATrace() {
+    void movesOnlyOnceIfTheDiskLagFollowsTheLeaderOfARepair() {
+        startEndlessRepair();
+        for (int second = 0; second < 30; second++) {
+            Replica<?> leader = log.findLeader();
+            for (int replica = 0; replica < NodeIds.REPLICA_COUNT && leader != null; replica++) {
+                log.setFsyncDelay(replica, replica == NodeIds.getReplica(leader.getNodeId()) ? 1_000_000 : 0);
+            }
+            sendCommands(1_000);
+        }
+
+        assertThat(countTransfers()).isEqualTo(1);
+    }
+
+    @Test
+    void movesALeaderWithThatDiskLagOutsideARepair() {
         log.setFsyncDelay(NodeIds.getReplica(log.findLeader().getNodeId()), 300_000);
         sendCommands(RECOVERY_MILLIS);
 
@@ -207,6 +219,13 @@ class PartialFailureTest {
                 .forEach(replica -> log.setFsyncDelay(replica, 300_000 + 50_000L * replica));
 
         assertNothingMoves();
+    }
+
+    private void startEndlessRepair() {
+        scenario.runCommand(FORGER, key, add(100));
+        Scenario.Hold chunks = scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.FeedChunk);
+        scenario.startRepair();
+        chunks.waitForMessage();
     }
 
     private void assertNothingMoves() {
