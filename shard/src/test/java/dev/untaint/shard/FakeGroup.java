@@ -241,7 +241,8 @@ final class FakeGroup {
                 idLimitMillis,
                 process.getWallMillis(),
                 lineage,
-                List.of(), 0));
+                List.of(),
+                0));
         if (feed == null) {
             sendDirective();
         } else {

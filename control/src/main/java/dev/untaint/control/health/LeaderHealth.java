@@ -150,6 +150,13 @@ final class LeaderHealth {
         }
     }
 
+    void onExchangeMessage(int senderNodeId) {
+        ObservedLog observed = observedLogs.get(NodeIds.getGroup(senderNodeId));
+        if (observed != null) {
+            observed.prober.onBulkMessage(senderNodeId);
+        }
+    }
+
     void onDirective(ControlMessage.GroupDirective directive) {
         if (log.getLeaderReplica() == replica) {
             RepairWork working = switch (repairWork) {

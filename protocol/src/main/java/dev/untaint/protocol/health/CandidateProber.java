@@ -18,6 +18,9 @@ public final class CandidateProber {
     /** The timeout is counted in ticks, to which a pause of the observer does not add. */
     private static final int TIMEOUT_TICKS = 10;
 
+    /** A candidate whose other messages arrive may have the probe or its reply queued behind them. */
+    private static final int BUSY_LINK_TIMEOUT_TICKS = 100;
+
     private static final long SHORT_INTERVAL_MILLIS = 250;
     private static final long LONG_INTERVAL_MILLIS = 1_000;
 
@@ -44,6 +47,9 @@ public final class CandidateProber {
     /** 0 for a candidate that has replied since the last probe. */
     private final int[] waitTickCounts;
 
+    /** The remaining ticks for which a candidate's link counts as busy. */
+    private final int[] busyTickCounts;
+
     private int reportedSlowMask;
     private long changeMillis;
     private long probeMillis;
@@ -57,6 +63,7 @@ public final class CandidateProber {
         this.nodeIds = nodeIds;
         delaysMillis = new long[nodeIds.size()];
         hasPassedCpuTest = new boolean[nodeIds.size()];
+        busyTickCounts = new int[nodeIds.size()];
         waitTickCounts = new int[nodeIds.size()];
     }
 
@@ -92,11 +99,20 @@ public final class CandidateProber {
         }
     }
 
+    /** Call it for a message of {@code senderNodeId} that is part of a large flow in both directions. */
+    public void onBulkMessage(int senderNodeId) {
+        int candidate = nodeIds.indexOf(senderNodeId);
+        if (candidate >= 0) {
+            busyTickCounts[candidate] = 2 * TIMEOUT_TICKS;
+        }
+    }
+
     public void onTick(long nowMillis, Suspicion suspicion) {
         boolean hasSuspicion = suspicion != Suspicion.NONE;
         int slowMask = 0;
         for (int candidate = 0; candidate < delaysMillis.length; candidate++) {
-            if (waitTickCounts[candidate] > TIMEOUT_TICKS) {
+            busyTickCounts[candidate] = Math.max(0, busyTickCounts[candidate] - 1);
+            if (waitTickCounts[candidate] > (busyTickCounts[candidate] > 0 ? BUSY_LINK_TIMEOUT_TICKS : TIMEOUT_TICKS)) {
                 delaysMillis[candidate] = HealthJudge.NO_RESPONSE;
             } else if (waitTickCounts[candidate] > 0) {
                 waitTickCounts[candidate]++;
@@ -110,7 +126,8 @@ public final class CandidateProber {
         if (hasChanged || (isProbing && nowMillis - probeMillis >= intervalMillis)) {
             probeMillis = nowMillis;
             reportedSlowMask = slowMask;
-            var probe = new HealthMessage.Probe(observerId, logId, delaysMillis.clone(), suspicion == Suspicion.OWN_CPU);
+            var probe =
+                    new HealthMessage.Probe(observerId, logId, delaysMillis.clone(), suspicion == Suspicion.OWN_CPU);
             for (int candidate = 0; candidate < delaysMillis.length; candidate++) {
                 waitTickCounts[candidate] = Math.max(1, waitTickCounts[candidate]);
                 network.send(nodeIds.get(candidate), probe);

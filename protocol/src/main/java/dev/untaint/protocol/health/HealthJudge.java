@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,6 +34,10 @@ public final class HealthJudge {
     public static final int ESSENTIAL = -1;
 
     private static final int MIN_DELAY_RATIO = 4;
+
+    /** A holder with a backlog answers late. So a silence shows a broken link only once it has lasted this long. */
+    private static final long BACKLOG_SILENCE_MILLIS = 15_000;
+
     private static final long SERVED_MILLIS = 1_000;
 
     /** The most that the time between two evaluations counts, so that a pause confirms nothing. */
@@ -83,6 +88,7 @@ public final class HealthJudge {
     private final Map<Integer, Observation> observations = new TreeMap<>();
 
     private final Int2LongMap servedMillisByObserver = new Int2LongOpenHashMap();
+    private final Map<Integer, Long> silenceStartMillisByObserver = new HashMap<>();
     private long evaluationMillis;
     private long majorityMillis;
     private long minorityMillis;
@@ -98,6 +104,11 @@ public final class HealthJudge {
 
     /** Replaces the observer's previous observation. */
     public void addObservation(int observerId, Observation observation) {
+        if (observation.delaysMillis[holder] != NO_RESPONSE) {
+            silenceStartMillisByObserver.remove(observerId);
+        } else if (!observations.containsKey(observerId) || !silenceStartMillisByObserver.containsKey(observerId)) {
+            silenceStartMillisByObserver.put(observerId, evaluationMillis);
+        }
         if (Arrays.stream(observation.delaysMillis).anyMatch(delayMillis -> delayMillis >= SLOW_MILLIS)) {
             observations.put(observerId, observation);
         } else {
@@ -123,10 +134,7 @@ public final class HealthJudge {
         long intervalMillis = Math.min(nowMillis - evaluationMillis, MAX_INTERVAL_MILLIS);
         evaluationMillis = nowMillis;
         observations.values().removeIf(observation -> nowMillis > observation.expiryMillis);
-        if (loop.hasStalled()) {
-            // That silence shows no broken link. The stall counts in the loop's delay, if the holder lacks CPU time.
-            observations.values().removeIf(observation -> observation.delaysMillis[holder] == NO_RESPONSE);
-        }
+        silenceStartMillisByObserver.keySet().retainAll(observations.keySet());
         if (observations.isEmpty()) {
             restartConfirmation();
             return List.of();
@@ -183,12 +191,21 @@ public final class HealthJudge {
     private int countAdvantage(int candidate) {
         int observerCount = countObservers();
         int advantage = 0;
-        for (Observation observation : observations.values()) {
+        for (Observation observation : listConclusiveObservations()) {
             int weight = observation.weight == ESSENTIAL ? observerCount / 2 + 1 : observation.weight;
             advantage += observation.prefers(candidate, holder) ? weight : 0;
             advantage -= observation.prefers(holder, candidate) ? weight : 0;
         }
         return advantage;
+    }
+
+    private List<Observation> listConclusiveObservations() {
+        return observations.entrySet().stream()
+                .filter(entry -> !loop.mayHaveBacklog()
+                        || silenceStartMillisByObserver.getOrDefault(entry.getKey(), Long.MIN_VALUE)
+                                <= evaluationMillis - BACKLOG_SILENCE_MILLIS)
+                .map(Map.Entry::getValue)
+                .toList();
     }
 
     private boolean hasMajority(int candidate) {
@@ -198,7 +215,7 @@ public final class HealthJudge {
             satisfiedCount += observation == null || !observation.prefers(candidate, holder) ? 1 : 0;
         }
         return countAdvantage(candidate) > satisfiedCount
-                || observations.values().stream()
+                || listConclusiveObservations().stream()
                         .anyMatch(observation ->
                                 observation.weight == ESSENTIAL && observation.prefers(candidate, holder));
     }

@@ -20,8 +20,9 @@ public final class LoopMonitor {
     private static final long MIN_LATENESS_MILLIS = 5;
 
     private static final long STALL_MILLIS = 250;
+    private static final long BACKLOG_MILLIS = 1_000;
     private static final long CPU_SAMPLE_MILLIS = 500;
-    
+
     private record CpuSample(long timeMillis, long cpuMillis) {}
 
     private final Clock clock;
@@ -32,7 +33,7 @@ public final class LoopMonitor {
     private long tickMillis;
     private long totalDelayMillis;
     private boolean isBusy = true;
-    private boolean hasStalled;
+    private long lateUntilMillis = Long.MIN_VALUE;
 
     public LoopMonitor(Clock clock) {
         this.clock = clock;
@@ -53,8 +54,10 @@ public final class LoopMonitor {
             previousSample = lastSample;
             lastSample = sample;
         }
-        hasStalled = lateMillis > STALL_MILLIS;
         totalDelayMillis = WAITS_PER_REQUEST * lateness.getMedianMillis();
+        if (lateMillis > STALL_MILLIS || totalDelayMillis >= HealthJudge.SLOW_MILLIS) {
+            lateUntilMillis = nowMillis + BACKLOG_MILLIS;
+        }
     }
 
     public long getDelayMillis() {
@@ -74,8 +77,8 @@ public final class LoopMonitor {
         return new HealthMessage.ProbeReply(probe.observerId(), probe.logId(), getDelayMillis(), cpuTest.hasPassed());
     }
 
-    /** Returns whether the last tick was so late that this explains unanswered probes. */
-    boolean hasStalled() {
-        return hasStalled;
+    /** Returns whether the loop has been so late, for any reason, that probes may be waiting in its input. */
+    boolean mayHaveBacklog() {
+        return tickMillis < lateUntilMillis;
     }
 }

@@ -12,7 +12,8 @@ class HealthJudgeTest implements Clock {
     private static final long[] CUT_OFF = {HealthJudge.NO_RESPONSE, 0, 0};
 
     private long nowMillis;
-    private final HealthJudge judge = new HealthJudge(HealthJudge.Role.LOG_LEADER, 3, 0, new LoopMonitor(this));
+    private final LoopMonitor loop = new LoopMonitor(this);
+    private final HealthJudge judge = new HealthJudge(HealthJudge.Role.LOG_LEADER, 3, 0, loop);
 
     @Test
     void similarDelaysNeverGiveAVerdict() {
@@ -46,6 +47,26 @@ class HealthJudgeTest implements Clock {
                     addObservation(2, 1, 0, HealthJudge.NO_RESPONSE, HealthJudge.NO_RESPONSE);
                 }))
                 .isEmpty();
+    }
+
+    @Test
+    void holderWithALateLoopYieldsOnlyForASilenceThatNeverEnds() {
+        Runnable delayTick = () -> {
+            nowMillis += LoopMonitor.TICK_MILLIS;
+            loop.onTick(nowMillis);
+        };
+        assertThat(findVerdictMillis(() -> {
+                    delayTick.run();
+                    addObservation(1, 1, nowMillis % 5_000 == 0 ? new long[3] : CUT_OFF);
+                }))
+                .isEmpty();
+        judge.clearObservations();
+
+        assertThat(findVerdictMillis(() -> {
+                    delayTick.run();
+                    addObservation(1, 1, CUT_OFF);
+                }))
+                .hasValue(16_000);
     }
 
     @Test
