@@ -82,8 +82,7 @@ public final class Shard {
     /** Present in the phase STANDBY. */
     private @Nullable Standby standby;
 
-    private boolean preferred;
-    private String ownerDomain = "";
+    private Standby.Role standbyRole = new Standby.Role(false, "");
     private boolean handedOver;
     private Phase phase = Phase.OPENING;
     private long phaseDeadlineMillis = Long.MIN_VALUE;
@@ -181,17 +180,10 @@ public final class Shard {
         }
     }
 
-    /** Reports that the shard {@code shardId} is slow to answer, or has failed. */
-    public void onUnresponsive(int shardId) {
+    /** Reports that the shard {@code shardId} is slow to answer or has failed, or that it has answered after all. */
+    public void setResponsive(int shardId, boolean isResponsive) {
         if (shardId != context.info.id()) {
-            context.events.execute(() -> session.calls.pendingReplies.onUnresponsive(shardId));
-        }
-    }
-
-    /** Reports that the shard {@code shardId} has answered after all. */
-    public void onLateReply(int shardId) {
-        if (shardId != context.info.id()) {
-            context.events.execute(() -> session.calls.pendingReplies.onProbeReply(shardId));
+            context.events.execute(() -> session.calls.pendingReplies.setResponsive(shardId, isResponsive));
         }
     }
 
@@ -257,15 +249,8 @@ public final class Shard {
         return standby != null && standby.isConfirmed();
     }
 
-    /**
-     * Sets what a standby tells the group about its assignment.
-     *
-     * @param preferred whether the group should prefer this standby to others
-     * @param ownerDomain see {@link StreamMessage.Follow}
-     */
-    public void setAssignment(boolean preferred, String ownerDomain) {
-        this.preferred = preferred;
-        this.ownerDomain = ownerDomain;
+    public void setStandbyRole(Standby.Role role) {
+        standbyRole = role;
     }
 
     /** See {@link Standby#prepareTakeover}. */
@@ -366,7 +351,7 @@ public final class Shard {
         context.schedule(TICK_MILLIS, this::onTick);
         long now = context.getMonotonicMillis();
         if (standby != null) {
-            standby.onTick(now, preferred, ownerDomain);
+            standby.onTick(now, standbyRole);
         } else {
             session.onTick(now);
         }
@@ -582,7 +567,6 @@ public final class Shard {
         try {
             session.close(reason);
         } finally {
-
             session = new Session(context, storeWriter, feedStore, this::rebuildStore);
             standby = null;
             openSequence++;

@@ -315,7 +315,7 @@ class IdempotencyKeyTest extends ShardFixture {
                 .containsExactly(false, true);
 
         PendingResponse held = new PendingResponse();
-        replies.onUnresponsive(REMOTE);
+        replies.setResponsive(REMOTE, false);
         replies.start(new ForwardedRequest(REMOTE, request, true, held::complete));
         replies.failEntries(_ -> true, "is unreachable");
         assertThat(getOutcome(held)).isEqualTo(Outcome.OUTCOME_UNKNOWN);

@@ -79,7 +79,9 @@ final class GroupReports {
     }
 
     Set<Integer> listVacantShardIds() {
-        return streamReports().flatMap(report -> report.vacantShardIds().stream()).collect(Collectors.toSet());
+        return streamReports()
+                .flatMap(report -> report.vacantShardIds().stream())
+                .collect(Collectors.toSet());
     }
 
     /** Returns the last known leaders, in group order. */

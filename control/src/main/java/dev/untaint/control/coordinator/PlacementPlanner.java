@@ -98,7 +98,10 @@ final class PlacementPlanner {
         int ownerId = assignment.ownerId();
         int standbyId = assignment.standbyId();
         boolean usable = isUsable(standbyId) && monitor.getHealth(standbyId) != MemberMonitor.Health.LOST;
-        if ((usable && countSharedDomains(ownerId, standbyId) == 0) || assignment.isMoving() || !isEligible(ownerId) || monitor.isLate(ownerId)) {
+        if ((usable && countSharedDomains(ownerId, standbyId) == 0)
+                || assignment.isMoving()
+                || !isEligible(ownerId)
+                || monitor.isLate(ownerId)) {
             return assignment;
         }
         // The shards of a lost failure domain should go to all others.

@@ -107,7 +107,8 @@ final class CopyTarget {
                 && copy.cursor().phase() == CopyCursor.Phase.RETAINED
                 && layout.getTransfer().change() instanceof LayoutChange.SplitShard split
                 && split.shardId() == shardId;
-        long copyId = copy == null ? 0 : createCopyId(term.state, layout.getTransfer().id(), copy.streamId());
+        long copyId =
+                copy == null ? 0 : createCopyId(term.state, layout.getTransfer().id(), copy.streamId());
         if (message instanceof StreamMessage.OpenStream && layout.getTopology().findShard(shardId) == null) {
             term.node.send(shardId, new StreamMessage.StreamPending(term.number, canPrefetch, copyId));
         } else if (message instanceof StreamMessage.Fetch fetch

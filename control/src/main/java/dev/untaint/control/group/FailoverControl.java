@@ -27,16 +27,21 @@ final class FailoverControl {
     /** A standby that looks for the leader reaches a new one within this time, unless the network fails. */
     private static final long DISCOVERY_MILLIS = 500;
     /**
-     * If at least this many owners and more than half of all are unresponsive, the network is the likelier cause, unless
-     * the loss of one failure domain explains it.
+     * If at least this many owners and more than half of all are unresponsive, the network is the likelier cause,
+     * unless the loss of one failure domain explains it.
      */
     private static final int MIN_MASS_FAILURE_COUNT = 8;
 
     private static final long MASS_FAILURE_DELAY_MILLIS = 4_000;
 
-    /** A {@code replacement} came with an empty store while the stream was vacant, so no partition has just ended for it. */
+    /** A {@code replacement} came to a vacant stream with an empty store, so no partition has just ended for it. */
     private record Standby(
-            int nodeId, long presentSinceMillis, long lastMessageMillis, boolean current, boolean claiming, boolean replacement) {}
+            int nodeId,
+            long presentSinceMillis,
+            long lastMessageMillis,
+            boolean current,
+            boolean claiming,
+            boolean replacement) {}
 
     private final GroupTerm term;
     private final Map<Integer, ShardSession> sessions;
@@ -79,7 +84,12 @@ final class FailoverControl {
         standbys.put(
                 nodeId,
                 new Standby(
-                        nodeId, previous == null ? arrivalMillis : previous.presentSinceMillis, now, current, claiming, previous == null ? replacement : previous.replacement));
+                        nodeId,
+                        previous == null ? arrivalMillis : previous.presentSinceMillis,
+                        now,
+                        current,
+                        claiming,
+                        previous == null ? replacement : previous.replacement));
     }
 
     /** The group must have checked the receipt of {@code follow}. */
@@ -95,7 +105,11 @@ final class FailoverControl {
             }
             return;
         }
-        putStandby(shardId, follow.current(), follow.claiming(), follow.receipt().getWriterEpoch() == 0 && isVacant(session));
+        putStandby(
+                shardId,
+                follow.current(),
+                follow.claiming(),
+                follow.receipt().getWriterEpoch() == 0 && isVacant(session));
         term.node.send(
                 shardId,
                 new StreamMessage.Followed(
@@ -173,7 +187,10 @@ final class FailoverControl {
 
     /** The coordinator gives these a new standby, if it misses the heartbeats of their processes too. */
     List<Integer> listVacantShardIds() {
-        return sessions.values().stream().filter(this::isVacant).map(ShardSession::getId).toList();
+        return sessions.values().stream()
+                .filter(this::isVacant)
+                .map(ShardSession::getId)
+                .toList();
     }
 
     private boolean isVacant(ShardSession session) {
@@ -236,8 +253,10 @@ final class FailoverControl {
             return;
         }
         standbysByShard.getOrDefault(shardId, Map.of()).values().stream()
-                .filter(standby ->
-                        standby.current && ((released && standby.claiming) || standby.replacement || hasWitnessedLease(standby, nowMillis)))
+                .filter(standby -> standby.current
+                        && ((released && standby.claiming)
+                                || standby.replacement
+                                || hasWitnessedLease(standby, nowMillis)))
                 .max(Comparator.comparing(Standby::claiming).thenComparingLong(Standby::lastMessageMillis))
                 .ifPresent(standby -> {
                     nextOfferMillisByShard.put(shardId, nowMillis + OFFER_INTERVAL_MILLIS);

@@ -361,7 +361,10 @@ final class GroupLeader {
     /** Sends a report at once if it lets the coordinator take its next step, and otherwise periodically. */
     private void sendReport() {
         long now = term.node.getMonotonicMillis();
-        ControlMessage.GroupReport report = participant.createReport(copyTarget.createReport(), policy.createReport(), guard.isAwaitingReceipts() ? List.of() : failover.listVacantShardIds());
+        ControlMessage.GroupReport report = participant.createReport(
+                copyTarget.createReport(),
+                policy.createReport(),
+                guard.isAwaitingReceipts() ? List.of() : failover.listVacantShardIds());
         List<Object> decisiveState = new ArrayList<>();
         decisiveState.add(report.layout().progress());
         decisiveState.add(report.vacantShardIds());

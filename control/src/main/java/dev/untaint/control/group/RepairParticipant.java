@@ -281,7 +281,8 @@ final class RepairParticipant {
         }
     }
 
-    ControlMessage.GroupReport createReport(ControlMessage.LayoutReport layout, ControlMessage.PolicyReport policy, List<Integer> vacantShardIds) {
+    ControlMessage.GroupReport createReport(
+            ControlMessage.LayoutReport layout, ControlMessage.PolicyReport policy, List<Integer> vacantShardIds) {
         PreparedRepair prepared = term.state.getPrepared();
         ControlMessage.FinishReport finish = createFinishReport();
         term.timelines.recordFinish(finish, sessions);

@@ -205,7 +205,7 @@ final class StreamSession {
                         term.node.getClusterMillisOrUnknown(),
                         term.state.getStreamLineages().get(shard.id()),
                         term.state.getLayout().getTopology().getChanges(),
- CopyTarget.createCopyId(term.state, stored.transferId(), stored.streamId())));
+                        CopyTarget.createCopyId(term.state, stored.transferId(), stored.streamId())));
     }
 
     void onAppend(Append append) {

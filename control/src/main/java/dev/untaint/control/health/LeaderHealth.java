@@ -289,7 +289,8 @@ final class LeaderHealth {
             long cpuDelayMillis = other == replica ? loop.getDelayMillis() : 0;
             for (Map.Entry<Integer, Observation> entry : judge.getObservations().entrySet()) {
                 Observation observation = entry.getValue();
-                long delayMillis = entry.getKey() == CPU_OBSERVER_ID ? 0 : observation.delaysMillis()[other];
+                long delayMillis =
+                        entry.getKey() == CPU_OBSERVER_ID ? 0 : observation.delaysMillis()[other];
                 if (delayMillis == HealthJudge.NO_RESPONSE) {
                     findings.add(new HealthFinding(HealthFinding.Kind.BROKEN_LINK, nodeId, observation.nodeId(), 0));
                 } else {

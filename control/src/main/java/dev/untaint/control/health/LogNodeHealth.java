@@ -81,7 +81,9 @@ public final class LogNodeHealth {
         long now = node.getMonotonicMillis();
         loop.onTick(now);
         boolean hasDegradedReplica = false;
-        long repairDiskDelayMillis = replicasByLogId.values().stream().mapToLong(LeaderHealth::getRepairDiskDelayMillis).sum();
+        long repairDiskDelayMillis = replicasByLogId.values().stream()
+                .mapToLong(LeaderHealth::getRepairDiskDelayMillis)
+                .sum();
         for (LeaderHealth health : replicasByLogId.values()) {
             health.onTick(now, repairDiskDelayMillis);
             hasDegradedReplica |= health.isDegraded();

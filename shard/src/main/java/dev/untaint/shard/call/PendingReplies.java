@@ -189,7 +189,16 @@ public final class PendingReplies {
         }
     }
 
-    public void onUnresponsive(int shardId) {
+    /** A late reply ends the outage that the silence has started, as the reply to a probe does. */
+    public void setResponsive(int shardId, boolean isResponsive) {
+        if (isResponsive) {
+            onProbeReply(shardId);
+        } else {
+            onUnresponsive(shardId);
+        }
+    }
+
+    private void onUnresponsive(int shardId) {
         getOutage(shardId).finishingCalls = false;
     }
 

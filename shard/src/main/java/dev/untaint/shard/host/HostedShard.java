@@ -17,6 +17,7 @@ import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.shard.Shard;
 import dev.untaint.shard.stream.Counter;
 import dev.untaint.shard.stream.ShardOptions;
+import dev.untaint.shard.stream.Standby;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -177,8 +178,8 @@ final class HostedShard {
         }
         Member owner = host.table.findMember(assignment.ownerId());
         String ownerDomain = owner == null ? "" : owner.failureDomain();
-        shard.setAssignment(
-                assignment.targetId() == nodeId, ownerDomain.equals(host.self.failureDomain()) ? "" : ownerDomain);
+        shard.setStandbyRole(new Standby.Role(
+                assignment.targetId() == nodeId, ownerDomain.equals(host.self.failureDomain()) ? "" : ownerDomain));
         host.router.setOwner(info.id(), nodeId, writerEpoch);
         respondToProbes();
         if (writerEpoch != 0 && nowMillis - takeoverRequestMillis < TAKEOVER_REQUEST_MILLIS) {

@@ -122,15 +122,9 @@ public final class ShardHost {
         }
 
         @Override
-        public void onUnresponsive(int shardId) {
-            forwarder.pendingReplies.onUnresponsive(shardId);
-            shards.values().forEach(hosted -> hosted.shard.onUnresponsive(shardId));
-        }
-
-        @Override
-        public void onLateReply(int shardId) {
-            forwarder.pendingReplies.onProbeReply(shardId);
-            shards.values().forEach(hosted -> hosted.shard.onLateReply(shardId));
+        public void setResponsive(int shardId, boolean isResponsive) {
+            forwarder.pendingReplies.setResponsive(shardId, isResponsive);
+            shards.values().forEach(hosted -> hosted.shard.setResponsive(shardId, isResponsive));
         }
     }
 

@@ -44,10 +44,8 @@ final class ShardRouter {
     interface Listener {
         void onOwnerChanged(int shardId, int previousNodeId);
 
-        void onUnresponsive(int shardId);
-
-        /** A reply has arrived after {@link #onUnresponsive}, so the owner was only slow. */
-        void onLateReply(int shardId);
+        /** Reports a request without a reply, and a reply that arrives after that. */
+        void setResponsive(int shardId, boolean isResponsive);
     }
 
     private static final class Route {
@@ -166,7 +164,7 @@ final class ShardRouter {
             if (isLate
                     && (message.body() instanceof CallMessage.Reply
                             || message.body() instanceof CallMessage.ForwardReply)) {
-                listener.onLateReply(route.shardId);
+                listener.setResponsive(route.shardId, true);
             }
         } else if (message.body() instanceof CallMessage.Refused && isUnreachable(route.shardId)) {
             // The refusal proves that messages reach this process, so the fault is not its own.
@@ -210,7 +208,7 @@ final class ShardRouter {
             if (route.waitTickCount > 0 && route.waitTickCount++ == UNRESPONSIVE_TICKS) {
                 route.unresponsive = true;
                 recordProbe(route);
-                listener.onUnresponsive(route.shardId);
+                listener.setResponsive(route.shardId, false);
             }
             if (route.waitTickCount > UNRESPONSIVE_TICKS && mayHaveMoved(route)) {
                 route.waitTickCount = 0;

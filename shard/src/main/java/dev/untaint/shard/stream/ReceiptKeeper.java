@@ -148,9 +148,9 @@ public final class ReceiptKeeper {
     }
 
     /**
-     * Call it before the shard starts or follows a branch. Until its first one, an added shard's store has only prefetched
-     * records, which no receipt identifies, and their copy may have been discarded since. Returns false if the session
-     * must restart.
+     * Call it before the shard starts or follows a branch. Until its first one, an added shard's store has only
+     * prefetched records. No receipt identifies them, and their copy may have been discarded since. Returns false if
+     * the session must restart.
      *
      * @param copyId the copy that has become the stream, or 0 if that is unknown
      */

@@ -23,6 +23,14 @@ public final class Standby {
 
     private static final long NEVER = Long.MIN_VALUE / 2;
 
+    /**
+     * What the placement table says about this standby.
+     *
+     * @param preferred whether the assignment wants this process to own the stream
+     * @param ownerDomain see {@link StreamMessage.Follow}
+     */
+    public record Role(boolean preferred, String ownerDomain) {}
+
     private final ShardContext context;
     private final ReceiptKeeper receipts;
     private final Recovery recovery;
@@ -78,8 +86,7 @@ public final class Standby {
                 && completeMillis > Math.max(takeoverStartMillis + TAKEOVER_POLL_MILLIS, now - MAX_HANDOVER_LAG_MILLIS);
     }
 
-    /** With {@code preferred}, the assignment wants this process to own the stream. */
-    public void onTick(long nowMillis, boolean preferred, String ownerDomain) {
+    public void onTick(long nowMillis, Role role) {
         recovery.onTick(nowMillis);
         boolean takingOver = nowMillis < takeoverEndMillis;
         StreamReceipt receipt = receipts.findReceipt();
@@ -95,9 +102,9 @@ public final class Standby {
                 context.topology.getInitialDigest(),
                 receipt,
                 isCurrent(),
-                preferred || takingOver,
+                role.preferred || takingOver,
                 takingOver ? cutOffCallerCount : 0,
-                ownerDomain);
+                role.ownerDomain);
         if (awaitingResponse) {
             context.group.sendToAll(follow);
         } else {

@@ -7,8 +7,8 @@ import static dev.untaint.simulator.Scenario.call;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.model.id.NodeIds;
-import dev.untaint.protocol.message.CallMessage;
 import dev.untaint.model.placement.Move;
+import dev.untaint.protocol.message.CallMessage;
 import dev.untaint.shard.stream.ShardOptions;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.ClusterOptions;

@@ -456,9 +456,9 @@ class LossTest {
                 .toList();
         GroupBackup old = GroupBackup.create(cluster, 1);
         keys.forEach(key -> scenario.runCommand(USER, key, set(500)));
-        var readyReports = scenario.holdMessages(envelope -> envelope.message()
-                        instanceof ControlMessage.GroupReport report
-                && report.layout().progress() == ControlMessage.TransferProgress.READY);
+        var readyReports =
+                scenario.holdMessages(envelope -> envelope.message() instanceof ControlMessage.GroupReport report
+                        && report.layout().progress() == ControlMessage.TransferProgress.READY);
         ShardInfo added = cluster.startShard(B.service(), 0).getInfo();
         submit(new MetadataCommand.ChangeLayout(cluster.getTopology().createSplit(1, added)));
         int targetLeaderId = readyReports.waitForMessage().sender();

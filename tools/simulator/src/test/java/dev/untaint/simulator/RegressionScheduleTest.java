@@ -84,7 +84,8 @@ class RegressionScheduleTest {
                                 grant.clusterTimeMillis() + 3_000,
                                 grant.clusterTimeMillis(),
                                 grant.lineage(),
-                                grant.layoutChanges(), grant.copyId())));
+                                grant.layoutChanges(),
+                                grant.copyId())));
         scenario.waitUntilServing(A);
 
         scenario.runCommand(FORGER, A, set(110));

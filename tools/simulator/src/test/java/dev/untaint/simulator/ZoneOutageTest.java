@@ -78,7 +78,12 @@ class ZoneOutageTest {
     @Test
     void thirdProcessServesAShardThatHasLostItsOwnerAndItsStandby() {
         Scenario scenario = startScenario(false);
-        assertThat(scenario.getCluster().getShardNodes().get(1).getNewestInstance().host().findShard(0))
+        assertThat(scenario.getCluster()
+                        .getShardNodes()
+                        .get(1)
+                        .getNewestInstance()
+                        .host()
+                        .findShard(0))
                 .as("the standby of shard 0 is in its zone")
                 .isNotNull();
 

@@ -77,7 +77,8 @@ final class SweepGroup implements Network {
                     0,
                     clock.getWallMillis(),
                     Lineage.INITIAL.withBranch(open.processId(), 1, endPosition),
-                    List.of(), 0));
+                    List.of(),
+                    0));
             sendDirective(List.of(), null);
         } else if (message instanceof StreamMessage.Append append) {
             appendedBytes += append.records().length;
