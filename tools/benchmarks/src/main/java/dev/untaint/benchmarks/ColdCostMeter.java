@@ -3,6 +3,8 @@ package dev.untaint.benchmarks;
 import dev.untaint.benchmarks.host.LogHost;
 import dev.untaint.benchmarks.host.ProcessUsage;
 import dev.untaint.benchmarks.profile.BenchmarkException;
+import dev.untaint.client.AdminClient;
+import dev.untaint.client.ApiException;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.LogNodeConfig;
 import java.io.IOException;
@@ -27,20 +29,28 @@ final class ColdCostMeter {
     }
 
     private final LogHost hosts;
+    private final ClusterFile cluster;
     private final Consumer<String> progress;
     private List<LogNodeConfig> nodes;
-    private long mappedBytes;
+    private long unevictedBytes;
     private Map<LogNodeConfig, ProcessUsage> baselineStart = Map.of();
     private Map<LogNodeConfig, ProcessUsage> repairStart = Map.of();
 
     ColdCostMeter(LogHost hosts, ClusterFile cluster, Consumer<String> progress) {
         this.hosts = hosts;
+        this.cluster = cluster;
         this.progress = progress;
         nodes = cluster.getLogNodes();
     }
 
     void evictFiles() {
-        mappedBytes = callAll(hosts::evictFiles).values().stream()
+        // Replicas on one machine share their files, so all must have unmapped a page before any can evict it.
+        callAll(node -> {
+            try (AdminClient admin = AdminClient.createForNode(cluster, node)) {
+                return admin.postUnsequenced("/v1/internal/drop-history-caches", Map.of());
+            }
+        });
+        unevictedBytes = callAll(hosts::evictFiles).values().stream()
                 .mapToLong(bytes -> bytes)
                 .sum();
     }
@@ -65,7 +75,7 @@ final class ColdCostMeter {
         return new BenchmarkResult.ColdCost(
                 added.stream().mapToLong(ProcessUsage::storageReadBytes).sum() / divisor,
                 added.stream().mapToLong(ProcessUsage::cpuNanos).sum() / 1e3 / divisor,
-                mappedBytes);
+                unevictedBytes);
     }
 
     private <T> Map<LogNodeConfig, T> callAll(Call<T> call) {
@@ -83,7 +93,7 @@ final class ColdCostMeter {
     private <T> Optional<Map.Entry<LogNodeConfig, T>> callNode(Call<T> call, LogNodeConfig node) {
         try {
             return Optional.of(Map.entry(node, call.run(node)));
-        } catch (IOException | InterruptedException e) {
+        } catch (IOException | InterruptedException | ApiException e) {
             progress.accept("  the eviction and the cold cost leave out node " + node.name() + ": " + e);
             return Optional.empty();
         }
