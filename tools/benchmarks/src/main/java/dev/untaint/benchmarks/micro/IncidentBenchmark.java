@@ -14,6 +14,7 @@ import dev.untaint.benchmarks.profile.Profile;
 import dev.untaint.benchmarks.profile.ProfileReader;
 import dev.untaint.benchmarks.workload.Workload;
 import dev.untaint.config.ClusterFile;
+import dev.untaint.examples.tamberlo.Tamberlo;
 import dev.untaint.launcher.ClusterLayout;
 import dev.untaint.model.repair.Closure;
 import dev.untaint.model.repair.TraceCounts;
@@ -35,13 +36,13 @@ import java.util.stream.Collectors;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Times the tracers of all groups, in one process, on the generated history of {@code incident-local.yaml}, in the 24
- * groups of {@code incident.yaml}.
+ * Times the tracers or the replay engines of all groups, in one process, on the generated history of {@code
+ * incident-local.yaml}, in the 24 groups of {@code incident.yaml}.
  *
  * <pre>
  * IncidentBenchmark generate DIRECTORY SCALE [PARAMETER=VALUE...]
  * IncidentBenchmark trace DIRECTORY THREADS_PER_GROUP warm-up|cold|warm...
- * IncidentBenchmark summarize DIRECTORY THREADS_PER_GROUP cold|warm...
+ * IncidentBenchmark summarize|replay DIRECTORY THREADS_PER_GROUP cold|warm...
  * </pre>
  *
  * <p>SCALE multiplies the history, the population and the attack. The parameters override the scaled profile's. Each
@@ -73,9 +74,9 @@ public final class IncidentBenchmark {
 
     public static void main(String[] arguments) throws Exception {
         if (arguments.length < FIXED_ARGUMENT_COUNT
-                || !List.of("generate", "trace", "summarize").contains(arguments[0])) {
+                || !List.of("generate", "trace", "summarize", "replay").contains(arguments[0])) {
             throw new IllegalArgumentException("expected generate DIRECTORY SCALE [PARAMETER=VALUE...],"
-                    + " or trace|summarize DIRECTORY THREADS_PER_GROUP cold|warm...");
+                    + " or trace|summarize|replay DIRECTORY THREADS_PER_GROUP cold|warm...");
         }
         // The scrubbers of 24 machines would share one disk, and warm the page cache.
         System.setProperty("untaint.scrubDelaySeconds", "3600");
@@ -89,7 +90,7 @@ public final class IncidentBenchmark {
         }
         var benchmark = new IncidentBenchmark(directory);
         for (String cacheState : values.subList(1, values.size())) {
-            benchmark.measureTrace(Integer.parseInt(values.getFirst()), cacheState, arguments[0].equals("summarize"));
+            benchmark.measureTrace(Integer.parseInt(values.getFirst()), cacheState, arguments[0]);
         }
     }
 
@@ -142,7 +143,7 @@ public final class IncidentBenchmark {
     }
 
     /** The histories are opened for each trace, because pages that are mapped cannot be evicted. */
-    private void measureTrace(int threadCount, String cacheState, boolean summarizes) throws Exception {
+    private void measureTrace(int threadCount, String cacheState, String command) throws Exception {
         try (var saved = new SavedHistories(directory, topology)) {
             if (cacheState.equals("warm-up")) {
                 TracerBenchmark.measureWarmUp(saved.histories.getFirst(), topology);
@@ -155,6 +156,11 @@ public final class IncidentBenchmark {
                 }
                 case "warm" -> {}
                 default -> throw new IllegalArgumentException("expected warm-up, cold or warm, but got " + cacheState);
+            }
+            if (command.equals("replay")) {
+                var services = new Tamberlo().services(cluster.applicationSettings());
+                ReplayGroups.measure(saved.histories, topology, services, Workload.ATTACKER, threadCount);
+                return;
             }
             var selector = new Selector(Workload.ATTACKER, 0, Long.MAX_VALUE, null, null);
             var job = new TraceJob(selector, 1, List.of(), 0, Long.MAX_VALUE, false);
@@ -187,7 +193,7 @@ public final class IncidentBenchmark {
                     cpuSeconds * 1e6 / counts.taintedRequests());
             TracerGroup.printPhaseTimes(groups);
             groups.forEach(TracerGroup::close);
-            if (summarizes) {
+            if (command.equals("summarize")) {
                 List<GroupClosure> closures = new ArrayList<>();
                 for (TracerGroup group : groups) {
                     var closure = new Closure(1, 1, selector, group.members, 0, group.endOffset);

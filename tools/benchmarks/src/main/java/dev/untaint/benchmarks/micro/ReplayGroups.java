@@ -10,6 +10,7 @@ import dev.untaint.analysis.replay.job.ReplayOutput;
 import dev.untaint.analysis.trace.closure.TraceJob;
 import dev.untaint.api.Service;
 import dev.untaint.benchmarks.metrics.ProcessTimes;
+import dev.untaint.benchmarks.host.IoCounters;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.EngineSetup;
 import dev.untaint.model.repair.RepairKind;
@@ -31,16 +32,19 @@ import dev.untaint.runtime.handler.ServiceHost;
 import dev.untaint.shard.replay.ReplayExecutor;
 import dev.untaint.transport.BackgroundPool;
 import dev.untaint.transport.NodeEventLoop;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,16 +99,15 @@ final class ReplayGroups {
     }
 
     private static final class Group {
-        final BackgroundPool pool;
+        final MeteredPool pool;
         final ReplayEngine engine;
         final long endOffset;
         List<PeerBatch> batches = new ArrayList<>();
         List<ExecutorPayload> results = new ArrayList<>();
         ReplayOutput output = ReplayOutput.NONE;
         boolean running;
-        long busyNanos;
 
-        Group(BackgroundPool pool, ReplayEngine engine, long endOffset) {
+        Group(MeteredPool pool, ReplayEngine engine, long endOffset) {
             this.pool = pool;
             this.engine = engine;
             this.endOffset = endOffset;
@@ -135,14 +138,14 @@ final class ReplayGroups {
             List<Service> services,
             String principal,
             int threadCount)
-            throws InterruptedException {
+            throws IOException, InterruptedException {
         ReplayGroups run = new ReplayGroups(topology);
         var trace = new TraceJob(
                 new Selector(principal, 0, Long.MAX_VALUE, null, null), 1, List.of(), 0, Long.MAX_VALUE, false);
         for (History history : histories) {
             var job = new ReplayJob(
                     trace, new EngineSetup(RepairKind.REPLAY, 0, List.of()), run.groups.size(), new long[0], List.of());
-            var pool = new BackgroundPool(run.events::add, threadCount);
+            var pool = new MeteredPool(new BackgroundPool(run.events::add, threadCount));
             run.groups.add(new Group(
                     pool,
                     new ReplayEngine(
@@ -167,8 +170,9 @@ final class ReplayGroups {
                 service, loop, HandlerScheduler.create(), new ContextTickets(0, loop, null, _ -> null), false);
     }
 
-    private TraceCounts measurePass() throws InterruptedException {
+    private TraceCounts measurePass() throws IOException, InterruptedException {
         Duration startCpu = ProcessTimes.getCpuTime();
+        long startBytes = IoCounters.readStorageBytes(ProcessHandle.current());
         long startNanos = System.nanoTime();
         groups.forEach(this::startCall);
         while (groups.stream().anyMatch(group -> group.running || !group.output.idle())) {
@@ -186,26 +190,30 @@ final class ReplayGroups {
         System.out.printf(
                 Locale.ROOT,
                 "rerun=%d fields=%d executions=%d seconds=%.2f cpu_seconds=%.1f"
-                        + " busiest_engine_seconds=%.2f engine_calls=%d"
+                        + " engine_cpu_seconds=%.2f busiest_cpu_seconds=%.2f busiest_span_seconds=%.2f"
+ + " busiest_mb=%d read_mb=%d engine_calls=%d"
                         + " accounted_mb=%d heap_mb=%d revision_mb=%d batch_mb=%d task_mb=%d%n",
                 Objects.requireNonNull(counts.replay()).rerunRequests(),
                 counts.dirtyFields(),
-                groups.stream()
-                        .mapToLong(group -> group.engine.getExecutionCount())
-                        .sum(),
+                summarize(group -> group.engine.getExecutionCount()).getSum(),
                 seconds,
                 cpuSeconds,
-                groups.stream().mapToLong(group -> group.busyNanos).max().orElse(0) / 1e9,
+                summarize(group -> group.pool.getCpuNanos()).getSum() / 1e9,
+summarize(group -> group.pool.getCpuNanos()).getMax() / 1e9,
+summarize(group -> group.pool.getSpanNanos()).getMax() / 1e9,
+summarize(group -> group.engine.getAllocatedBytes()).getMax() / 1_000_000,
+(IoCounters.readStorageBytes(ProcessHandle.current()) - startBytes) / 1_000_000,
                 callCount,
-                groups.stream()
-                                .mapToLong(group -> group.engine.getAllocatedBytes())
-                                .sum()
-                        / 1_000_000,
+                summarize(group -> group.engine.getAllocatedBytes()).getSum()                        / 1_000_000,
                 (Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory()) / 1_000_000,
                 revisionBytes / 1_000_000,
                 batchBytes / 1_000_000,
                 taskBytes / 1_000_000);
         return counts;
+    }
+
+    private LongSummaryStatistics summarize(ToLongFunction<Group> function) {
+        return groups.stream().mapToLong(function).summaryStatistics();
     }
 
     private static boolean hasWork(Group group) {
@@ -228,7 +236,6 @@ final class ReplayGroups {
         group.batches = new ArrayList<>();
         group.results = new ArrayList<>();
         group.running = true;
-        group.busyNanos -= System.nanoTime();
         callCount++;
         group.pool.submit(() -> group.engine.advance(input), output -> onOutput(group, output), ReplayGroups::rethrow);
     }
@@ -238,7 +245,6 @@ final class ReplayGroups {
             throw new IllegalStateException(output.refusal());
         }
         group.running = false;
-        group.busyNanos += System.nanoTime();
         group.output = output;
         output.revisions().forEach(revision -> revisionBytes += revision.content().length);
         for (PeerBatch batch : output.batches()) {
