@@ -5,6 +5,7 @@ import dev.untaint.analysis.replay.job.ExecutorPayload;
 import dev.untaint.model.codec.MalformedDataException;
 import dev.untaint.protocol.task.TaskItem;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,12 +55,15 @@ final class ExecutorTasks {
         Map<Integer, Task> tasksByShard = new TreeMap<>();
         Map<Integer, Task> overflowsByShard = new TreeMap<>();
         for (Partition partition : partitions.all) {
+            // An executor carries each write to the later calls of its task.
+            partition.scope.items.sort(Comparator.comparingLong(CallScope.PendingItem::timestamp));
             for (CallScope.PendingItem pending : partition.scope.items) {
                 Task main = tasksByShard.get(pending.shardId());
                 boolean overflows = !pending.mayBeLink() && main != null && main.items.size() >= FULL_TASK_ITEMS;
                 addItem(overflows ? overflowsByShard : tasksByShard, new Item(partition, pending), payloads);
             }
             partition.scope.items.clear();
+            partition.scope.fields.outputNumber++;
             partition.scope.oldestItemTimestamp = Long.MAX_VALUE;
         }
         tasksByShard.forEach((shardId, task) -> payloads.add(startTask(shardId, task)));

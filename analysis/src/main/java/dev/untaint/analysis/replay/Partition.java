@@ -141,7 +141,7 @@ final class Partition {
             TaskItem item = field.createOperationItem();
             if (item != null) {
                 scope.items.add(new CallScope.PendingItem(
-                        field.getKeyName().shardId(), TaskItem.CODEC.encode(item), false, field::addOperationResults));
+                        field.getKeyName().shardId(), TaskItem.CODEC.encode(item), field::addOperationResults));
             }
         }
     }

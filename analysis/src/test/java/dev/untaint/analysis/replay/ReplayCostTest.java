@@ -140,6 +140,42 @@ class ReplayCostTest extends ReplayEngineTestBase {
         assertTrue(repair.taskCount < linkCount / 3, () -> repair.taskCount + " tasks");
     }
 
+    @Test
+    void repeatsAChainOnceForManyChangedInputs() {
+        int linkCount = 1_000;
+        define(
+                "deposit",
+                _ -> new StepResult.Call(List.of(new CallTarget("s1", "account", "credit", false, new byte[] {1}))),
+                _ -> DONE);
+        cluster.code.handlers.put("credit", invocation -> step -> {
+            step.put(
+                    "balance",
+                    new Value.Int(getNumber(step, "balance") + invocation.input()[0]));
+            return DONE;
+        });
+        define(
+                "order",
+                _ -> call("s0", "k", "query"),
+                step -> new StepResult.Call(List.of(new CallTarget(
+                        "s1",
+                        "account",
+                        "credit",
+                        false,
+                        step.getCallOutputs().getFirst().body()))),
+                _ -> DONE);
+        for (int index = 0; index < linkCount; index++) {
+            cluster.startRequest("ada", createTarget("s1", "order" + index, index % 2 == 0 ? "order" : "deposit"));
+            cluster.drain();
+        }
+        TestRepair repair = replay();
+
+        assertEquals(
+                new Value.Int(81L * linkCount / 2),
+                cluster.getKey("s1", "account").getValue("balance"));
+        // If each changed link passed through all later ones by itself, there would be 128,000.
+        assertTrue(repair.getExecutionCount() < 8L * linkCount, () -> repair.getExecutionCount() + " executions");
+    }
+
     /** Each order whose index is a positive multiple of {@code resetPeriod} sets the counter to 0, after its get. */
     private void defineSplitCounter(int resetPeriod) {
         define("load", step -> new StepResult.Return(encodeLong(getNumber(step, "rate"))));

@@ -165,22 +165,31 @@ public final class Calls {
 
     /** Evaluates the next call. Returns false if there is none. */
     public boolean evaluateNext() {
+        scheduleSuspects();
+        CallState call = scope.pollCall();
+        if (call != null) {
+            evaluate(call);
+            // The round must see the speculative ones, or it would split their chain between tasks.
+            scheduleSuspects();
+        }
+        return call != null;
+    }
+
+    private void scheduleSuspects() {
         for (Suspect suspect; (suspect = scope.fields.suspects.poll()) != null; ) {
             CallState call = suspect.owner() instanceof CallState owner
                     ? owner
                     : scope.store.loadCall(scope.fields.records.getRecord(suspect.offset()));
             if (suspect.speculative()) {
-                scope.store.getData(call).speculative = true;
+                CallData data = scope.store.getData(call);
+                data.speculative = true;
+                // It depends on the executor's carried writes.
+                data.missCount = 0;
             } else {
                 suspectCount++;
             }
             scope.schedule(call);
         }
-        CallState call = scope.pollCall();
-        if (call != null) {
-            evaluate(call);
-        }
-        return call != null;
     }
 
     private void evaluate(CallState call) {

@@ -10,6 +10,7 @@ import dev.untaint.analysis.replay.read.LoadedRecord;
 import dev.untaint.analysis.replay.state.CallData;
 import dev.untaint.analysis.replay.state.CallLinks;
 import dev.untaint.analysis.replay.state.CallState;
+import dev.untaint.analysis.replay.state.KeyState;
 import dev.untaint.analysis.replay.state.Original;
 import dev.untaint.analysis.replay.state.SiteView;
 import dev.untaint.model.id.Timestamps;
@@ -59,6 +60,9 @@ final class Executions {
     private final Map<HandlerId, Boolean> resubmittableByHandler = new HashMap<>();
     private final Map<HandlerId, Set<CallState>> waitingRoots = new HashMap<>();
 
+    /** The calls whose rerun waits for the next result of their key. */
+    private final Map<KeyState, Set<CallState>> deferredCalls = new HashMap<>();
+
     Executions(CallScope scope) {
         this.scope = scope;
     }
@@ -81,7 +85,7 @@ final class Executions {
                     .computeIfAbsent(id, _ -> {
                         byte[] item = TaskItem.CODEC.encode(new TaskItem.CheckHandler(id.handler));
                         scope.items.add(new CallScope.PendingItem(
-                                root.fields.name.shardId(), item, false, result -> onHandlerChecked(id, result)));
+                                root.fields.name.shardId(), item, result -> onHandlerChecked(id, result)));
                         return new LinkedHashSet<>();
                     })
                     .add(root.call);
@@ -98,6 +102,14 @@ final class Executions {
 
     /** Has the call's original checked, and the call run again if {@code reruns}. */
     void requestRun(CallData data, boolean reruns) {
+        if (reruns && data.fields.mustWaitForBatch(data.placed)) {
+            deferredCalls.computeIfAbsent(data.call.key, _ -> new LinkedHashSet<>()).add(data.call);
+            return;
+        }
+        // Neither a call that waits nor a follower adds followers, so each batch has a difference as its cause.
+        if (reruns && data.invalid) {
+            data.fields.startBatches(data.placed);
+        }
         requestRun(data, reruns, 0, 1);
     }
 
@@ -131,7 +143,7 @@ final class Executions {
         if (item.length > TaskItem.MAX_BYTES || round > MAX_FURTHER_READ_ROUNDS) {
             onResult(data, original, replyDigest, new ItemResult.NotReplayable(StopReason.LIMIT_EXCEEDED));
         } else {
-            scope.items.add(new CallScope.PendingItem(key.shardId(), item, mayBeLink, result -> {
+            scope.items.add(new CallScope.PendingItem(key.shardId(), data.call.timestamp, item, mayBeLink, result -> {
                 if (result instanceof ItemResult.ValuesNeeded(var reads) && original == data.original) {
                     data.furtherReads = Stream.concat(data.furtherReads.stream(), reads.stream())
                             .toList();
@@ -153,6 +165,8 @@ final class Executions {
     private void onResult(CallData data, Original original, int replyDigest, ItemResult result) {
         data.executing = false;
         scope.schedule(data.call);
+        Objects.requireNonNullElse(deferredCalls.remove(data.call.key), Set.<CallState>of())
+                .forEach(scope::schedule);
         if (original == data.original && result instanceof ItemResult.NotReplayable obstacle) {
             data.executorObstacle = obstacle;
             data.outline = data.outline == null ? createUnknownOutline(original) : data.outline;

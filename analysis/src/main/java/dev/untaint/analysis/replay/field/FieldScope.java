@@ -50,6 +50,9 @@ public final class FieldScope {
 
     public long maxSpeculatedTimestamp = Long.MAX_VALUE;
 
+    /** Counts the engine's outputs. The items of a key between two outputs share a task. */
+    public long outputNumber;
+
     final LongPredicate isRemoved;
 
     /** Those that have a guess. */

@@ -31,8 +31,6 @@ public final class FieldState extends FoldTask {
     private static final int START_SERIAL = -1;
 
     private static final int MAX_NODES_PER_TURN = 1_024;
-    private static final int MAX_SPECULATED_LINKS = 1_024;
-    private static final int MAX_SPECULATED_BYTES = 1 << 20;
 
     final FieldScope scope;
     final KeyFields key;
@@ -42,6 +40,9 @@ public final class FieldState extends FoldTask {
 
     /** Present instead of a fold. */
     @Nullable CounterState counter;
+
+    /** Present once a link has seen a difference. */
+    @Nullable LinkChain chain;
 
     /** The fold ignores the nodes before this order. */
     StepOrder start = StepOrder.MAX;
@@ -68,8 +69,6 @@ public final class FieldState extends FoldTask {
 
     private long deferredTimestamp;
     private boolean repeatsLegacyOperation;
-    private int speculatedLinkCount;
-    private StepOrder speculatedUntil = StepOrder.MIN;
 
     FieldState(FieldScope scope, KeyFields key, String name) {
         this.scope = scope;
@@ -174,8 +173,8 @@ public final class FieldState extends FoldTask {
 
     /** The call of the step at {@code site} keeps that step's recorded access. */
     void confirmAccess(StepSite site) {
-        FieldNode node = shiftedPuts == null ? null : nodes.findFloor(site.order(), site.getSerial());
-        if (node != null && node.access != null && node.compareTo(site.order(), site.getSerial()) == 0) {
+        FieldNode node = shiftedPuts == null ? null : findNode(site);
+        if (node != null && node.access != null) {
             checkShift(node, node.access);
         }
     }
@@ -264,20 +263,15 @@ public final class FieldState extends FoldTask {
 
     /** Returns the recorded value before {@code site}, which a node may know. */
     @Nullable Value findRecordedBefore(StepSite site) {
-        FieldNode node = nodes.findFloor(site.order(), site.getSerial());
-        return node != null && node.compareTo(site.order(), site.getSerial()) == 0
-                ? getRecordedBefore(node, null)
-                : null;
+        FieldNode node = findNode(site);
+        return node == null ? null : getRecordedBefore(node, null);
     }
 
     /** Returns the access that a rerun of this repair has placed at {@code site}, or null. */
     @SuppressWarnings("ReferenceEquality")
     @Nullable Access findRerunAccess(StepSite site) {
-        FieldNode node = nodes.findFloor(site.order(), site.getSerial());
-        return node != null
-                        && node.compareTo(site.order(), site.getSerial()) == 0
-                        && node.access != node.base
-                        && !Objects.equals(node.access, node.recorded)
+        FieldNode node = findNode(site);
+        return node != null && node.access != node.base && !Objects.equals(node.access, node.recorded)
                 ? node.access
                 : null;
     }
@@ -512,8 +506,9 @@ public final class FieldState extends FoldTask {
         if ((result.differs || (node.undecided && !result.undecided && node.owner != null))
                 && !scope.isRemoved.test(node.requestId)) {
             scope.suspects.add(new Suspect(key.name, node.owner, node.offset, false));
-            if (scope.context.replays && isLink(node.access)) {
-                speculate(node, entry != null && entry.inChain());
+            if (scope.context.replays && LinkChain.isLink(node.access)) {
+                chain = chain == null ? new LinkChain(this) : chain;
+                chain.extendFrontier(node, entry != null && entry.inChain());
             }
         }
         node.undecided = result.undecided;
@@ -535,46 +530,20 @@ public final class FieldState extends FoldTask {
                 && !Access.hasWrite(node.access)) {
             return entry;
         }
-        boolean inChain =
-                node.changesWrites ? isLink(node.recorded) || isLink(node.access) : entry != null && entry.inChain();
+        boolean inChain = node.changesWrites
+                ? LinkChain.isLink(node.recorded) || LinkChain.isLink(node.access)
+                : entry != null && entry.inChain();
         long sourceId = node.changesWrites ? node.requestId : entry == null ? Ids.NONE : entry.sourceId();
         return new DirtyValue(
                 recorded, result.value, sourceId, result.uncertain, lostOperation, inChain, result.subsetRange);
     }
 
-    private static boolean isLink(@Nullable Access access) {
-        return access != null && access.getPart(0) instanceof Access.Get && Access.hasWrite(access);
+    @Nullable FieldNode findNode(StepSite site) {
+        FieldNode node = nodes.findFloor(site.order(), site.getSerial());
+        return node != null && node.compareTo(site.order(), site.getSerial()) == 0 ? node : null;
     }
 
-    /**
-     * The next link of a chain sees a difference only when this one has run again. So that a link costs no round trip,
-     * the following steps run with it, and their number doubles while the chain goes on and they were right.
-     */
-    private void speculate(FieldNode link, boolean continuesChain) {
-        int grownCount = Math.min(2 * speculatedLinkCount + 1, MAX_SPECULATED_LINKS);
-        int maxCount =
-                !continuesChain ? 0 : speculatedUntil.isBefore(link.order) ? grownCount : speculatedLinkCount / 2;
-        speculatedUntil = link.order;
-        FieldNode node = link;
-        long byteCount = 0;
-        for (speculatedLinkCount = 0;
-                speculatedLinkCount < maxCount && byteCount < MAX_SPECULATED_BYTES;
-                speculatedLinkCount++) {
-            linkNext(node);
-            node = node.next;
-            if (node == null
-                    || node.order.timestamp() > scope.maxSpeculatedTimestamp
-                    || (node.access != null && node.access.getPart(0) instanceof Access.Put)) {
-                return;
-            } else if (Access.hasPart(node.access, Access.Get.class) && !scope.isRemoved.test(node.requestId)) {
-                scope.suspects.add(new Suspect(key.name, node.owner, node.offset, true));
-                speculatedUntil = node.order;
-                byteCount += FieldNode.countContentBytes(node.access);
-            }
-        }
-    }
-
-    private void linkNext(FieldNode node) {
+    void linkNext(FieldNode node) {
         if (node.linked) {
             return;
         }

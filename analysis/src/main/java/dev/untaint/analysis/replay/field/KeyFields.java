@@ -16,6 +16,7 @@ import dev.untaint.model.replay.Observations;
 import dev.untaint.model.replay.StepOrder;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -164,6 +165,31 @@ public final class KeyFields {
         return isInBase && placed.step() == null
                 ? findDirtyField(Objects.requireNonNull(site.record()))
                 : findScanDifference(site, getScanDigest(placed, excluded), excluded);
+    }
+
+    /** Returns whether a rerun of the call with {@code steps} must wait for a result of this key. */
+    public boolean mustWaitForBatch(List<PlacedStep> steps) {
+        for (PlacedStep placed : steps) {
+            for (String field : placed.accesses().fields().keySet()) {
+                FieldState state = fields.get(field);
+                if (state != null && state.chain != null && state.chain.mustWait(placed.site())) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** Has the later links of the chains run with the call that has {@code steps}. */
+    public void startBatches(List<PlacedStep> steps) {
+        for (PlacedStep placed : steps) {
+            for (String field : placed.accesses().fields().keySet()) {
+                FieldState state = fields.get(field);
+                if (state != null && state.chain != null) {
+                    state.chain.startBatch(placed.site());
+                }
+            }
+        }
     }
 
     /** Notes that a bound call keeps {@code placed}, so that the folds do not guess another put for it. */

@@ -18,6 +18,9 @@ final class ShiftedPuts {
     /** Each confirmed shift allows this many guesses, which bounds the reruns that a wrong guess causes. */
     private static final int GUESSES_PER_HIT = 8;
 
+    /** Once a guess was wrong, each further one needs this many confirmed shifts. */
+    private static final int HITS_PER_GUESS = 3;
+
     private static final int MAX_GUESS_COUNT = 4_096;
 
     /** Concurrent requests can have this many steps between a get and its put. */
@@ -26,6 +29,8 @@ final class ShiftedPuts {
     private final FieldState field;
     private final Set<FieldNode> guessed = new LinkedHashSet<>();
     private int maxGuessCount;
+    private long hitCount;
+    private boolean hasMissed;
 
     /** The last put that {@link #maxGuessCount} has excluded. */
     private @Nullable FieldNode excluded;
@@ -90,7 +95,9 @@ final class ShiftedPuts {
     /** Ends the guess for {@code node}, if it has one. {@code isHit} if its new put is the shifted one. */
     void onChecked(FieldNode node, boolean isHit) {
         if (isHit) {
-            maxGuessCount = Math.min(MAX_GUESS_COUNT, maxGuessCount + GUESSES_PER_HIT);
+            hitCount++;
+            maxGuessCount =
+                    (int) Math.min(MAX_GUESS_COUNT, hasMissed ? hitCount / HITS_PER_GUESS : hitCount * GUESSES_PER_HIT);
             if (excluded != null) {
                 field.markPending(excluded);
                 excluded = null;
@@ -112,6 +119,8 @@ final class ShiftedPuts {
     /** Takes back all guesses. A put is guessed at most once. */
     void discardGuesses() {
         maxGuessCount = 0;
+        hitCount = 0;
+        hasMissed = true;
         guessed.forEach(this::foldAgain);
         guessed.clear();
         field.scope.guessingFields.remove(this);

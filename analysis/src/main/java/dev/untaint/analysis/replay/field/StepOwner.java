@@ -9,4 +9,7 @@ public interface StepOwner {
 
     /** Returns whether an earlier repair has changed or removed the call, so that its records may not be valid. */
     boolean isRevised();
+
+    /** Returns whether an executor has been asked to run the call, and has not responded. */
+    boolean isExecuting();
 }

@@ -56,6 +56,11 @@ public final class CallState implements StepOwner {
         return revised;
     }
 
+    @Override
+    public boolean isExecuting() {
+        return data != null && data.executing;
+    }
+
     public boolean isSpeculative() {
         return data != null && data.speculative;
     }
