@@ -1722,6 +1722,15 @@ components:
         findings: {type: array, items: {$ref: '#/components/schemas/Finding'}}
         required_confirmations: {type: array, items: {$ref: '#/components/schemas/Confirmation'}, description: "Only the summary has `allow_compensations`, which needs the plan's effects."}
         progress: {$ref: '#/components/schemas/Progress'}
+        replayed_until: {type: [string, 'null'], format: date-time, description: 'While the replay engine works: the time of its oldest unfinished step.'}
+        awaited_chain:
+          description: A field that requests read and then write, while the replay spends most of its round trips on it.
+          type: [object, 'null']
+          required: [service, key, field]
+          properties:
+            service: {type: string}
+            key: {type: string}
+            field: {type: string}
         warnings: {type: array, items: {type: string}}
         created_at: {type: string, format: date-time}
         plan_seconds: {type: [number, 'null']}

@@ -136,6 +136,7 @@ declare namespace Api {
     replay?: { rerun_requests: number; restored_requests: number; new_children: number } | null;
     max_tainted_requests?: number | null;
     max_rerun_requests?: number | null;
+    awaited_chain?: { service: string; key: string; field: string } | null;
     progress?: { fraction: number | null; remaining_seconds: number | null };
     created_at?: string;
     done_at?: string;

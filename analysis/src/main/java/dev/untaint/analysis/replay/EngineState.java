@@ -52,6 +52,7 @@ final class EngineState {
     private final RequestLoader loader;
     private final PeerLinks peers;
     private final ExecutorTasks tasks = new ExecutorTasks();
+    private final ProgressTracker progress = new ProgressTracker();
     private final TimeWindow window;
 
     private long targetOffset = -1;
@@ -314,6 +315,7 @@ final class EngineState {
         }
         loader.retention.drainFound().forEach(batch -> peers.broadcast(new EngineMessage.StartTimes(batch)));
 
+        progress.countVote(partitions);
         BitSet shardsWithWork = new BitSet();
         partitions.all.forEach(partition -> shardsWithWork.or(partition.queue.shardsWithWork));
         return new ReplayOutput(
@@ -331,6 +333,7 @@ final class EngineState {
                 idle ? listBases() : null,
                 idle ? passes.createState() : PassState.NO_STOPS,
                 createCounts(idle),
+                progress.createProgress(window.findOldestOfAll(), context.cutTimestamp),
                 "",
                 Refusals.checkRetention(context.job.trace(), loader.retention));
     }

@@ -174,7 +174,8 @@ final class TimeWindow {
         return limit;
     }
 
-    private long findOldestOfAll() {
+    /** Returns the timestamp of the oldest unfinished work of all engines, or {@link Long#MAX_VALUE}. */
+    long findOldestOfAll() {
         long oldest = oldestTimestamp;
         for (EngineMessage.WindowLimit peerLimit : peerLimits) {
             oldest = Math.min(oldest, peerLimit.oldestTimestamp());

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.RepairKind;
+import dev.untaint.model.repair.ReplayProgress;
 import dev.untaint.model.replay.StepOrder;
 import dev.untaint.model.spill.MemoryBudget;
 import dev.untaint.model.spill.SpillFile;
@@ -56,6 +57,29 @@ class ReplayCostTest extends ReplayEngineTestBase {
         assertEquals(new Value.Int(80 + linkCount), getValue("rate"));
         assertEquals(linkCount, repair.getExecutionCount());
         assertTrue(repair.taskCount < 30, () -> repair.taskCount + " tasks");
+    }
+
+    @Test
+    void reportsItsProgressAndTheChainThatItWaitsFor() {
+        defineLink();
+        IntStream.range(0, 2_000).forEach(_ -> run("ada", "link"));
+        List<ReplayProgress> reports = replay().progressReports;
+
+        assertEquals(new ReplayProgress.Chain("s0", "k", "rate"), reports.getLast().awaitedChain());
+        assertTrue(reports.stream().map(ReplayProgress::reachedMillis).distinct().count() > 5, reports::toString);
+        assertEquals(reports.getLast().endMillis(), reports.getLast().reachedMillis());
+    }
+
+    @Test
+    void namesNoChainIfTheRerunsAreIndependent() {
+        define("credit", step -> {
+            addRate(step);
+            return DONE;
+        });
+        IntStream.range(0, 2_000).forEach(_ -> run("ada", "credit"));
+        List<ReplayProgress> reports = replay().progressReports;
+
+        assertTrue(reports.size() > 8 && reports.stream().allMatch(report -> report.awaitedChain() == null), reports::toString);
     }
 
     @Test

@@ -25,6 +25,7 @@ import dev.untaint.model.repair.FeedItem;
 import dev.untaint.model.repair.FoldBases;
 import dev.untaint.model.repair.MemberBatch;
 import dev.untaint.model.repair.Pin;
+import dev.untaint.model.repair.ReplayProgress;
 import dev.untaint.model.repair.RestoredRequests;
 import dev.untaint.model.repair.TraceCounts;
 import dev.untaint.model.replay.CallRevision;
@@ -46,6 +47,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -84,6 +86,7 @@ final class TestRepair {
     final List<Long> markedIds = new ArrayList<>();
 
     String refusal = "";
+    final List<ReplayProgress> progressReports = new ArrayList<>();
     long taskCount;
 
     /** The closure looks like one of the tracer, so that later repairs find no revisions. */
@@ -192,6 +195,7 @@ final class TestRepair {
                 takeSome(group.results),
                 random.nextBoolean() ? List.of(0, 1, 2) : List.of()));
         refusal = group.output.refusal();
+        Optional.ofNullable(group.output.progress()).ifPresent(progressReports::add);
         group.output
                 .batches()
                 .forEach(batch -> groups.get(batch.group()).batches.add(new PeerBatch(index, batch.content())));

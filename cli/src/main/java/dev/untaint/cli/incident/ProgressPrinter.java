@@ -29,8 +29,8 @@ final class ProgressPrinter {
         String blockers =
                 status.getBlockedOn().isEmpty() ? "" : blockersPrefix + String.join(", ", status.getBlockedOn());
         String requestCount = status.json().hasNonNull("tainted_requests") ? describeCounts(status) : "";
-        out.println(TerminalText.escape("Repair %s: %s%s%s%s"
-                .formatted(status.getId(), lastState, blockers, requestCount, describeProgress(status))));
+        out.println(TerminalText.escape("Repair %s: %s%s%s%s%s"
+                .formatted(status.getId(), lastState, blockers, requestCount, describeProgress(status), describeChain(status))));
     }
 
     private static String describeCounts(RepairStatus status) {
@@ -40,6 +40,11 @@ final class ProgressPrinter {
                                 TerminalText.formatQuantity(status.getTaintedRequests(), "request"),
                                 status.getRerunRequests())
                 : ", " + TerminalText.formatQuantity(status.getTaintedRequests(), "tainted request");
+    }
+
+    private static String describeChain(RepairStatus status) {
+        String chain = StatusPrinter.describeAwaitedChain(status);
+        return chain == null ? "" : ", waiting for the chain on " + chain;
     }
 
     private static String describeProgress(RepairStatus status) {

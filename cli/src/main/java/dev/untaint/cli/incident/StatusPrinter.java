@@ -45,9 +45,22 @@ final class StatusPrinter {
         if (status.isReplay()) {
             printReplayCounts(out, json.path("replay"));
         }
+        printMember(out, "Replayed until", json.hasNonNull("replayed_until") ? json.path("replayed_until").asString() : null);
+        printMember(out, "Awaited chain", describeAwaitedChain(status));
         printCount(out, "Changed fields", "%,d", status.json().path("changed_fields"));
         printMember(out, "Epoch", status.getEpoch());
         status.json().path("warnings").forEach(warning -> printMember(out, "Warning", warning.asString()));
+    }
+
+    static @Nullable String describeAwaitedChain(RepairStatus status) {
+        JsonNode chain = status.json().path("awaited_chain");
+        return chain.isObject()
+                ? "field %s of key %s of service %s"
+                        .formatted(
+                                chain.path("field").asString(),
+                                chain.path("key").asString(),
+                                chain.path("service").asString())
+                : null;
     }
 
     private static void printReplayCounts(PrintWriter out, JsonNode counts) {

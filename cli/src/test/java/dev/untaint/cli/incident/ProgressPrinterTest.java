@@ -30,6 +30,15 @@ class ProgressPrinterTest {
                 """)).isEqualTo("Repair 1: done, 1 tainted request");
     }
 
+    @Test
+    void namesTheChainThatAReplayWaitsFor() {
+        assertThat(formatProgress("""
+                {"id": "1", "state": "tracing", "progress": {"fraction": 0.25},
+                 "awaited_chain": {"service": "order", "key": "all", "field": "number"}}
+                """))
+                .isEqualTo("Repair 1: tracing, 25%, waiting for the chain on field number of key all of service order");
+    }
+
     private static String formatProgress(String statusJson) {
         var output = new StringWriter();
         new ProgressPrinter(new PrintWriter(output))

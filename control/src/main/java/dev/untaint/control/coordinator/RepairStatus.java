@@ -1,7 +1,9 @@
 package dev.untaint.control.coordinator;
 
+import dev.untaint.model.repair.ReplayProgress;
 import dev.untaint.model.repair.TraceCounts;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an administrator sees of a repair.
@@ -11,9 +13,10 @@ import java.util.List;
  *     Phase#PLANNED} and lists requests that another process of their service may be able to run
  * @param changedFields the dirty fields until the sweep has ended
  * @param sweptFields the fields that the shards have changed so far
+ * @param replayProgress present while the replay engine works on the repair
  */
 public record RepairStatus(
-        Repair repair, Phase phase, List<String> blockedOn, TraceCounts counts, long changedFields, long sweptFields) {
+        Repair repair, Phase phase, List<String> blockedOn, TraceCounts counts, long changedFields, long sweptFields, @Nullable ReplayProgress replayProgress) {
 
     /** A repair that makes no progress for this long is blocked. */
     public static final long BLOCKED_MILLIS = 5_000;
@@ -30,6 +33,11 @@ public record RepairStatus(
         BLOCKED,
         DONE,
         CANCELLED
+    }
+
+    public RepairStatus(
+            Repair repair, Phase phase, List<String> blockedOn, TraceCounts counts, long changedFields, long sweptFields) {
+        this(repair, phase, blockedOn, counts, changedFields, sweptFields, null);
     }
 
     /** Returns the status that follows from the durable record alone. */
@@ -56,6 +64,6 @@ public record RepairStatus(
             return new RepairStatus(repair, phase, names, counts, changedFields, sweptFields);
         }
         boolean resting = phase == Phase.PLANNED || phase == Phase.DONE || phase == Phase.CANCELLED;
-        return resting ? this : new RepairStatus(repair, Phase.BLOCKED, names, counts, changedFields, sweptFields);
+        return resting ? this : new RepairStatus(repair, Phase.BLOCKED, names, counts, changedFields, sweptFields, replayProgress);
     }
 }

@@ -1,13 +1,14 @@
 package dev.untaint.control.coordinator;
 
 import dev.untaint.model.id.Timestamps;
+import dev.untaint.model.repair.ReplayProgress;
 import dev.untaint.model.replay.CodeStop;
 import dev.untaint.model.replay.PassDecision;
 import dev.untaint.model.replay.PassState;
 import dev.untaint.model.replay.StepOrder;
-import dev.untaint.protocol.message.ControlMessage;
 import dev.untaint.protocol.message.ControlMessage.EngineReport;
 import dev.untaint.protocol.message.ControlMessage.RunReport;
+import dev.untaint.protocol.message.ControlMessage;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -191,6 +192,14 @@ final class ReplayControl {
             throttleLevel++;
             isThrottledEarly = true;
         }
+    }
+
+    static @Nullable ReplayProgress mergeProgress(List<RunReport> reports) {
+        return streamEngineReports(reports)
+                .map(EngineReport::progress)
+                .filter(Objects::nonNull)
+                .reduce(ReplayProgress::merge)
+                .orElse(null);
     }
 
     private static Stream<EngineReport> streamEngineReports(List<RunReport> reports) {

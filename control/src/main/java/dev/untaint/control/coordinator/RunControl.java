@@ -1,12 +1,13 @@
 package dev.untaint.control.coordinator;
 
 import dev.untaint.model.id.Stamp;
+import dev.untaint.model.repair.ReplayProgress;
 import dev.untaint.model.repair.TraceCounts;
 import dev.untaint.model.replay.CodeStop;
 import dev.untaint.model.replay.PassDecision;
-import dev.untaint.protocol.message.ControlMessage;
 import dev.untaint.protocol.message.ControlMessage.RunPhase;
 import dev.untaint.protocol.message.ControlMessage.RunReport;
+import dev.untaint.protocol.message.ControlMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -181,6 +182,11 @@ final class RunControl {
 
     TraceCounts getCounts() {
         return streamReports().map(RunReport::counts).reduce(TraceCounts.ZERO, TraceCounts::merge);
+    }
+
+    /** Returns null unless the replay engine computes the run, and has found work. */
+    @Nullable ReplayProgress findReplayProgress() {
+        return replay == null ? null : ReplayControl.mergeProgress(streamReports().toList());
     }
 
     /** The refusal of a group that has settled a round is provisional: it counts once that round is complete. */

@@ -253,7 +253,8 @@ final class ReplayRun extends TraceRun {
                 driver.exchange.listTakenCounts(),
                 driver.getOutput().pass(),
                 roundOwnerDigest != digestOwners(),
-                driver.executors.listCodeStops());
+                driver.executors.listCodeStops(),
+                driver.getOutput().progress());
     }
 
     /** Returns a number that changes when a shard fails or gets another owner. */

@@ -137,6 +137,7 @@ class ReplayControlTest {
                         receivedCounts,
                         pass,
                         false,
-                        List.of()));
+                        List.of(),
+                        null));
     }
 }

@@ -10,6 +10,7 @@ import dev.untaint.model.repair.LiveLoad;
 import dev.untaint.model.repair.MemberBatch;
 import dev.untaint.model.repair.Pin;
 import dev.untaint.model.repair.Policy;
+import dev.untaint.model.repair.ReplayProgress;
 import dev.untaint.model.repair.TraceCounts;
 import dev.untaint.model.repair.WorkShare;
 import dev.untaint.model.replay.CodeStop;
@@ -185,7 +186,8 @@ public sealed interface ControlMessage extends Message {
             long[] receivedCounts,
             PassState pass,
             boolean hasShardFailed,
-            List<CodeStop> codeStops) {}
+            List<CodeStop> codeStops,
+            @Nullable ReplayProgress progress) {}
 
     /**
      * The last repair that the group has committed. It is finished when {@code activity} waits for nothing.

@@ -36,16 +36,22 @@ public record RepairRun(RepairStatus status, Interval interval, Interval sweptIn
             admin.applyRepair(id, ApplyBound.NONE, options.toArray(ApplyOption[]::new));
         }
         var states = new ArrayList<StateChange>();
+        long[] printedMillis = {0};
         RepairStatus status = admin.awaitRepair(id, polled -> {
             Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
-            if (states.isEmpty() || !states.getLast().state().equals(polled.getState())) {
+            boolean isNewState = states.isEmpty() || !states.getLast().state().equals(polled.getState());
+            if (isNewState) {
                 states.add(new StateChange(polled.getState(), elapsed.toMillis()));
-                progress.accept("  repair %s after %,d ms: %,d requests removed%s%s"
+            }
+            if (isNewState || elapsed.toMillis() >= printedMillis[0] + PROGRESS_INTERVAL_MILLIS) {
+                printedMillis[0] = elapsed.toMillis();
+                progress.accept("  repair %s after %,d ms: %,d requests removed%s%s%s"
                         .formatted(
                                 polled.getState(),
                                 elapsed.toMillis(),
                                 polled.getTaintedRequests(),
                                 polled.isReplay() ? ", %,d run again".formatted(polled.getRerunRequests()) : "",
+                                describeFraction(polled),
                                 polled.getBlockedOn().isEmpty() ? "" : ", waiting for " + polled.getBlockedOn()));
             }
             return elapsed.compareTo(timeout) > 0
@@ -90,5 +96,11 @@ public record RepairRun(RepairStatus status, Interval interval, Interval sweptIn
                         getLongestHoldMillis(),
                         status.getTaintedRequests(),
                         status.getChangedFields());
+    }
+
+    private static String describeFraction(RepairStatus status) {
+        return status.json().hasNonNull("replayed_until")
+                ? ", at %.0f%% of the history".formatted(100 * status.json().at("/progress/fraction").asDouble(1))
+                : "";
     }
 }

@@ -1,11 +1,13 @@
 package dev.untaint.analysis.replay.field;
 
+import dev.untaint.analysis.replay.read.KeyName;
 import dev.untaint.analysis.replay.read.RecordReader;
 import dev.untaint.analysis.replay.read.RecordedValues;
 import dev.untaint.analysis.replay.read.ReplayContext;
 import dev.untaint.model.codec.ByteWriter;
 import dev.untaint.model.codec.Codec;
 import dev.untaint.model.repair.LegacyOperationFields;
+import dev.untaint.model.repair.ReplayProgress;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -14,9 +16,13 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** What the fields of one partition share, and what they have found. One thread uses it at a time. */
 public final class FieldScope {
+    /** A write of a request that has read the field before, and has run again. */
+    public record ChangedLink(ReplayProgress.Chain chain, long timestamp) {}
+
     private record QueueEntry(long timestamp, FoldTask task) implements Comparable<QueueEntry> {
         @Override
         public int compareTo(QueueEntry other) {
@@ -60,6 +66,7 @@ public final class FieldScope {
 
     private final PriorityQueue<QueueEntry> queue = new PriorityQueue<>();
     private final Map<String, String> names = new HashMap<>();
+    private @Nullable ChangedLink oldestChangedLink;
     private ByteWriter buffer = new ByteWriter();
 
     /** {@code isRemoved} tests a request id against the corrected history. */
@@ -91,6 +98,20 @@ public final class FieldScope {
         workCount++;
         task.advance(maxTimestamp);
         return true;
+    }
+
+    void addChangedLink(FieldState field, long timestamp) {
+        if (oldestChangedLink == null || timestamp < oldestChangedLink.timestamp) {
+            KeyName key = field.getKeyName();
+            oldestChangedLink = new ChangedLink(new ReplayProgress.Chain(key.service(), key.key(), field.name), timestamp);
+        }
+    }
+
+    /** Returns the oldest since the last call, if any. */
+    public @Nullable ChangedLink takeOldestChangedLink() {
+        ChangedLink link = oldestChangedLink;
+        oldestChangedLink = null;
+        return link;
     }
 
     /** Returns whether the folds rest on a put that no call has checked. */

@@ -153,6 +153,9 @@ public final class FieldState extends FoldTask {
         replaceAccess(node, access);
         if (counter == null) {
             markPending(node);
+            if (node.changesWrites && (LinkChain.isLink(access) || ShiftedPuts.isPutAfterGet(node))) {
+                scope.addChangedLink(this, node.order.timestamp());
+            }
         } else {
             counter.countChange(node, 1);
             checkCounter(counter);

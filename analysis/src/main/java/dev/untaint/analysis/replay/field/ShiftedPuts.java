@@ -64,6 +64,11 @@ final class ShiftedPuts {
                 : null;
     }
 
+    static boolean isPutAfterGet(FieldNode node) {
+        FieldNode reader = node.access instanceof Access.Put ? findPreviousStep(node) : null;
+        return reader != null && reader.access instanceof Access.Get;
+    }
+
     private static @Nullable FieldNode findPreviousStep(FieldNode node) {
         FieldNode other = node.previous;
         for (int count = 0; other != null && count < MAX_READER_DISTANCE; count++, other = other.previous) {

@@ -2,6 +2,7 @@ package dev.untaint.analysis.replay.job;
 
 import dev.untaint.model.repair.FieldBase;
 import dev.untaint.model.repair.MemberBatch;
+import dev.untaint.model.repair.ReplayProgress;
 import dev.untaint.model.repair.TraceCounts;
 import dev.untaint.model.replay.PassState;
 import java.util.List;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param tailWrites of the records that this call has taken from the tail, for the keys that the engine has loaded
  * @param runnable the engine has more work, even without new input
  * @param idle all input is processed, and no task is outstanding. Only revisions may be left. The following
- *     components but {@code refusal} are complete only then.
+ *     components but {@code progress} and {@code refusal} are complete only then.
  * @param unsentShards shards with revisions that no output has had yet
  * @param shardsWithWork shards that have had a revision with a feed item
  * @param firstOffset at most the offset of the first step whose writes the repair changes, or {@link Long#MAX_VALUE}
@@ -36,6 +37,7 @@ public record ReplayOutput(
         @Nullable List<FieldBase> bases,
         PassState pass,
         TraceCounts counts,
+        @Nullable ReplayProgress progress,
         String refusal,
         String provisionalRefusal) {
     /** Stands for the output before the first call. */
@@ -57,6 +59,7 @@ public record ReplayOutput(
                 null,
                 PassState.NO_STOPS,
                 TraceCounts.ZERO,
+                null,
                 refusal,
                 "");
     }

@@ -43,7 +43,7 @@ function renderSteps(repair) {
 
 /** @param {Api.Repair} repair */
 function renderEstimate(repair) {
-  const { progress } = repair;
+  const { progress, awaited_chain: chain } = repair;
   const fraction = progress?.fraction;
   const remainingSeconds = progress?.remaining_seconds;
   return [
@@ -54,6 +54,7 @@ function renderEstimate(repair) {
       { class: "muted" },
       fraction != null && `${Math.floor(fraction * 100)}% of this step. `,
       remainingSeconds == null ? "No estimate yet. " : `About ${formatDuration(remainingSeconds)} left. `,
+      chain && `Waiting for the chain on field ${chain.field} of key ${chain.key} of service ${chain.service}. `,
       "Closing this page does not stop the repair.",
     ),
   ];

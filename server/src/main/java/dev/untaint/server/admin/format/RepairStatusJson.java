@@ -10,6 +10,7 @@ import dev.untaint.model.repair.Finding;
 import dev.untaint.model.repair.Pin;
 import dev.untaint.model.repair.RepairKind;
 import dev.untaint.model.repair.ReplayCounts;
+import dev.untaint.model.repair.ReplayProgress;
 import dev.untaint.model.repair.TraceCounts;
 import dev.untaint.model.selector.IdCounts;
 import dev.untaint.model.selector.Selector;
@@ -48,6 +49,9 @@ public final class RepairStatusJson {
                         hasTarget ? null : describeSelector(repair.selector(), repair.getIdCounts(), repair.criteria()))
                 .putPOJO("pins", formatPins(repair.pins()));
         putFindings(json, repair.kind(), status.counts());
+        ReplayProgress progress = status.replayProgress();
+        json.put("replayed_until", progress == null ? null : Json.formatTime(progress.reachedMillis()))
+                .putPOJO("awaited_chain", progress == null ? null : progress.awaitedChain());
         json.put("starts_at_retention", repair.selector().hasDefaultStart());
         json.putNull("max_tainted_requests")
                 .putNull("planned_requests")

@@ -2,13 +2,15 @@ package dev.untaint.server.admin.repair;
 
 import dev.untaint.control.coordinator.Repair;
 import dev.untaint.control.coordinator.RepairStatus;
+import dev.untaint.model.repair.ReplayProgress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Estimates when a repair's current phase ends, from its rate since this node first saw the phase. A sweep is measured
- * against the dirty fields, and a trace against the size of the plan, if there is one. Thread-safe.
+ * against the dirty fields, a replay against the time that it covers, and a trace against the size of the plan, if
+ * there is one. Thread-safe.
  */
 final class ProgressEstimator {
     private static final long MIN_SAMPLE_MILLIS = 500;
@@ -24,6 +26,14 @@ final class ProgressEstimator {
         Repair.Plan plan = status.repair().plan();
         if (status.phase() == RepairStatus.Phase.APPLYING) {
             return extrapolate(status, status.sweptFields(), status.changedFields(), nowMillis);
+        }
+        ReplayProgress replay = status.replayProgress();
+        if (status.phase() == RepairStatus.Phase.TRACING && replay != null) {
+            return extrapolate(
+                    status,
+                    replay.reachedMillis() - replay.startMillis(),
+                    replay.endMillis() - replay.startMillis(),
+                    nowMillis);
         }
         if (status.phase() == RepairStatus.Phase.TRACING && plan != null) {
             return extrapolate(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.control.coordinator.Repair;
 import dev.untaint.control.coordinator.RepairStatus;
+import dev.untaint.model.repair.ReplayProgress;
 import dev.untaint.model.repair.TraceCounts;
 import dev.untaint.model.selector.Selector;
 import java.util.List;
@@ -16,6 +17,20 @@ class ProgressEstimatorTest {
 
         assertThat(estimator.estimate(createSweep(100), 5_000)).isEqualTo(new ProgressEstimator.Progress(0.1, null));
         assertThat(estimator.estimate(createSweep(300), 7_000)).isEqualTo(new ProgressEstimator.Progress(0.3, 7L));
+    }
+
+    @Test
+    void measuresAReplayAgainstTheTimeThatItCovers() {
+        ProgressEstimator estimator = new ProgressEstimator();
+
+        assertThat(estimator.estimate(createReplay(1_100), 5_000)).isEqualTo(new ProgressEstimator.Progress(0.1, null));
+        assertThat(estimator.estimate(createReplay(1_300), 7_000)).isEqualTo(new ProgressEstimator.Progress(0.3, 7L));
+    }
+
+    private static RepairStatus createReplay(long reachedMillis) {
+        var progress = new ReplayProgress(1_000, reachedMillis, 2_000, null);
+        return new RepairStatus(
+                createSweep(0).repair(), RepairStatus.Phase.TRACING, List.of(), TraceCounts.ZERO, 0, 0, progress);
     }
 
     private static RepairStatus createSweep(long sweptFields) {
