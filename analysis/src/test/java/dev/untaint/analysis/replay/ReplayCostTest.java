@@ -65,7 +65,9 @@ class ReplayCostTest extends ReplayEngineTestBase {
         IntStream.range(0, 2_000).forEach(_ -> run("ada", "link"));
         List<ReplayProgress> reports = replay().progressReports;
 
-        assertEquals(new ReplayProgress.Chain("s0", "k", "rate"), reports.getLast().awaitedChain());
+        assertEquals(
+                new ReplayProgress.Chain("s0", "k", "rate"),
+                reports.stream().reduce(ReplayProgress::merge).orElseThrow().awaitedChain());
         assertTrue(reports.stream().map(ReplayProgress::reachedMillis).distinct().count() > 5, reports::toString);
         assertEquals(reports.getLast().endMillis(), reports.getLast().reachedMillis());
     }

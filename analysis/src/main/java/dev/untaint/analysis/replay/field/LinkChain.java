@@ -22,6 +22,9 @@ final class LinkChain {
     /** The link that has last extended the frontier. */
     private @Nullable FieldNode frontierLink;
 
+    /** The last link that has run because it was invalid, and not in the task of an earlier one. */
+    private @Nullable FieldNode lastInvalidLink;
+
     private @Nullable Batch batch;
 
     /**
@@ -70,11 +73,14 @@ final class LinkChain {
      */
     void startBatch(StepSite site) {
         FieldNode link = field.findNode(site);
-        if (link != null && isLink(link.access) && link.order.isBefore(frontier) && findRunningBatch(link.order) == null) {
+        if (link == null || !isLink(link.access) || findRunningBatch(link.order) != null) {
+            return;
+        } else if (link.order.isBefore(frontier)) {
             int maxCount = Math.max(link.equals(frontierLink) ? followerCount : 0, computeBatchSize(link));
             StepOrder last = addFollowers(link, frontier.timestamp(), maxCount).order;
             batch = new Batch(link, site.owner(), field.scope.outputNumber, maxCount, last, findChainEnd(link));
         }
+        lastInvalidLink = link;
     }
 
     /** Returns the outstanding batch on which a step with {@code order} depends, or null. */
@@ -87,12 +93,12 @@ final class LinkChain {
                 : null;
     }
 
-    /** The size follows the progress since the last batch, so the wasted runs are a multiple of the useful ones. */
+    /** The size follows the progress since the last invalid link, so the wasted runs are a multiple of the useful ones. */
     private int computeBatchSize(FieldNode link) {
-        if (batch == null) {
+        if (batch == null || lastInvalidLink == null) {
             return 1;
         }
-        int progress = countSteps(batch.link, link);
+        int progress = countSteps(lastInvalidLink, link);
         return Math.max(batch.maxCount / 4, 2 * progress - (batch.lastFollower.isBefore(link.order) ? 1 : 2));
     }
 
