@@ -68,7 +68,8 @@ class ReplayCostTest extends ReplayEngineTestBase {
         assertEquals(
                 new ReplayProgress.Chain("s0", "k", "rate"),
                 reports.stream().reduce(ReplayProgress::merge).orElseThrow().awaitedChain());
-        assertTrue(reports.stream().map(ReplayProgress::reachedMillis).distinct().count() > 5, reports::toString);
+        assertTrue(
+                reports.stream().map(ReplayProgress::reachedMillis).distinct().count() > 5, reports::toString);
         assertEquals(reports.getLast().endMillis(), reports.getLast().reachedMillis());
     }
 
@@ -81,7 +82,9 @@ class ReplayCostTest extends ReplayEngineTestBase {
         IntStream.range(0, 2_000).forEach(_ -> run("ada", "credit"));
         List<ReplayProgress> reports = replay().progressReports;
 
-        assertTrue(reports.size() > 8 && reports.stream().allMatch(report -> report.awaitedChain() == null), reports::toString);
+        assertTrue(
+                reports.size() > 8 && reports.stream().allMatch(report -> report.awaitedChain() == null),
+                reports::toString);
     }
 
     @Test

@@ -20,7 +20,8 @@ public record ReplayProgress(
 
     /** Combines the progress of two groups. It prefers the chain of the one that is behind. */
     public ReplayProgress merge(ReplayProgress other) {
-        boolean keepsChain = other.awaitedChain == null || (awaitedChain != null && reachedMillis <= other.reachedMillis);
+        boolean keepsChain =
+                other.awaitedChain == null || (awaitedChain != null && reachedMillis <= other.reachedMillis);
         return new ReplayProgress(
                 Math.min(startMillis, other.startMillis),
                 Math.min(reachedMillis, other.reachedMillis),

@@ -21,6 +21,8 @@ import tools.jackson.databind.JsonNode;
  * @param sweptInterval from the same time until the sweep had ended too
  */
 public record RepairRun(RepairStatus status, Interval interval, Interval sweptInterval, List<StateChange> states) {
+    private static final long PROGRESS_INTERVAL_MILLIS = 5_000;
+
 
     /** Submits the repair, applies it with {@code options} without waiting for its plan, and waits until it is done. */
     public static RepairRun run(

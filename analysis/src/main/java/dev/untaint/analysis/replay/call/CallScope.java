@@ -29,7 +29,8 @@ public final class CallScope {
      *
      * @param mayBeLink it has predicted values, which earlier items of its task can correct
      */
-    public record PendingItem(int shardId, long timestamp, byte[] content, boolean mayBeLink, Consumer<ItemResult> onResult) {
+    public record PendingItem(
+            int shardId, long timestamp, byte[] content, boolean mayBeLink, Consumer<ItemResult> onResult) {
         /** Creates an item whose position in its task does not matter. */
         public PendingItem(int shardId, byte[] content, Consumer<ItemResult> onResult) {
             this(shardId, 0, content, false, onResult);

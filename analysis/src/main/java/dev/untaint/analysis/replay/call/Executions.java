@@ -103,7 +103,9 @@ final class Executions {
     /** Has the call's original checked, and the call run again if {@code reruns}. */
     void requestRun(CallData data, boolean reruns) {
         if (reruns && data.fields.mustWaitForBatch(data.placed)) {
-            deferredCalls.computeIfAbsent(data.call.key, _ -> new LinkedHashSet<>()).add(data.call);
+            deferredCalls
+                    .computeIfAbsent(data.call.key, _ -> new LinkedHashSet<>())
+                    .add(data.call);
             return;
         }
         // Neither a call that waits nor a follower adds followers, so each batch has a difference as its cause.

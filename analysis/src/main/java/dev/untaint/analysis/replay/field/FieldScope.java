@@ -103,7 +103,8 @@ public final class FieldScope {
     void addChangedLink(FieldState field, long timestamp) {
         if (oldestChangedLink == null || timestamp < oldestChangedLink.timestamp) {
             KeyName key = field.getKeyName();
-            oldestChangedLink = new ChangedLink(new ReplayProgress.Chain(key.service(), key.key(), field.name), timestamp);
+            oldestChangedLink =
+                    new ChangedLink(new ReplayProgress.Chain(key.service(), key.key(), field.name), timestamp);
         }
     }
 
