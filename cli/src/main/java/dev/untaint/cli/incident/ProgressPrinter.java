@@ -30,7 +30,13 @@ final class ProgressPrinter {
                 status.getBlockedOn().isEmpty() ? "" : blockersPrefix + String.join(", ", status.getBlockedOn());
         String requestCount = status.json().hasNonNull("tainted_requests") ? describeCounts(status) : "";
         out.println(TerminalText.escape("Repair %s: %s%s%s%s%s"
-                .formatted(status.getId(), lastState, blockers, requestCount, describeProgress(status), describeChain(status))));
+                .formatted(
+                        status.getId(),
+                        lastState,
+                        blockers,
+                        requestCount,
+                        describeProgress(status),
+                        describeChain(status))));
     }
 
     private static String describeCounts(RepairStatus status) {

@@ -45,7 +45,10 @@ final class StatusPrinter {
         if (status.isReplay()) {
             printReplayCounts(out, json.path("replay"));
         }
-        printMember(out, "Replayed until", json.hasNonNull("replayed_until") ? json.path("replayed_until").asString() : null);
+        printMember(
+                out,
+                "Replayed until",
+                json.hasNonNull("replayed_until") ? json.path("replayed_until").asString() : null);
         printMember(out, "Awaited chain", describeAwaitedChain(status));
         printCount(out, "Changed fields", "%,d", status.json().path("changed_fields"));
         printMember(out, "Epoch", status.getEpoch());

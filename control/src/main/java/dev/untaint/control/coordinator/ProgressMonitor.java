@@ -129,7 +129,14 @@ final class ProgressMonitor {
             TraceCounts counts = phase == Phase.PLANNED ? status.counts() : run.getCounts();
             // Such a plan may list requests that another process could run.
             List<String> waits = phase == Phase.PLANNED ? run.describeDeploymentWaits() : List.of();
-            status = new RepairStatus(repair, phase, waits, counts, counts.dirtyFields(), 0, phase == Phase.PLANNED ? null : run.findReplayProgress());
+            status = new RepairStatus(
+                    repair,
+                    phase,
+                    waits,
+                    counts,
+                    counts.dirtyFields(),
+                    0,
+                    phase == Phase.PLANNED ? null : run.findReplayProgress());
         }
         RepairProgress progress = progressByRepair.get(repair.id());
         long now = node.getMonotonicMillis();

@@ -16,7 +16,13 @@ import org.jspecify.annotations.Nullable;
  * @param replayProgress present while the replay engine works on the repair
  */
 public record RepairStatus(
-        Repair repair, Phase phase, List<String> blockedOn, TraceCounts counts, long changedFields, long sweptFields, @Nullable ReplayProgress replayProgress) {
+        Repair repair,
+        Phase phase,
+        List<String> blockedOn,
+        TraceCounts counts,
+        long changedFields,
+        long sweptFields,
+        @Nullable ReplayProgress replayProgress) {
 
     /** A repair that makes no progress for this long is blocked. */
     public static final long BLOCKED_MILLIS = 5_000;
@@ -36,7 +42,12 @@ public record RepairStatus(
     }
 
     public RepairStatus(
-            Repair repair, Phase phase, List<String> blockedOn, TraceCounts counts, long changedFields, long sweptFields) {
+            Repair repair,
+            Phase phase,
+            List<String> blockedOn,
+            TraceCounts counts,
+            long changedFields,
+            long sweptFields) {
         this(repair, phase, blockedOn, counts, changedFields, sweptFields, null);
     }
 
@@ -64,6 +75,8 @@ public record RepairStatus(
             return new RepairStatus(repair, phase, names, counts, changedFields, sweptFields);
         }
         boolean resting = phase == Phase.PLANNED || phase == Phase.DONE || phase == Phase.CANCELLED;
-        return resting ? this : new RepairStatus(repair, Phase.BLOCKED, names, counts, changedFields, sweptFields, replayProgress);
+        return resting
+                ? this
+                : new RepairStatus(repair, Phase.BLOCKED, names, counts, changedFields, sweptFields, replayProgress);
     }
 }

@@ -5,9 +5,9 @@ import dev.untaint.model.repair.ReplayProgress;
 import dev.untaint.model.repair.TraceCounts;
 import dev.untaint.model.replay.CodeStop;
 import dev.untaint.model.replay.PassDecision;
+import dev.untaint.protocol.message.ControlMessage;
 import dev.untaint.protocol.message.ControlMessage.RunPhase;
 import dev.untaint.protocol.message.ControlMessage.RunReport;
-import dev.untaint.protocol.message.ControlMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -186,7 +186,9 @@ final class RunControl {
 
     /** Returns null unless the replay engine computes the run, and has found work. */
     @Nullable ReplayProgress findReplayProgress() {
-        return replay == null ? null : ReplayControl.mergeProgress(streamReports().toList());
+        return replay == null
+                ? null
+                : ReplayControl.mergeProgress(streamReports().toList());
     }
 
     /** The refusal of a group that has settled a round is provisional: it counts once that round is complete. */

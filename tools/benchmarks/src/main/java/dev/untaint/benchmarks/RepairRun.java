@@ -23,7 +23,6 @@ import tools.jackson.databind.JsonNode;
 public record RepairRun(RepairStatus status, Interval interval, Interval sweptInterval, List<StateChange> states) {
     private static final long PROGRESS_INTERVAL_MILLIS = 5_000;
 
-
     /** Submits the repair, applies it with {@code options} without waiting for its plan, and waits until it is done. */
     public static RepairRun run(
             AdminClient admin,
@@ -102,7 +101,8 @@ public record RepairRun(RepairStatus status, Interval interval, Interval sweptIn
 
     private static String describeFraction(RepairStatus status) {
         return status.json().hasNonNull("replayed_until")
-                ? ", at %.0f%% of the history".formatted(100 * status.json().at("/progress/fraction").asDouble(1))
+                ? ", at %.0f%% of the history"
+                        .formatted(100 * status.json().at("/progress/fraction").asDouble(1))
                 : "";
     }
 }

@@ -93,7 +93,7 @@ final class LinkChain {
                 : null;
     }
 
-    /** The size follows the progress since the last invalid link, so the wasted runs are a multiple of the useful ones. */
+    /** The size follows the progress since the last invalid link, so wasted runs are a multiple of useful ones. */
     private int computeBatchSize(FieldNode link) {
         if (batch == null || lastInvalidLink == null) {
             return 1;

@@ -9,8 +9,8 @@ import dev.untaint.analysis.replay.job.ReplayJob;
 import dev.untaint.analysis.replay.job.ReplayOutput;
 import dev.untaint.analysis.trace.closure.TraceJob;
 import dev.untaint.api.Service;
-import dev.untaint.benchmarks.metrics.ProcessTimes;
 import dev.untaint.benchmarks.host.IoCounters;
+import dev.untaint.benchmarks.metrics.ProcessTimes;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.EngineSetup;
 import dev.untaint.model.repair.RepairKind;
@@ -191,7 +191,7 @@ final class ReplayGroups {
                 Locale.ROOT,
                 "rerun=%d fields=%d executions=%d seconds=%.2f cpu_seconds=%.1f"
                         + " engine_cpu_seconds=%.2f busiest_cpu_seconds=%.2f busiest_span_seconds=%.2f"
- + " busiest_mb=%d read_mb=%d engine_calls=%d"
+                        + " busiest_mb=%d read_mb=%d engine_calls=%d"
                         + " accounted_mb=%d heap_mb=%d revision_mb=%d batch_mb=%d task_mb=%d%n",
                 Objects.requireNonNull(counts.replay()).rerunRequests(),
                 counts.dirtyFields(),
@@ -199,12 +199,12 @@ final class ReplayGroups {
                 seconds,
                 cpuSeconds,
                 summarize(group -> group.pool.getCpuNanos()).getSum() / 1e9,
-summarize(group -> group.pool.getCpuNanos()).getMax() / 1e9,
-summarize(group -> group.pool.getSpanNanos()).getMax() / 1e9,
-summarize(group -> group.engine.getAllocatedBytes()).getMax() / 1_000_000,
-(IoCounters.readStorageBytes(ProcessHandle.current()) - startBytes) / 1_000_000,
+                summarize(group -> group.pool.getCpuNanos()).getMax() / 1e9,
+                summarize(group -> group.pool.getSpanNanos()).getMax() / 1e9,
+                summarize(group -> group.engine.getAllocatedBytes()).getMax() / 1_000_000,
+                (IoCounters.readStorageBytes(ProcessHandle.current()) - startBytes) / 1_000_000,
                 callCount,
-                summarize(group -> group.engine.getAllocatedBytes()).getSum()                        / 1_000_000,
+                summarize(group -> group.engine.getAllocatedBytes()).getSum() / 1_000_000,
                 (Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory()) / 1_000_000,
                 revisionBytes / 1_000_000,
                 batchBytes / 1_000_000,
