@@ -81,7 +81,11 @@ final class PeerNetwork implements Closeable {
     }
 
     PeerConnection connect(int replica) throws IOException {
-        Socket socket = new Socket();
+        return connect(replica, new Socket());
+    }
+
+    /** Uses the unconnected {@code socket}, so that another thread can abort the attempt by closing it. */
+    PeerConnection connect(int replica, Socket socket) throws IOException {
         try {
             socket.connect(resolveAddress(replica), CONNECT_TIMEOUT_MILLIS);
             PeerConnection connection = registerConnection(socket, replica, REPLY_TIMEOUT_MILLIS);

@@ -48,6 +48,7 @@ final class RatisSession implements Closeable {
     private final RaftServer server;
     private final RaftServer.Division division;
     private final ElectionStallDetector elections = new ElectionStallDetector();
+    private final VoteRequests voteRequests = new VoteRequests();
     private final FirstElectionDelay electionDelay;
     private final ElectionTimeout electionTimeout;
     private final PreVoteDelay preVoteDelay = new PreVoteDelay();
@@ -84,7 +85,7 @@ final class RatisSession implements Closeable {
                                     context,
                                     elections,
                                     electionDelay,
-                                    preVoteDelay,
+                                    preVoteDelay, voteRequests,
                                     this::recordVote,
                                     this::recordFailure)
                             .toParameters())
@@ -226,6 +227,8 @@ final class RatisSession implements Closeable {
         long startNanos = System.nanoTime();
         if (request.getPreVote()) {
             preVoteDelay.checkElapsed(candidate, startNanos);
+        } else {
+            voteRequests.abortRequestsBefore(request.getCandidateTerm());
         }
         // Ratis ignores a voter that reports an empty log. The guard has already decided that this one may vote.
         RequestVoteReplyProto reply =

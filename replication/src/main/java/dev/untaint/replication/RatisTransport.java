@@ -1,5 +1,6 @@
 package dev.untaint.replication;
 
+import java.net.Socket;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
@@ -43,6 +44,7 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     private final ElectionStallDetector elections;
     private final FirstElectionDelay electionDelay;
     private final PreVoteDelay preVoteDelay;
+    private final VoteRequests voteRequests;
     private final LineageGuard lineage;
 
     /** Gets the duration of each vote in nanoseconds. */
@@ -68,8 +70,10 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
             ElectionStallDetector elections,
             FirstElectionDelay electionDelay,
             PreVoteDelay preVoteDelay,
+            VoteRequests voteRequests,
             LongConsumer voteListener,
             Consumer<Throwable> failureListener) {
+        this.voteRequests = voteRequests;
         this.voteListener = voteListener;
         this.elections = elections;
         this.electionDelay = electionDelay;
@@ -119,19 +123,26 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
         }
         guard.checkCandidate(request);
         long startNanos = System.nanoTime();
-        RequestVoteReplyProto reply = callPeer(
-                request.getServerRequest(),
-                PeerConnection.RequestType.REQUEST_VOTE,
-                request,
-                RequestVoteReplyProto.parser());
-        voteListener.accept(System.nanoTime() - startNanos);
-        return reply;
+        Socket socket = new Socket();
+        voteRequests.addRequest(socket, request.getCandidateTerm());
+        try {
+            RequestVoteReplyProto reply = callPeer(
+                    socket,
+                    request.getServerRequest(),
+                    PeerConnection.RequestType.REQUEST_VOTE,
+                    request,
+                    RequestVoteReplyProto.parser());
+            voteListener.accept(System.nanoTime() - startNanos);
+            return reply;
+        } finally {
+            voteRequests.removeRequest(socket);
+        }
     }
 
     private <T> T callPeer(
-            RaftRpcRequestProto header, PeerConnection.RequestType type, MessageLite request, Parser<T> replyParser)
+            Socket socket, RaftRpcRequestProto header, PeerConnection.RequestType type, MessageLite request, Parser<T> replyParser)
             throws IOException {
-        try (PeerConnection connection = network.connect(toReplica(RaftPeerId.valueOf(header.getReplyId())))) {
+        try (PeerConnection connection = network.connect(toReplica(RaftPeerId.valueOf(header.getReplyId())), socket)) {
             connection.beginRequest(type);
             connection.writeMessage(request);
             connection.awaitReply();
@@ -152,7 +163,7 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     @Override
     public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
             throws IOException {
-        return callPeer(
+        return callPeer(new Socket(),
                 request.getServerRequest(),
                 PeerConnection.RequestType.START_ELECTION,
                 request,

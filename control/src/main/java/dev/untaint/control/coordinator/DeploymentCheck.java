@@ -20,6 +20,9 @@ final class DeploymentCheck {
     /** Processes that have differed for this long no longer delay a plan. They always delay a commit. */
     static final long MAX_PLAN_DELAY_MILLIS = 60_000;
 
+    /** Longer than a restart. Unlike a member's health, it does not grow in a mass failure, such as a zone's. */
+    private static final long LOST_MILLIS = 15_000;
+
     private static final int MAX_NAMED_PROCESSES = 5;
 
     /**
@@ -70,7 +73,7 @@ final class DeploymentCheck {
                 .filter(member -> member.service().equals(service) && member.state() != Member.State.REMOVED)
                 .toList();
         List<Member> present = members.stream()
-                .filter(member -> monitor.getHealth(member.nodeId()) != MemberMonitor.Health.LOST)
+                .filter(member -> monitor.getUnresponsiveMillis(member.nodeId()) < LOST_MILLIS)
                 .toList();
         return present.isEmpty()
                 ? members.stream()

@@ -160,7 +160,7 @@ final class MemberMonitor {
         return monotonicMillis.getAsLong() - (entry == null ? startMillis : entry.codeSinceMillis);
     }
 
-    private long getUnresponsiveMillis(int nodeId) {
+    long getUnresponsiveMillis(int nodeId) {
         Entry entry = entries.get(nodeId);
         return monotonicMillis.getAsLong() - (entry == null ? startMillis : entry.receivedMillis);
     }
