@@ -42,6 +42,9 @@ final class Originals {
 
     final Causes causes = new Causes();
 
+    /** The aborted steps that have run again, in the order of each key. Each has only reads. */
+    final List<RecordedStep> supersededSteps = new ArrayList<>();
+
     private final StepCodec codec = new StepCodec();
     private final Long2ObjectMap<Entry> entries = new Long2ObjectOpenHashMap<>();
 

@@ -1,5 +1,9 @@
 package dev.untaint.oracle.replay;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.HashMap;
+import java.util.Map;
 import dev.untaint.oracle.Check;
 import dev.untaint.oracle.Op;
 import dev.untaint.oracle.Oracle;
@@ -27,6 +31,7 @@ final class RemovalCheck implements Pass.StepListener {
     private final RemovedRequests earlier;
     private final Oracle oracle;
     private final Set<ShardId> shards = new HashSet<>();
+    private final Map<Key, Queue<RecordedStep>> supersededSteps = new HashMap<>();
     private long position;
 
     RemovalCheck(Pass.Setup setup, RemovedRequests earlier, LongSet memberIds, LongSet markedIds) {
@@ -35,10 +40,24 @@ final class RemovalCheck implements Pass.StepListener {
         oracle = new Oracle(
                 List.of(new Repair(Selector.ofRequestIds(markedIds), memberIds.toLongArray(), markedIds.toLongArray())),
                 setup.evaluator());
+        setup.originals().supersededSteps.stream()
+                .filter(step -> !earlier.contains(step.request()))
+                .forEach(step -> supersededSteps
+                        .computeIfAbsent(step.target().key(), _ -> new ArrayDeque<>())
+                        .add(step));
     }
 
     @Override
     public void onStep(Request request, Key key, Order order, List<Action> actions, KeyOverlay fields) {
+        Queue<RecordedStep> attempts = supersededSteps.get(key);
+        while (attempts != null && !attempts.isEmpty() && order.isAfter(attempts.element().order())) {
+            RecordedStep attempt = attempts.remove();
+            addStep(attempt.request(), key, attempt.order(), attempt.actions(), fields);
+        }
+        addStep(request, key, order, actions, fields);
+    }
+
+    private void addStep(Request request, Key key, Order order, List<Action> actions, KeyOverlay fields) {
         List<Op> ops = new ArrayList<>();
         for (Action action : actions) {
             Object observation = fields.runAction(action);

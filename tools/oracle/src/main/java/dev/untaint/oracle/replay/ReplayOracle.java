@@ -79,6 +79,14 @@ public final class ReplayOracle {
                 originals.causes.findRevocation(new Causes.EffectName(emitterId, effectId), startEpoch));
     }
 
+    /**
+     * Adds the reads of an aborted step that has run again. What it saw may have caused the abort, so they justify a
+     * member of a removal. No corrected history has the step.
+     */
+    public synchronized void addSupersededStep(RecordedStep step) {
+        originals.supersededSteps.add(step);
+    }
+
     /** The steps of one key must arrive in order, and those of an epoch before any other method needs them. */
     public synchronized void addStep(RecordedStep step) {
         originals.addStep(step, !step.request().isChild());

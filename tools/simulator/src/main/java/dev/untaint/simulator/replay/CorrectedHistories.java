@@ -94,6 +94,7 @@ public final class CorrectedHistories {
 
         addCauses(requests);
         records.listSteps().forEach(oracle::addStep);
+        records.listSupersededSteps().forEach(oracle::addSupersededStep);
         Map<ShardInfo, Long> replacedIds = new HashMap<>();
         for (DurableRecord durable : state.getRecords()) {
             if (durable.record() instanceof StreamRecord.EffectsPaired paired

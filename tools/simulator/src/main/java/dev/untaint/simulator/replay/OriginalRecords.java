@@ -44,8 +44,7 @@ final class OriginalRecords {
         List<RecordedStep> steps = new ArrayList<>();
         for (DurableRecord durable : stepRecords) {
             var step = (StreamRecord.Step) durable.record();
-            if (!ExecutedStep.isAborted(step)
-                    || Objects.equals(lastTimestamps.get(createStepId(step)), step.timestamp())) {
+            if (!isSuperseded(step)) {
                 Stream<Op> deferred = step.details().pairedEmits().stream()
                         .filter(StepDetails.PairedEmit::isListed)
                         .flatMap(paired -> Stream.ofNullable(deferredEmits.get(paired.effectId())));
@@ -56,6 +55,22 @@ final class OriginalRecords {
             }
         }
         return steps;
+    }
+
+    /** Returns the steps that {@link #listSteps} omits. */
+    List<RecordedStep> listSupersededSteps() {
+        List<RecordedStep> steps = new ArrayList<>();
+        for (DurableRecord durable : stepRecords) {
+            var step = (StreamRecord.Step) durable.record();
+            if (isSuperseded(step)) {
+                steps.add(RecordConverter.convertStep(durable.shard().service(), step, step.ops()));
+            }
+        }
+        return steps;
+    }
+
+    private boolean isSuperseded(StreamRecord.Step step) {
+        return ExecutedStep.isAborted(step) && !Objects.equals(lastTimestamps.get(createStepId(step)), step.timestamp());
     }
 
     boolean hasWithheldEmit(long requestId) {
