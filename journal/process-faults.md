@@ -16,6 +16,9 @@ The aborted step records its reads. A child request runs again, and shares the b
 The tests inject the error. A really full heap was not tested, and it can still end the event loop's thread outside the shard's tasks, which stops the process's shards until a failover or a restart.
 `NodeEventLoopTest` shows that, and is expected to fail. Restarting the loop was rejected: a message that it has half read would be lost or repeated without a disconnect.
 
+With 1,000 processes on one machine, one could not start a thread while it read a shared ring. No JVM option covers that, so its loop ended, and it accepted connections for minutes without answering.
+Such an error now closes that connection, as it does for a socket. And a node that is a process of its own exits if a loop ends, or any thread has an uncaught `OutOfMemoryError`. The exit itself has no test.
+
 ## A long task
 
 Reports of a stalled event loop counted for 10 s, since the log group cannot tell a starved loop from a blocked one. Starved cores prolonged one step to 11.7 s, with 0.46 s of CPU time for the loop.

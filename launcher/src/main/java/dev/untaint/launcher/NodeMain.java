@@ -49,6 +49,7 @@ public final class NodeMain {
         var errorStream = NonBlockingOutputStream.start(System.err, ERROR_BUFFER_BYTES);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> shutDown(node, errorStream), "shutdown"));
         System.setErr(new PrintStream(errorStream, true, System.err.charset()));
+        Thread.setDefaultUncaughtExceptionHandler((thread, error) -> handleUncaughtError(thread, error, errorStream));
         HostNameRefresher.start(clusterFile);
         // Only now, so that a second process for a running node, which fails to bind, leaves the file alone.
         NodeProcess.writePidFile(config, ProcessHandle.current().pid());
@@ -66,6 +67,28 @@ public final class NodeMain {
 
     private static void shutDown(AutoCloseable node, NonBlockingOutputStream errorStream) {
         closeNode(node);
+        drainErrors(errorStream);
+    }
+
+    /**
+     * A node that has lost a thread would keep its ports and answer nothing. {@code -XX:+ExitOnOutOfMemoryError} covers
+     * only the heap, and not the limit of threads. A graceful stop would need the lost thread.
+     */
+    private static void handleUncaughtError(Thread thread, Throwable error, NonBlockingOutputStream errorStream) {
+        boolean isFatal = error instanceof OutOfMemoryError || error instanceof InternalError;
+        try {
+            LOG.error("Thread {} has failed{}", thread.getName(), isFatal ? ", so the node exits" : "", error);
+            if (isFatal) {
+                drainErrors(errorStream);
+            }
+        } finally {
+            if (isFatal) {
+                Runtime.getRuntime().halt(1);
+            }
+        }
+    }
+
+    private static void drainErrors(NonBlockingOutputStream errorStream) {
         try {
             var _ = errorStream.awaitDrained(DRAIN_TIMEOUT);
         } catch (InterruptedException _) {

@@ -136,7 +136,8 @@ final class InboundRings implements PolledInput {
                     }
                     connection.onRingMessage(message);
                 }
-            } catch (RuntimeException e) {
+            } catch (RuntimeException | OutOfMemoryError e) {
+                // As for a socket's message, the sender learns of the loss from the disconnect.
                 connection.fail(e);
             }
         }

@@ -34,7 +34,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The one thread that runs a node's state machines and its network I/O. Every method is thread-safe. */
+/**
+ * The one thread that runs a node's state machines and its network I/O. If it ends before {@link #close}, its handler
+ * of uncaught exceptions gets an {@link InternalError}. Every method is thread-safe.
+ */
 public final class NodeEventLoop implements Executor, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeEventLoop.class);
     private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
@@ -46,6 +49,7 @@ public final class NodeEventLoop implements Executor, AutoCloseable {
     private final EventLoopGroup group;
     private final SingleThreadEventLoop loop;
     private volatile @Nullable PolledInput polledInput;
+    private volatile boolean closed;
 
     /** Creates a loop whose thread is named after {@code nodeName}. */
     public NodeEventLoop(String nodeName) {
@@ -58,7 +62,14 @@ public final class NodeEventLoop implements Executor, AutoCloseable {
                 TimeUnit.MICROSECONDS.toNanos(maxTurnIntervalMicros),
                 CpuShortage.getInstance()::measure,
                 System.nanoTime());
-        ThreadFactory threads = new DefaultThreadFactory(nodeName + "-loop");
+        ThreadFactory namedThreads = new DefaultThreadFactory(nodeName + "-loop");
+        ThreadFactory threads = task -> namedThreads.newThread(() -> {
+            task.run();
+            // Netty only logs the error that ends a loop.
+            if (!closed) {
+                throw new InternalError("the event loop of " + nodeName + " has ended");
+            }
+        });
         group = new MultiThreadIoEventLoopGroup(
                 1,
                 threads,
@@ -149,6 +160,7 @@ public final class NodeEventLoop implements Executor, AutoCloseable {
     /** Closes every channel and waits for the thread to end. Not for the loop's own thread. */
     @Override
     public void close() {
+        closed = true;
         group.shutdownGracefully(0, SHUTDOWN_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
                 .awaitUninterruptibly(2L * SHUTDOWN_TIMEOUT_MILLIS);
     }

@@ -2,32 +2,21 @@ package dev.untaint.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Timeout;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.List;
 import dev.untaint.faults.ExpectedFailure;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
+@Timeout(60)
 class NodeEventLoopTest {
     @Test
     @ExpectedFailure(message = "a task after the error")
     void outlastsAnOutOfMemoryErrorOutsideItsTasks() {
-        var isThrown = new CompletableFuture<Boolean>();
         try (var loop = new NodeEventLoop("test")) {
-            loop.run(() -> loop.setPolledInput(new PolledInput() {
-                @Override
-                public int poll() {
-                    if (isThrown.complete(true)) {
-                        throw new OutOfMemoryError("injected failure");
-                    }
-                    return 0;
-                }
-
-                @Override
-                public boolean prepareToBlock() {
-                    return true;
-                }
-            }));
-            isThrown.join();
+            injectError(loop);
 
             // A loop that ends still runs its queued tasks, but no scheduled one.
             var hasRun = new CompletableFuture<Boolean>();
@@ -37,5 +26,42 @@ class NodeEventLoopTest {
 
             assertThat(hasRun).as("a task after the error").succeedsWithin(Duration.ofSeconds(2));
         }
+    }
+
+    @Test
+    void reportsItsEndUnlessItWasClosed() throws InterruptedException {
+        var uncaught = new LinkedBlockingQueue<Throwable>();
+        for (boolean fails : List.of(false, true)) {
+            Thread thread;
+            try (var loop = new NodeEventLoop("test")) {
+                thread = loop.call(Thread::currentThread);
+                thread.setUncaughtExceptionHandler((_, error) -> uncaught.add(error));
+                if (fails) {
+                    injectError(loop);
+                    thread.join();
+                }
+            }
+            thread.join();
+            assertThat(uncaught).hasSize(fails ? 1 : 0).allMatch(InternalError.class::isInstance);
+        }
+    }
+
+    private static void injectError(NodeEventLoop loop) {
+        var isThrown = new CompletableFuture<Boolean>();
+        loop.run(() -> loop.setPolledInput(new PolledInput() {
+            @Override
+            public int poll() {
+                if (isThrown.complete(true)) {
+                    throw new OutOfMemoryError("injected failure");
+                }
+                return 0;
+            }
+
+            @Override
+            public boolean prepareToBlock() {
+                return true;
+            }
+        }));
+        isThrown.join();
     }
 }
