@@ -79,6 +79,3 @@ These designs come from reading the code. None was run.
    so no repair could undo a forged one, and a fold would meet versions that no record has. Today the group stops, and the store is set aside only after `accept-loss`.
    Test: `LossWitnessTest.acceptanceAdoptsAStoreThatIsAheadOfTheLog`.
 5. The simulator's check of the invariant, and the shorter `docs/data-loss.md`, whose caveats hold until the above exist.
-6. **Two failover tests of `RaftReplicaTest`.** `assertBoundedFailover` waits for a higher term, so its limit covers the detection, and also the pre-vote's thread starts.
-   [Earlier runs](bugs/slow-failover-after-restart.md) found the excess there. Also, votes must arrive within a fixed 420-520 ms, which [slow disks prevent](bugs/no-leader-on-slow-disks.md).
-   Try threads and connections that exist before the election, and a vote timeout that grows with each failed round.

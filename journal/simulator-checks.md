@@ -50,7 +50,21 @@ The oracle now starts a pin after the last changed write, and reports a pin that
 
 In 40 instrumented failovers on five shared cores, a follower was a candidate after 410-830 ms. In 10 of them the term rose only 160-430 ms later, and in 2 the new leader came after more than
 1,200 ms, which is the test's limit for the median of three. No test failed. The limits measure the product, so they stay; a busy machine uses up their margin.
-The guess, not checked, is that the other follower refuses the first pre-vote until its own timeout has passed.
+The first guess was that the other follower refuses the first pre-vote until its own timeout has passed. Ratis's log of 44 failovers showed another cause, in 20 of them:
+
+1. The follower with the shorter log times out first. Its peer refuses the pre-vote, and it keeps waiting for the failed leader's reply.
+2. The peer times out, and gets its vote. But Ratis sends that reply only once the voter's own election has ended, which took up to 451 ms more.
+
+`VoteRequests` now aborts a replica's open requests when it is asked to vote in a later term.
+
+| 44 failovers of those two tests, in ms | that wait, at most | median | maximum | above 1,200 |
+|---|---|---|---|---|
+| before | 451 | 877 | 1,304 | 8 |
+| after | 9 | 833 | 962 | 0 |
+
+Each row is one run on four cores of a busy machine. A third run, after the fix and at a load average near 400, was cut off after 22 failovers, with a median of 1,306 ms.
+
+Detection still takes up to two timeouts, since Ratis checks only after each sleep, so starved cores can still exceed the tests' limits.
 
 ## Long runs
 

@@ -85,7 +85,8 @@ final class RatisSession implements Closeable {
                                     context,
                                     elections,
                                     electionDelay,
-                                    preVoteDelay, voteRequests,
+                                    preVoteDelay,
+                                    voteRequests,
                                     this::recordVote,
                                     this::recordFailure)
                             .toParameters())

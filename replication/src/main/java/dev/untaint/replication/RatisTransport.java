@@ -1,8 +1,8 @@
 package dev.untaint.replication;
 
-import java.net.Socket;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.util.Collection;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -140,7 +140,11 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     }
 
     private <T> T callPeer(
-            Socket socket, RaftRpcRequestProto header, PeerConnection.RequestType type, MessageLite request, Parser<T> replyParser)
+            Socket socket,
+            RaftRpcRequestProto header,
+            PeerConnection.RequestType type,
+            MessageLite request,
+            Parser<T> replyParser)
             throws IOException {
         try (PeerConnection connection = network.connect(toReplica(RaftPeerId.valueOf(header.getReplyId())), socket)) {
             connection.beginRequest(type);
@@ -163,7 +167,8 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     @Override
     public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
             throws IOException {
-        return callPeer(new Socket(),
+        return callPeer(
+                new Socket(),
                 request.getServerRequest(),
                 PeerConnection.RequestType.START_ELECTION,
                 request,

@@ -2,13 +2,13 @@ package dev.untaint.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Timeout;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.List;
 import dev.untaint.faults.ExpectedFailure;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class NodeEventLoopTest {

@@ -1,9 +1,5 @@
 package dev.untaint.oracle.replay;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
-import java.util.HashMap;
-import java.util.Map;
 import dev.untaint.oracle.Check;
 import dev.untaint.oracle.Op;
 import dev.untaint.oracle.Oracle;
@@ -14,10 +10,14 @@ import dev.untaint.oracle.Step;
 import dev.untaint.oracle.Value;
 import dev.untaint.oracle.Violations;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 
 /**
@@ -50,7 +50,9 @@ final class RemovalCheck implements Pass.StepListener {
     @Override
     public void onStep(Request request, Key key, Order order, List<Action> actions, KeyOverlay fields) {
         Queue<RecordedStep> attempts = supersededSteps.get(key);
-        while (attempts != null && !attempts.isEmpty() && order.isAfter(attempts.element().order())) {
+        while (attempts != null
+                && !attempts.isEmpty()
+                && order.isAfter(attempts.element().order())) {
             RecordedStep attempt = attempts.remove();
             addStep(attempt.request(), key, attempt.order(), attempt.actions(), fields);
         }

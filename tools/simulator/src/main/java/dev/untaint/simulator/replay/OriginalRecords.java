@@ -70,7 +70,8 @@ final class OriginalRecords {
     }
 
     private boolean isSuperseded(StreamRecord.Step step) {
-        return ExecutedStep.isAborted(step) && !Objects.equals(lastTimestamps.get(createStepId(step)), step.timestamp());
+        return ExecutedStep.isAborted(step)
+                && !Objects.equals(lastTimestamps.get(createStepId(step)), step.timestamp());
     }
 
     boolean hasWithheldEmit(long requestId) {
