@@ -26,7 +26,7 @@ public record Finding(Kind kind, String subject, long count) {
         CHANGED_EFFECTS,
         /** By the receiver's service and handler. It includes those of earlier repairs. */
         HELD_CHILDREN,
-        /** Shards that have work in the repair and are down, so that their compensations are not known. */
+        /** Shards that have work in the repair and are down or too slow, so their compensations are not known. */
         OFFLINE_SHARDS,
         /** Shards whose log may have lost records, by an accepted loss, since the repair's first request. */
         HISTORY_GAPS,

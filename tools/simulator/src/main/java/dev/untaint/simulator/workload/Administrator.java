@@ -12,6 +12,7 @@ import dev.untaint.model.repair.RepairKind;
 import dev.untaint.model.selector.Selector;
 import dev.untaint.protocol.environment.ClusterClock;
 import dev.untaint.protocol.message.ControlMessage;
+import dev.untaint.protocol.message.Routed;
 import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.simulator.cluster.Cluster;
 import dev.untaint.simulator.cluster.LogNode;
@@ -58,6 +59,11 @@ public final class Administrator {
 
     private final Map<Long, Set<Confirmation>> confirmationsByRepair = new HashMap<>();
     private final Map<Long, Set<Integer>> closedShardIdsByRepair = new HashMap<>();
+
+    /** The shards that have reached an early fence since the last commit that a group has reported. */
+    private final Set<Integer> earlyFencedShardIds = new HashSet<>();
+
+    private int reportedEpoch;
     private double releaseProbability;
     private int pendingCount;
 
@@ -69,8 +75,16 @@ public final class Administrator {
                 shardStates.add(Arrays.asList(
                         envelope.sender(), status.feedId(), status.feedChunkCount(), status.repairProgress()));
                 shardErrors.add(status.error());
+                Routed route = envelope.route();
+                if (status.fence() != null && status.fence().isEarlyFence()) {
+                    earlyFencedShardIds.add(route == null ? envelope.sender() : route.senderId());
+                }
             } else if (envelope.message() instanceof ControlMessage.GroupReport report) {
                 report.runs().forEach(this::recordClosedStreams);
+                if (report.finish().epoch() > reportedEpoch) {
+                    reportedEpoch = report.finish().epoch();
+                    earlyFencedShardIds.clear();
+                }
             }
             return envelope;
         });
@@ -181,7 +195,10 @@ public final class Administrator {
         return shardErrors;
     }
 
-    /** Returns the shards whose streams were durably closed when a group reported offline shards for the repair. */
+    /**
+     * Returns the shards whose streams were durably closed when a group reported offline shards for the repair, or that
+     * were fenced early. Both get their feeds after the commit.
+     */
     public Set<Integer> getClosedShardIds(long repairId) {
         return closedShardIdsByRepair.computeIfAbsent(repairId, _ -> new HashSet<>());
     }
@@ -191,6 +208,7 @@ public final class Administrator {
             cluster.getDurableState().getStreams().stream()
                     .filter(stream -> !stream.open())
                     .forEach(stream -> getClosedShardIds(report.repairId()).add(stream.shardId()));
+            getClosedShardIds(report.repairId()).addAll(earlyFencedShardIds);
         }
     }
 
