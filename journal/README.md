@@ -125,6 +125,7 @@ One entry per design decision: the problem, each option that was tried with its 
 - [The Tamberlo workload](tamberlo-workload.md)
 - [The baseline](baseline.md)
 - [Benchmarking the five-hour incident](incident-benchmark.md)
+- [Laying out 1,000 processes in three zones](incident-layout.md)
 - [The five-hour incident at full size](full-size.md)
 - [Comparisons with 4a12fc92 on an idle machine](comparisons-with-0.2.md)
 - [Repairs on many machines](many-machines.md)
