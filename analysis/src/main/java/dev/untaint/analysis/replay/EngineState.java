@@ -41,6 +41,9 @@ final class EngineState {
     /** A unit of work retains a few hundred bytes. */
     private static final int BUDGET_BYTES_PER_WORK = 4 << 10;
 
+    private static final int WAITING_CALLS_PER_LINGER_MILLI = 4;
+    private static final int MAX_LINGER_MILLIS = 4;
+
     final RequestTable requests;
     final ReplayContext context;
 
@@ -102,11 +105,7 @@ final class EngineState {
     }
 
     private boolean isRunnable() {
-        long oldestItem = Math.min(
-                tasks.findOldestTimestamp(),
-                partitions.findMin(partition ->
-                        Math.min(partition.scope.oldestItemTimestamp, partition.scope.store.getWaitingTimestamp())));
-        window.setOldestTimestamp(Math.min(findFirstTimestamp(), oldestItem));
+        window.setOldestTimestamp(Math.min(findFirstTimestamp(), findOldestCallTimestamp()));
         return targetOffset >= 0
                 && (loader.isSearchingMarked()
                         || context.endOffset < targetOffset
@@ -114,6 +113,14 @@ final class EngineState {
                         || canMoveWindow()
                         || (isQuiescent()
                                 && (!orphansChecked || (hasUnpublishedRevisions() && !isRevisionQueueFull()))));
+    }
+
+    /** Returns that of the oldest call that is sure to get a result or a message, or {@link Long#MAX_VALUE}. */
+    private long findOldestCallTimestamp() {
+        return Math.min(
+                tasks.findOldestTimestamp(),
+                partitions.findMin(partition ->
+                        Math.min(partition.scope.oldestItemTimestamp, partition.scope.store.getWaitingTimestamp())));
     }
 
     private long runPhase() {
@@ -326,6 +333,7 @@ final class EngineState {
                 idle && !window.hasLimitingPeer() ? members.drainBatches() : List.of(),
                 partitions.drainTailWrites(),
                 runnable,
+                runnable ? 0 : computeLingerMillis(),
                 idle,
                 List.copyOf(partitions.countQueuedBytes().keySet()),
                 shardsWithWork.stream().boxed().toList(),
@@ -336,6 +344,12 @@ final class EngineState {
                 progress.createProgress(window.findOldestOfAll(), context.cutTimestamp),
                 "",
                 Refusals.checkRetention(context.job.trace(), loader.retention));
+    }
+
+    /** A chain must not be delayed. With many calls in progress, each output wakes most groups and shards. */
+    private long computeLingerMillis() {
+        long waitingCount = partitions.sum(partition -> partition.scope.store.getWaitingCount());
+        return Math.min(waitingCount / WAITING_CALLS_PER_LINGER_MILLI, MAX_LINGER_MILLIS);
     }
 
     private @Nullable List<FieldBase> listBases() {

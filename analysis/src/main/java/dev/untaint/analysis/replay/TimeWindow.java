@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class TimeWindow {
     private static final long MILLISECOND = Timestamps.createFirst(Ids.START_MILLIS + 1);
     private static final long MAX_SPAN = 86_400_000 * MILLISECOND;
-    private static final int PEER_SLICES = 3;
+    private static final int PEER_SLICES = 8;
     private static final int MAX_UNFINISHED_SLICES = 4;
 
     /** A suspect causes about this much work, in all engines and mostly after its slice has ended. */

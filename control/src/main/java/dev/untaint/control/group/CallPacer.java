@@ -29,7 +29,13 @@ final class CallPacer {
 
     /** Returns whether the next call must wait. A reconciliation then follows the end of the pause. */
     boolean isPausing(WorkShare share) {
-        long pauseMillis = share.getPauseMillis(callEndMillis - callStartMillis);
+        return isPausing(share, 0);
+    }
+
+    /** Like the other overload, but two calls also start at least {@code minIntervalMillis} apart. */
+    boolean isPausing(WorkShare share, long minIntervalMillis) {
+        long callMillis = callEndMillis - callStartMillis;
+        long pauseMillis = Math.max(share.getPauseMillis(callMillis), minIntervalMillis - callMillis);
         long remainingMillis = callEndMillis + pauseMillis - term.node.getMonotonicMillis();
         if (pauseMillis == 0 || remainingMillis <= 0) {
             return false;

@@ -172,7 +172,7 @@ final class ReplayDriver implements RunDriver {
                 && !released
                 && window.round > 0
                 && !exchange.isFull()
-                && !pacer.isPausing(share)) {
+                && !pacer.isPausing(share, output.lingerMillis())) {
             startCallIfNeeded();
         }
     }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param memberChanges of all groups, for {@link MemberBatch#applyTo}. They are complete when all engines are idle.
  * @param tailWrites of the records that this call has taken from the tail, for the keys that the engine has loaded
  * @param runnable the engine has more work, even without new input
+ * @param lingerMillis the next call should start at least this long after this one did, so that it has more input
  * @param idle all input is processed, and no task is outstanding. Only revisions may be left. The following
  *     components but {@code progress} and {@code refusal} are complete only then.
  * @param unsentShards shards with revisions that no output has had yet
@@ -30,6 +31,7 @@ public record ReplayOutput(
         List<MemberBatch> memberChanges,
         List<KeyWrites> tailWrites,
         boolean runnable,
+        long lingerMillis,
         boolean idle,
         List<Integer> unsentShards,
         List<Integer> shardsWithWork,
@@ -52,6 +54,7 @@ public record ReplayOutput(
                 List.of(),
                 List.of(),
                 false,
+                0,
                 false,
                 List.of(),
                 List.of(),

@@ -396,6 +396,10 @@ public final class CallStore {
         }
     }
 
+    public int getWaitingCount() {
+        return waiting.size();
+    }
+
     /**
      * Returns that of the call which has waited longest, if it is sure to get a response, or {@link
      * Long#MAX_VALUE}.

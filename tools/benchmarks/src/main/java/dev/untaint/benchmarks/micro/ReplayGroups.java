@@ -43,6 +43,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -106,6 +107,7 @@ final class ReplayGroups {
         List<ExecutorPayload> results = new ArrayList<>();
         ReplayOutput output = ReplayOutput.NONE;
         boolean running;
+        long callStartNanos = System.nanoTime();
 
         Group(MeteredPool pool, ReplayEngine engine, long endOffset) {
             this.pool = pool;
@@ -126,6 +128,8 @@ final class ReplayGroups {
     private long batchBytes;
     private long taskBytes;
     private long callCount;
+    private long batchCount;
+    private long taskCount;
 
     private ReplayGroups(Topology topology) {
         this.topology = topology;
@@ -175,8 +179,9 @@ final class ReplayGroups {
         long startBytes = IoCounters.readStorageBytes(ProcessHandle.current());
         long startNanos = System.nanoTime();
         groups.forEach(this::startCall);
-        while (groups.stream().anyMatch(group -> group.running || !group.output.idle())) {
-            events.take().run();
+        while (groups.stream().anyMatch(group -> group.running || !group.output.idle() || hasInput(group))) {
+            Objects.requireNonNullElse(events.poll(1, TimeUnit.MILLISECONDS), () -> {})
+                    .run();
             groups.stream().filter(ReplayGroups::hasWork).forEach(this::startCall);
         }
         double seconds = (System.nanoTime() - startNanos) / 1e9;
@@ -191,7 +196,7 @@ final class ReplayGroups {
                 Locale.ROOT,
                 "rerun=%d fields=%d executions=%d seconds=%.2f cpu_seconds=%.1f"
                         + " engine_cpu_seconds=%.2f busiest_cpu_seconds=%.2f busiest_span_seconds=%.2f"
-                        + " busiest_mb=%d read_mb=%d engine_calls=%d"
+                        + " busiest_mb=%d read_mb=%d engine_calls=%d batches=%d tasks=%d"
                         + " accounted_mb=%d heap_mb=%d revision_mb=%d batch_mb=%d task_mb=%d%n",
                 Objects.requireNonNull(counts.replay()).rerunRequests(),
                 counts.dirtyFields(),
@@ -204,6 +209,8 @@ final class ReplayGroups {
                 summarize(group -> group.engine.getAllocatedBytes()).getMax() / 1_000_000,
                 (IoCounters.readStorageBytes(ProcessHandle.current()) - startBytes) / 1_000_000,
                 callCount,
+                batchCount,
+                taskCount,
                 summarize(group -> group.engine.getAllocatedBytes()).getSum() / 1_000_000,
                 (Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory()) / 1_000_000,
                 revisionBytes / 1_000_000,
@@ -218,10 +225,16 @@ final class ReplayGroups {
 
     private static boolean hasWork(Group group) {
         return !group.running
-                && (group.output.runnable()
-                        || !group.output.unsentShards().isEmpty()
-                        || !group.batches.isEmpty()
-                        || !group.results.isEmpty());
+                && System.nanoTime() - group.callStartNanos
+                        >= TimeUnit.MILLISECONDS.toNanos(group.output.lingerMillis())
+                && hasInput(group);
+    }
+
+    private static boolean hasInput(Group group) {
+        return group.output.runnable()
+                || !group.output.unsentShards().isEmpty()
+                || !group.batches.isEmpty()
+                || !group.results.isEmpty();
     }
 
     private void startCall(Group group) {
@@ -236,6 +249,7 @@ final class ReplayGroups {
         group.batches = new ArrayList<>();
         group.results = new ArrayList<>();
         group.running = true;
+        group.callStartNanos = System.nanoTime();
         callCount++;
         group.pool.submit(() -> group.engine.advance(input), output -> onOutput(group, output), ReplayGroups::rethrow);
     }
@@ -246,6 +260,8 @@ final class ReplayGroups {
         }
         group.running = false;
         group.output = output;
+        batchCount += output.batches().size();
+        taskCount += output.tasks().size();
         output.revisions().forEach(revision -> revisionBytes += revision.content().length);
         for (PeerBatch batch : output.batches()) {
             batchBytes += batch.content().length;
