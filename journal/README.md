@@ -143,5 +143,6 @@ One entry per design decision: the problem, each option that was tried with its 
 ## The project
 
 - [The modules](modules.md)
+- [Repairing the data of earlier releases](stored-releases.md)
 - [Prior work: Warp, Aire and μVerum](prior-work.md)
 - [What each release changed, in detail](release-details.md)

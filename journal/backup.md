@@ -58,9 +58,39 @@ closed streams whose ids start after the restore; and a policy that holds effect
 Treating a restore as an accepted loss was the first idea. It would make every repair of an earlier attack ask for `--allow-history-gaps`, although a cut has no gap.
 Only one consequence of a loss is true: the original may have attempted a due effect, so a repair reports it as `unknown`.
 
+## Measurements
+
+Single runs of `2ec7fbd8`, on 4 cores of a 32-core AMD EPYC virtual machine. Other benchmarks used the same cores and the same disk, so the times are upper bounds.
+
+**Continuous backup.** `small.yaml` with `traffic.requests_per_second=500`, `history.commands=20000` and `timing.baseline_seconds=215`, and `backup run` to SeaweedFS on loopback.
+The goals name `medium.yaml`, which has 20 times this load, and was not run. CPU is from `/proc`, in cores. The lag is `backup_lag_seconds`, polled twice a second.
+
+| window | log nodes | shards | `backup run` | longest lag |
+|---|---|---|---|---|
+| no backup, 25 s | 1.09 | 1.23 | | |
+| its start and first backup, 30 s | 1.09 | 1.25 | 0.30 | 5.2 s |
+| continuous, 40 s | 1.05 | 1.28 | 0.03 | 5.5 s, and 2.9 s on average |
+| the store is killed, 30 s | 0.96 | 1.18 | 0.04 | grows |
+| the store starts again, 45 s | 1.01 | 1.15 | 0.02 | 54 s, and below 10 s about 20 s after its start |
+
+The goals are met at this size: at most 5.5 s of writes are at risk (goal 10 s), and the command takes 1.3% of the nodes' CPU (goal 3%). The nodes' own share is below the drift between
+windows, about 5%, so this run cannot bound it by 3%. None of the 108,471 requests failed, the oracle verified the run, and `backup verify` passed.
+
+**Restore.** One log group with 3 million imported keys: a backup of 761 MB in a directory, evicted from the page cache, and written to three replicas.
+
+| | seconds |
+|---|---|
+| `cat` and `dd conv=fsync` of the same bytes, three times; three runs | 1.9 to 2.3 |
+| `backup restore-nodes`; three runs | 6.9 to 8.0, with 9 s of CPU |
+| then `cluster up`, in which two shards rebuild their stores | 24 |
+
+**That is 30% of the disk's speed, and the goal is half.** The sorted export of the restored cluster equals the original's. The command got about 1.3 cores. Of its Java samples, 26% check the
+chunks' digests, 32% digest the files again and compute their parity, on one thread, and 17% start the command. Reusing the backup's digests and parity, and writing the replicas
+in parallel, would remove the serial part. Neither was tried.
+
 ## Left
 
-- **Nothing is measured:** neither the writes lost under load, nor the CPU cost, nor a restore's speed. A restore hashes each file twice, and copies it for two more replicas.
+- A restore misses its goal, as measured above.
 - Backups pause from the moment a new group is in the cluster file until it serves: 18 s in one run on two shared cores. Leaving it out needs the restore to drop the metadata group's receipts of it.
 - No test restores a cluster with joined processes, a replacement by a spare, an added service, expired history, a containment or a replay. The simulator could restore if its invariants could forget what follows the cut.
 - A compensator that waits for the release shows only its shard in `blocked_on`.

@@ -36,4 +36,7 @@ result. Git's rename detection alone would have conflicted in the import blocks,
 
 ## Left
 
-The cycles of classes inside `shard.call` and `replication`, the repeated logic of `GeneratorContext` and `RecordingContext` and of `Coordinator` and `LogGroup`, and invariant checks in every state machine.
+The cycles of classes inside `shard.call` and `replication`, and invariant checks in every state machine.
+
+The contexts that run Tamberlo without a cluster now share `TamberloContext` and `CallCollector`. `Coordinator` and `LogGroup` still each start and stop their `LossGuard` and `CutParticipant`, in about 15 lines.
+Both read the guard in many other places, so a class for those lines would need as many of delegation.
