@@ -2,7 +2,7 @@ package dev.untaint.control.coordinator;
 
 import dev.untaint.model.placement.Member;
 import dev.untaint.model.placement.PlacementTable;
-import dev.untaint.model.replay.CodeStop;
+import dev.untaint.model.step.CodeStop;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

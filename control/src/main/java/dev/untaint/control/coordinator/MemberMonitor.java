@@ -4,7 +4,7 @@ import dev.untaint.model.placement.Assignment;
 import dev.untaint.model.placement.Member;
 import dev.untaint.model.placement.MemberReport;
 import dev.untaint.model.placement.ShardReport;
-import dev.untaint.model.replay.CodeDigests;
+import dev.untaint.model.step.CodeDigests;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -2,10 +2,10 @@ package dev.untaint.control.coordinator;
 
 import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.repair.ReplayProgress;
-import dev.untaint.model.replay.CodeStop;
 import dev.untaint.model.replay.PassDecision;
 import dev.untaint.model.replay.PassState;
 import dev.untaint.model.replay.StepOrder;
+import dev.untaint.model.step.CodeStop;
 import dev.untaint.protocol.message.ControlMessage;
 import dev.untaint.protocol.message.ControlMessage.EngineReport;
 import dev.untaint.protocol.message.ControlMessage.RunReport;

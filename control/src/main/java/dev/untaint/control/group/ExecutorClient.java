@@ -3,7 +3,7 @@ package dev.untaint.control.group;
 import dev.untaint.analysis.replay.job.ExecutorPayload;
 import dev.untaint.model.id.Stamp;
 import dev.untaint.model.repair.WorkShare;
-import dev.untaint.model.replay.CodeStop;
+import dev.untaint.model.step.CodeStop;
 import dev.untaint.protocol.message.StreamMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package dev.untaint.model.placement;
 
-import dev.untaint.model.replay.CodeDigests;
+import dev.untaint.model.step.CodeDigests;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

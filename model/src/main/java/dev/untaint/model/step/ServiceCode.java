@@ -4,7 +4,6 @@ import dev.untaint.model.record.ByteSlice;
 import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.Value;
-import dev.untaint.model.replay.CodeDigests;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;

@@ -12,7 +12,7 @@ import dev.untaint.metrics.MetricsPage;
 import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.Value;
-import dev.untaint.model.replay.CodeDigests;
+import dev.untaint.model.step.CodeDigests;
 import dev.untaint.model.step.Digests;
 import dev.untaint.model.step.Execution;
 import dev.untaint.model.step.HandlerBatch;

@@ -1,7 +1,7 @@
 package dev.untaint.shard.repair;
 
 import dev.untaint.model.id.Stamp;
-import dev.untaint.model.replay.CodeStop;
+import dev.untaint.model.step.CodeStop;
 import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.shard.stream.SessionScope;
 import dev.untaint.shard.stream.ShardContext;

@@ -1,7 +1,7 @@
 package dev.untaint.shard.replay;
 
-import dev.untaint.model.replay.CodeStop;
 import dev.untaint.model.step.CallTarget;
+import dev.untaint.model.step.CodeStop;
 import dev.untaint.model.step.Limits;
 import dev.untaint.model.step.ServiceCode;
 import java.util.Set;

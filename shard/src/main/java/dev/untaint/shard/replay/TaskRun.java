@@ -1,7 +1,7 @@
 package dev.untaint.shard.replay;
 
-import dev.untaint.model.replay.CodeStop;
 import dev.untaint.model.replay.StopReason;
+import dev.untaint.model.step.CodeStop;
 import dev.untaint.model.step.HandlerBatch;
 import dev.untaint.model.step.HandlerCode;
 import dev.untaint.model.step.HandlerInfo;

@@ -3,7 +3,7 @@ package dev.untaint.simulator.workload;
 import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.Value;
-import dev.untaint.model.replay.CodeDigests;
+import dev.untaint.model.step.CodeDigests;
 import dev.untaint.model.step.Execution;
 import dev.untaint.model.step.HandlerCode;
 import dev.untaint.model.step.HandlerInfo;

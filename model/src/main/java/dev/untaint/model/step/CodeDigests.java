@@ -1,4 +1,4 @@
-package dev.untaint.model.replay;
+package dev.untaint.model.step;
 
 /**
  * Hashes by which the processes of a service are compared. They are not stored.

@@ -1,4 +1,4 @@
-package dev.untaint.model.replay;
+package dev.untaint.model.step;
 
 /**
  * An executor could not run a request again with the code of its own process. Another process of {@code service} may
