@@ -31,6 +31,7 @@ One entry per design decision: the problem, each option that was tried with its 
 ## Replay
 
 - [Replays in the benchmark](replay-benchmark.md)
+- [Verifying a replay in slices](replay-verification.md)
 - [Defects of the first replay engine](replay-engine-defects.md)
 - [The replay engine](replay-engine.md)
 - [An aborted child whose sender has expired](replay-expired-sender.md)

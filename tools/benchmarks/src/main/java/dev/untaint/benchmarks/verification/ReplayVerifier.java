@@ -99,9 +99,12 @@ final class ReplayVerifier {
                 checkTransfers(sellers, Tasks.getResult(books), samples);
             }
             SellerMoney money = audit.computeMoney(sellers, Tasks.getResult(books));
-            if (expected.stopCauses().isEmpty() && money.afterRepair().wrongSellers() > 0) {
+            // No request of Tamberlo affects the sales or the rate of more than one seller.
+            if (money.afterRepair().wrongSellers() > expected.stopCauses().size()) {
                 violations.add(
-                        Check.FINAL_VALUES, "no request has stopped, but sellers' money is not attack-free: " + money);
+                        Check.FINAL_VALUES,
+                        "%d requests have stopped, but more sellers' money is not attack-free: %s"
+                                .formatted(expected.stopCauses().size(), money));
             }
             finishStage("checked the sellers' money");
             Verdict verdict = oracle.finish();
