@@ -13,6 +13,7 @@ import dev.untaint.model.spill.MemoryBudget;
 import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.model.topology.Topology;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -45,6 +46,7 @@ public final class WarmUpTrace {
     private final long spanBytes;
     private final long rangeBytes;
 
+    private final List<Closure> samples = new ArrayList<>();
     private @Nullable Tracer tracer;
     private List<MemberBatch> members = List.of();
     private long roundEndOffset;
@@ -79,6 +81,11 @@ public final class WarmUpTrace {
         return true;
     }
 
+    /** Returns the requests that the rounds have started from, as if each set were a closure. */
+    public List<Closure> listSamples() {
+        return List.copyOf(samples);
+    }
+
     private Tracer createTracer() {
         long fromOffset = endOffset - spanBytes + spanBytes / ROUND_COUNT * roundCount++;
         long[] requestIds = sampleRequestIds(fromOffset);
@@ -92,6 +99,9 @@ public final class WarmUpTrace {
                 0,
                 4L * MEMBERS_PER_ROUND,
                 false);
+        if (requestIds.length > 0) {
+            samples.add(new Closure(0, job.epoch(), job.selector(), members, fromOffset, endOffset));
+        }
         return new Tracer(
                 job,
                 history,

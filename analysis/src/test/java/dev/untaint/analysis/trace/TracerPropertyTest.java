@@ -2,6 +2,7 @@ package dev.untaint.analysis.trace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.analysis.report.WarmUpSummary;
 import dev.untaint.analysis.report.change.ClosurePreview;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.StoredRecord;
@@ -77,6 +78,18 @@ class TracerPropertyTest {
             assertThat(Stream.generate(trace::advance).limit(1_000).anyMatch(hasWork -> !hasWork))
                     .isTrue();
             assertThat(accessCount).hasValueGreaterThan(1_000);
+
+            accessCount.set(0);
+            WarmUpSummary summary = new WarmUpSummary(
+                    0,
+                    new CountingHistory(cluster.histories.getFirst(), accessCount),
+                    cluster.topology,
+                    trace.listSamples(),
+                    cluster.getClosures(0, 1),
+                    seed % 2 == 0 ? Long.MAX_VALUE : 4_000);
+            assertThat(Stream.generate(summary::advance).limit(100).anyMatch(hasWork -> !hasWork))
+                    .isTrue();
+            assertThat(accessCount).hasValueGreaterThan(100);
         }
     }
 

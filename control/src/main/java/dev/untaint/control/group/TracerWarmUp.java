@@ -1,16 +1,22 @@
 package dev.untaint.control.group;
 
 import dev.untaint.analysis.history.History;
+import dev.untaint.analysis.report.WarmUpSummary;
 import dev.untaint.analysis.trace.WarmUpTrace;
 import dev.untaint.model.id.Stamp;
+import dev.untaint.model.repair.Closure;
+import dev.untaint.model.topology.Topology;
 import dev.untaint.protocol.environment.LogNodeContext;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Runs one {@link WarmUpTrace} in a replica's life, on one background thread, once the history is large enough. A
- * repair ends it. It runs on the owner thread: see journal/tracer-warm-up.md.
+ * leader then runs a {@link WarmUpSummary}. A repair ends both. It runs on the owner thread: see
+ * journal/tracer-warm-up.md.
  */
 final class TracerWarmUp {
     private static final Logger LOG = LoggerFactory.getLogger(TracerWarmUp.class);
@@ -28,6 +34,7 @@ final class TracerWarmUp {
     private boolean started;
     private boolean ended;
     private boolean idle;
+    private boolean leads;
 
     TracerWarmUp(LogNodeContext node, GroupState state) {
         this.node = node;
@@ -41,37 +48,54 @@ final class TracerWarmUp {
         if (ended || history.getEndOffset() - history.getStartOffset() < WarmUpTrace.HISTORY_BYTES) {
             return;
         }
+        leads = leader != null;
         idle = leader != null
                 ? leader.isIdle()
                 : state.getSavedRunId().equals(Stamp.ZERO) && state.findUnfinished() == null;
         long delayMillis = leader != null ? LEADER_DELAY_MILLIS : FOLLOWER_DELAY_MILLIS;
         if (!started && idle && node.getMonotonicMillis() - startMillis >= delayMillis) {
             started = true;
-            advance(new WarmUpTrace(
-                    history,
-                    state.getLayout().getTopology(),
-                    state.getClosures(),
-                    node.tracerBudget().getMaxBytes() / BUDGET_DIVISOR));
+            Topology topology = state.getLayout().getTopology();
+            List<Closure> closures = state.getClosures();
+            long maxBytes = node.tracerBudget().getMaxBytes() / BUDGET_DIVISOR;
+            var trace = new WarmUpTrace(history, topology, closures, maxBytes);
+            runWhileIdle(trace::advance, () -> {
+                LOG.info("Warmed up the tracer of log group {}", node.getGroup());
+                if (leads) {
+                    var summary = new WarmUpSummary(
+                            node.getGroup(), history, topology, trace.listSamples(), closures, maxBytes);
+                    runWhileIdle(summary::advance, () -> {
+                        ended = true;
+                        LOG.info("Warmed up the summary of log group {}", node.getGroup());
+                    });
+                } else {
+                    ended = true;
+                }
+            });
         }
     }
 
-    private void advance(WarmUpTrace trace) {
+    /** Runs {@code step} until it returns false, and then {@code onComplete}. A repair ends the warm-up instead. */
+    private void runWhileIdle(Supplier<Boolean> step, Runnable onComplete) {
+        if (!idle) {
+            ended = true;
+            return;
+        }
         node.environment()
                 .background()
                 .submit(
-                        trace::advance,
+                        step,
                         hasWork -> {
-                            ended = !hasWork || !idle;
-                            if (!hasWork) {
-                                LOG.info("Warmed up the tracer of log group {}", node.getGroup());
-                            } else if (idle) {
-                                advance(trace);
+                            if (hasWork) {
+                                runWhileIdle(step, onComplete);
+                            } else {
+                                onComplete.run();
                             }
                         },
                         // Unlike a run, it does not keep its records from expiring or moving to another group.
                         error -> {
                             ended = true;
-                            LOG.info("Ended the warm-up of the tracer early", error);
+                            LOG.info("Ended the warm-up early", error);
                         });
     }
 }

@@ -1,5 +1,6 @@
 package dev.untaint.benchmarks.micro;
 
+import dev.untaint.analysis.history.OwnedHistory;
 import dev.untaint.analysis.report.scan.GroupClosure;
 import dev.untaint.analysis.trace.WarmUpTrace;
 import dev.untaint.analysis.trace.closure.TraceJob;
@@ -200,7 +201,7 @@ public final class IncidentBenchmark {
                     closures.add(new GroupClosure(
                             closures.size(),
                             topology,
-                            saved.histories.get(closures.size()),
+                            new OwnedHistory(saved.histories.get(closures.size()), topology, List.of(), _ -> true),
                             closure,
                             List.of(),
                             false,

@@ -1,6 +1,5 @@
 package dev.untaint.benchmarks.micro;
 
-import dev.untaint.analysis.history.StreamState;
 import dev.untaint.analysis.report.ReportPart;
 import dev.untaint.analysis.report.block.PartOutput;
 import dev.untaint.analysis.report.block.ReportBlock;
@@ -9,22 +8,16 @@ import dev.untaint.analysis.report.block.RowSink;
 import dev.untaint.analysis.report.change.ChangeSummary;
 import dev.untaint.analysis.report.exposed.ExposedCount;
 import dev.untaint.analysis.report.member.MemberList;
+import dev.untaint.analysis.report.scan.AbsentShards;
 import dev.untaint.analysis.report.scan.GroupClosure;
 import dev.untaint.analysis.report.scan.ReportMemory;
 import dev.untaint.analysis.report.scan.ScanTasks;
-import dev.untaint.analysis.report.scan.ShardAccess;
-import dev.untaint.analysis.report.scan.ShardEvaluation;
 import dev.untaint.analysis.selection.GroupHistory;
 import dev.untaint.benchmarks.host.IoCounters;
 import dev.untaint.benchmarks.metrics.ProcessTimes;
-import dev.untaint.model.repair.FeedItem;
 import dev.untaint.model.selector.FoundRequest;
 import dev.untaint.model.selector.Selector;
 import dev.untaint.model.spill.MemoryBudget;
-import dev.untaint.model.topology.ShardInfo;
-import dev.untaint.protocol.message.InspectionMessage.EffectState;
-import dev.untaint.protocol.message.InspectionMessage.KeyPreview;
-import dev.untaint.protocol.message.InspectionMessage.KeyResult;
 import dev.untaint.server.admin.format.RowJson;
 import dev.untaint.transport.BackgroundPool;
 import java.io.ByteArrayInputStream;
@@ -32,18 +25,16 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Times the sections of a plan's summary after its trace, without HTTP. The shards respond at once, and have no rules.
  * The groups run in turn, which gives the CPU time of the busiest.
  */
-final class SummaryRun implements ShardAccess, ShardEvaluation, RowSink {
+final class SummaryRun implements RowSink {
     private interface Section {
         /** Returns the total of the section. */
         long combineBlocks(ReportBlock.Source blocks) throws Exception;
@@ -105,7 +96,8 @@ final class SummaryRun implements ShardAccess, ShardEvaluation, RowSink {
         PartOutput output = new PartOutput(RowJson::encodeRow, block -> blocks.add(block.encode()));
         try (BackgroundPool pool = new BackgroundPool(Runnable::run, threadCount)) {
             Supplier<ReportPart> task = () -> {
-                part.produceBlocks(group, group.createScan(new ScanTasks(pool), createMemory()), this, output);
+                part.produceBlocks(
+                        group, group.createScan(new ScanTasks(pool), createMemory()), new AbsentShards(), output);
                 return part;
             };
             pool.submit(task, result::complete, result::completeExceptionally);
@@ -127,50 +119,5 @@ final class SummaryRun implements ShardAccess, ShardEvaluation, RowSink {
 
     private static ReportMemory createMemory() {
         return new ReportMemory(new MemoryBudget(Runtime.getRuntime().maxMemory()));
-    }
-
-    @Override
-    public ShardEvaluation startEvaluation() {
-        return this;
-    }
-
-    @Override
-    public Set<Integer> flushQueryReads(Set<Integer> shardIds) {
-        return Set.of();
-    }
-
-    @Override
-    public List<StreamState> listStreams() {
-        return List.of();
-    }
-
-    @Override
-    public boolean hasReconciler(ShardInfo shard, String effectType) {
-        return false;
-    }
-
-    @Override
-    public boolean mayHaveRules(ShardInfo shard) {
-        return false;
-    }
-
-    @Override
-    public void evaluateKey(
-            ShardInfo shard, KeyPreview key, long retainedBytes, Consumer<@Nullable KeyResult> callback) {
-        callback.accept(null);
-    }
-
-    @Override
-    public void evaluateEffect(
-            ShardInfo shard, FeedItem.MemberEffect effect, Consumer<@Nullable EffectState> callback) {
-        callback.accept(EffectState.IRREVERSIBLE);
-    }
-
-    @Override
-    public void flush() {}
-
-    @Override
-    public Set<ShardInfo> getUnresponsiveShards() {
-        return Set.of();
     }
 }

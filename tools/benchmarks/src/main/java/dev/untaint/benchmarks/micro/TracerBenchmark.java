@@ -2,6 +2,7 @@ package dev.untaint.benchmarks.micro;
 
 import dev.untaint.analysis.history.History;
 import dev.untaint.analysis.history.OwnedHistory;
+import dev.untaint.analysis.report.WarmUpSummary;
 import dev.untaint.analysis.trace.WarmUpTrace;
 import dev.untaint.analysis.trace.closure.TraceJob;
 import dev.untaint.benchmarks.metrics.ProcessTimes;
@@ -166,6 +167,10 @@ public final class TracerBenchmark {
         WarmUpTrace trace = new WarmUpTrace(owned, topology, List.of(), Long.MAX_VALUE);
         int callCount = 1;
         while (trace.advance()) {
+            callCount++;
+        }
+        var summary = new WarmUpSummary(0, owned, topology, trace.listSamples(), List.of(), Long.MAX_VALUE);
+        while (summary.advance()) {
             callCount++;
         }
         waitUntilIdle();
