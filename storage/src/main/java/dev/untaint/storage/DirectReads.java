@@ -6,7 +6,6 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.function.IntFunction;
@@ -33,7 +32,6 @@ final class DirectReads {
         final RangeCache.Allocation uncached = new RangeCache.Allocation(new byte[MAX_RANGE_BYTES], 0);
     }
 
-    static final OpenOption DIRECT_OPTION = loadDirectOption();
     static final String MIN_FILE_BYTES_PROPERTY = "untaint.history.minDirectReadFileBytes";
 
     /** In a smaller file, a partition mixes field names, so most of a direct read would be unused. */
@@ -146,7 +144,7 @@ final class DirectReads {
     private boolean tryRead(long position, int byteCount, ByteBuffer aligned) {
         int skippedBytes = (int) position & (ALIGNMENT_BYTES - 1);
         aligned.clear().limit((skippedBytes + byteCount + ALIGNMENT_BYTES - 1) & -ALIGNMENT_BYTES);
-        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ, DIRECT_OPTION)) {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ, DirectIo.OPTION)) {
             int readBytes = channel.read(aligned, position - skippedBytes);
             aligned.position(skippedBytes);
             return readBytes >= skippedBytes + byteCount;
@@ -161,17 +159,6 @@ final class DirectReads {
     void releaseRanges() {
         if (hasCachedRanges) {
             RangeCache.clear();
-        }
-    }
-
-    /** The JDK exports this class, but a reference to it causes a compiler warning that cannot be suppressed. */
-    private static OpenOption loadDirectOption() {
-        try {
-            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
-                    .getField("DIRECT")
-                    .get(null);
-        } catch (ReflectiveOperationException error) {
-            throw new LinkageError("the module jdk.unsupported is missing", error);
         }
     }
 

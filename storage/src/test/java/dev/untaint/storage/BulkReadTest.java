@@ -202,8 +202,8 @@ class BulkReadTest {
         Path file = checkpoint.resolve(evicted.getPath().getFileName());
         history.close();
         try (Arena arena = Arena.ofConfined();
-                FileChannel channel = FileChannel.open(
-                        file, StandardOpenOption.READ, StandardOpenOption.WRITE, DirectReads.DIRECT_OPTION)) {
+                FileChannel channel =
+                        FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE, DirectIo.OPTION)) {
             ByteBuffer content =
                     arena.allocate(channel.size() & -PAGE_BYTES, PAGE_BYTES).asByteBuffer();
             channel.read(content, 0);

@@ -1,6 +1,6 @@
 package dev.untaint.benchmarks.breakdown;
 
-import com.sun.nio.file.ExtendedOpenOption;
+import dev.untaint.storage.DirectIo;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
@@ -33,8 +33,8 @@ public record DiskSpeed(long readBytesPerSecond, long readMicros, long syncMicro
     /** Measures with a temporary file in {@code directory}. A hypervisor may have that file in a cache of its own. */
     static DiskSpeed measure(Path directory) throws IOException {
         Path file = Files.createTempFile(directory, "disk-speed-", ".tmp");
-        try (FileChannel channel = FileChannel.open(
-                        file, StandardOpenOption.READ, StandardOpenOption.WRITE, ExtendedOpenOption.DIRECT);
+        try (FileChannel channel =
+                        FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE, DirectIo.OPTION);
                 Arena arena = Arena.ofConfined()) {
             byte[] content = new byte[BLOCK_BYTES];
             new SplittableRandom(0).nextBytes(content);
