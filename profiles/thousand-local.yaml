@@ -1,4 +1,4 @@
-# The 1,000 service processes of thousand.yaml on one machine with 32 cores and 96 GiB, at low load.
+# The 1,000 service processes of thousand.yaml on one machine with 32 cores and 110 GiB, at low load.
 seed: 1
 cluster:
   services: 70
