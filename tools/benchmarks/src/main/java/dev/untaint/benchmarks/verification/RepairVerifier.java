@@ -68,7 +68,7 @@ public final class RepairVerifier implements AutoCloseable {
     }
 
     /**
-     * Logs the findings, and returns them.
+     * Verifies a removal or a replay.
      *
      * @param samples the requests of every phase
      * @param logHosts present exactly if the history is generated, and so may not fit one process
@@ -80,20 +80,16 @@ public final class RepairVerifier implements AutoCloseable {
             Profile profile,
             @Nullable SliceRunner logHosts)
             throws InterruptedException {
-        Outcome outcome;
         if (status.isReplay()) {
             progress.accept("Verifying with the oracle, which runs the handlers serially");
             var application = new ServiceApplication(new Tamberlo().services(cluster.applicationSettings()));
-            outcome = new ReplayVerifier(groups, createSlices(status, profile, logHosts), reader, application, progress)
+            return new ReplayVerifier(groups, createSlices(status, profile, logHosts), reader, application, progress)
                     .verify(status, closure, samples, profile);
         } else if (logHosts != null) {
             progress.accept("Verifying with the oracle, in slices");
-            outcome = verifyRemovalInSlices(status, closure, samples, createSlices(status, profile, logHosts));
-        } else {
-            outcome = verifyRemoval(status, closure, samples);
+            return verifyRemovalInSlices(status, closure, samples, createSlices(status, profile, logHosts));
         }
-        progress.accept("  " + outcome.findings());
-        return outcome;
+        return verifyRemoval(status, closure, samples);
     }
 
     private Outcome verifyRemoval(RepairStatus status, Closure closure, Collection<SampleLog> samples)
