@@ -2,6 +2,7 @@ package dev.untaint.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.faults.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
@@ -9,6 +10,7 @@ import java.util.stream.Stream;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.server.DivisionProperties;
 import org.apache.ratis.server.RaftServerConfigKeys;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,9 +23,7 @@ class ElectionTimeoutTest {
     @ParameterizedTest
     @CsvSource({"5, 420", "600, 1200", "9000, 2020"})
     void slowVoteExtendsTheTimeoutUntilThereIsALeader(long voteMillis, int expectedMinMillis) throws IOException {
-        var peers = Stream.generate(TestReplica::findFreeAddress).limit(3).toList();
-        var options = new ReplicaOptions(directory, "cluster", "group", 0, peers, 1, 1 << 20);
-        RaftProperties settings = RatisSettings.createProperties(options, directory);
+        RaftProperties settings = createSettings();
         DivisionProperties properties = createDivisionProperties(settings);
         var timeout = new ElectionTimeout(settings, properties);
 
@@ -39,6 +39,25 @@ class ElectionTimeoutTest {
 
         assertThat(properties.minRpcTimeoutMs()).isEqualTo(420);
         assertThat(properties.maxRpcTimeoutMs()).isEqualTo(520);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the timeout after a vote of 3 s")
+    void timeoutCoversAVoteOfThreeSeconds() throws IOException {
+        RaftProperties settings = createSettings();
+        DivisionProperties properties = createDivisionProperties(settings);
+
+        new ElectionTimeout(settings, properties).recordVote(TimeUnit.SECONDS.toNanos(3));
+
+        assertThat(properties.minRpcTimeoutMs())
+                .as("the timeout after a vote of 3 s")
+                .isGreaterThan(3_000);
+    }
+
+    private RaftProperties createSettings() {
+        var peers = Stream.generate(TestReplica::findFreeAddress).limit(3).toList();
+        var options = new ReplicaOptions(directory, "cluster", "group", 0, peers, 1, 1 << 20);
+        return RatisSettings.createProperties(options, directory);
     }
 
     private static DivisionProperties createDivisionProperties(RaftProperties settings) throws IOException {
