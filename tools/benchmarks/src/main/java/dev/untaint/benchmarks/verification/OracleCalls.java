@@ -1,12 +1,10 @@
 package dev.untaint.benchmarks.verification;
 
 import dev.untaint.api.CallResult;
-import dev.untaint.api.CommandRef;
 import dev.untaint.api.ErrorCode;
 import dev.untaint.api.HandlerRef;
-import dev.untaint.api.ParallelCalls;
-import dev.untaint.api.QueryRef;
 import dev.untaint.api.UntaintException;
+import dev.untaint.benchmarks.workload.CallCollector;
 import dev.untaint.json.JsonCodec;
 import dev.untaint.oracle.replay.Reply;
 import dev.untaint.oracle.replay.StepEnd;
@@ -19,7 +17,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The parallel calls of a {@link RestartingHandler}. */
-final class OracleCalls implements ParallelCalls {
+final class OracleCalls extends CallCollector {
     /** Ends a step, and returns one reply for each call. */
     interface Waiter {
         List<Reply> awaitReplies(Supplier<List<StepEnd.OutgoingCall>> calls);
@@ -34,21 +32,6 @@ final class OracleCalls implements ParallelCalls {
     }
 
     @Override
-    public <I, O> CallResult<O> add(CommandRef<I, O> handler, String key, I input) {
-        return addCall(handler, key, input);
-    }
-
-    @Override
-    public <I, O> CallResult<O> add(QueryRef<I, O> handler, String key, I input) {
-        return addCall(handler, key, input);
-    }
-
-    @Override
-    public <O> CallResult<O> add(QueryRef<Void, O> handler, String key) {
-        return addCall(handler, key, null);
-    }
-
-    @Override
     public void join() {
         if (!pendingCalls.isEmpty()) {
             List<Reply> joined = waiter.awaitReplies(
@@ -59,8 +42,9 @@ final class OracleCalls implements ParallelCalls {
         }
     }
 
+    @Override
     @SuppressWarnings("NullAway") // A Void output is null.
-    <O> CallResult<O> addCall(HandlerRef<?, O> handler, String key, @Nullable Object input) {
+    protected <O> CallResult<O> addCall(HandlerRef<?, O> handler, String key, @Nullable Object input) {
         int index = replies.size() + pendingCalls.size();
         pendingCalls.add(() -> new StepEnd.OutgoingCall(
                 Target.of(handler.service(), key, handler.name()),

@@ -1,19 +1,16 @@
 package dev.untaint.benchmarks.verification;
 
 import dev.untaint.api.CallResult;
-import dev.untaint.api.CommandContext;
 import dev.untaint.api.CommandRef;
 import dev.untaint.api.EffectType;
 import dev.untaint.api.ErrorCode;
-import dev.untaint.api.ExternalService;
 import dev.untaint.api.Field;
 import dev.untaint.api.FieldValues;
 import dev.untaint.api.HandlerDefinition;
 import dev.untaint.api.HandlerRef;
-import dev.untaint.api.HttpCall;
 import dev.untaint.api.Operation;
-import dev.untaint.api.QueryRef;
 import dev.untaint.api.UntaintException;
+import dev.untaint.benchmarks.workload.TamberloContext;
 import dev.untaint.json.JsonCodec;
 import dev.untaint.json.StoredJson;
 import dev.untaint.oracle.RequestIds;
@@ -35,14 +32,13 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a handler of the SDK step by step for the oracle, without a thread of its own: each step runs it from its start,
  * and the earlier steps get the results that they got before. It supports what Tamberlo uses. One thread uses it.
  */
-final class RestartingHandler<T> implements Handler, CommandContext {
+final class RestartingHandler<T> extends TamberloContext implements Handler {
     /** Unwinds the handler at the end of the present step. */
     private static final class StepEndedError extends Error {
         private static final long serialVersionUID = 1;
@@ -69,7 +65,6 @@ final class RestartingHandler<T> implements Handler, CommandContext {
     }
 
     @Override
-    @SuppressWarnings("NullAway") // A Void input is null.
     public StepEnd runStep(StepAccess access) {
         if (lastWait != null) {
             repliesByWait.add(access.getReplies());
@@ -78,9 +73,7 @@ final class RestartingHandler<T> implements Handler, CommandContext {
         readIndex = 0;
         waitIndex = 0;
         try {
-            Object output = definition instanceof HandlerDefinition.Query<T, ?> query
-                    ? query.handler().handle(this, handlerInput)
-                    : ((HandlerDefinition.Command<T, ?>) definition).handler().handle(this, handlerInput);
+            Object output = invokeHandler(definition, handlerInput);
             return new Reply(Reply.Status.OK, new Value.Bytes(JsonCodec.encode(output)));
         } catch (StepEndedError _) {
             return Objects.requireNonNull(lastWait);
@@ -120,17 +113,7 @@ final class RestartingHandler<T> implements Handler, CommandContext {
     @Override
     public FieldValues getAll() {
         Map<String, Value> values = runRead(StepAccess::getAll);
-        return new FieldValues() {
-            @Override
-            public List<String> names() {
-                return List.copyOf(values.keySet());
-            }
-
-            @Override
-            public <V> @Nullable V get(Field<V> field) {
-                return decodeValue(field, values.getOrDefault(field.name(), Value.ABSENT));
-            }
-        };
+        return createFieldValues(values, RestartingHandler::toObject);
     }
 
     @Override
@@ -174,21 +157,6 @@ final class RestartingHandler<T> implements Handler, CommandContext {
     }
 
     @Override
-    public <I, O> O call(QueryRef<I, O> handler, String key, I input) {
-        return runCall(handler, key, input);
-    }
-
-    @Override
-    public <O> O call(QueryRef<Void, O> handler, String key) {
-        return runCall(handler, key, null);
-    }
-
-    @Override
-    public <I, O> O call(CommandRef<I, O> handler, String key, I input) {
-        return runCall(handler, key, input);
-    }
-
-    @Override
     public OracleCalls parallel() {
         return new OracleCalls(this::awaitReplies);
     }
@@ -196,21 +164,6 @@ final class RestartingHandler<T> implements Handler, CommandContext {
     @Override
     public void sleep(Duration duration) {
         awaitReplies(List::of);
-    }
-
-    @Override
-    public RandomGenerator random() {
-        throw new UnsupportedOperationException("Tamberlo does not call random");
-    }
-
-    @Override
-    public <V> V callOverHttp(HttpCall<V> call) {
-        throw new UnsupportedOperationException("Tamberlo does not call callOverHttp");
-    }
-
-    @Override
-    public <Q, R> R callExternal(ExternalService<Q, R> external, Q externalRequest) {
-        throw new UnsupportedOperationException("Tamberlo does not call callExternal");
     }
 
     private boolean isInPresentStep() {
@@ -231,7 +184,8 @@ final class RestartingHandler<T> implements Handler, CommandContext {
         }
     }
 
-    private <O> O runCall(HandlerRef<?, O> handler, String key, @Nullable Object input) {
+    @Override
+    protected <O> O runCall(HandlerRef<?, O> handler, String key, @Nullable Object input) {
         OracleCalls calls = parallel();
         CallResult<O> result = calls.addCall(handler, key, input);
         calls.join();
@@ -255,11 +209,14 @@ final class RestartingHandler<T> implements Handler, CommandContext {
     }
 
     private static <V> @Nullable V decodeValue(Field<V> field, Value value) {
-        Object object = switch (value) {
+        return field.type().javaType().cast(toObject(value));
+    }
+
+    private static @Nullable Object toObject(Value value) {
+        return switch (value) {
             case Value.Absent _ -> null;
             case Value.Int(long number) -> number;
             case Value.Bytes(byte[] bytes) -> new String(bytes, StandardCharsets.UTF_8);
         };
-        return field.type().javaType().cast(object);
     }
 }
