@@ -4,6 +4,7 @@ import static dev.untaint.analysis.trace.TestCluster.ATTACKER;
 import static dev.untaint.analysis.trace.TestCluster.USER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.analysis.history.History;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.repair.MemberBatch;
 import dev.untaint.model.spill.MemoryBudget;
@@ -83,6 +84,32 @@ class ChainTest {
     }
 
     @Test
+    void readerOfAWriterWithStepsBeforeTheScanStays() {
+        cluster.runRequest(USER, 1, "flag", step -> step.set("f", 0));
+        RequestInfo slow = cluster.runRequest(USER, 1, "flag", step -> step.set("f", 7));
+        runChain(1);
+        cluster.runStep(slow, LINK_COUNT % GROUP_COUNT, "link-0", step -> step.get("f"));
+        cluster.runStep(slow, 1, "flag", step -> step.set("f", 0));
+
+        assertReaderStays(step -> step.get("f"));
+    }
+
+    @Test
+    void readerOfAValueThatAnEarlierRepairHasRestoredStays() {
+        cluster.runRequest(USER, 1, "flag", step -> step.set("f", 0));
+        cluster.runRequest("other", 1, "flag", step -> step.set("f", 7));
+        runChain(1);
+        runMember(1, "flag", step -> step.set("f", 0));
+        RequestInfo reader = cluster.runRequest(USER, 1, "flag", step -> step.get("f"));
+        cluster.commit(TestRun.create(cluster, cluster.selectPrincipal("other"), TestBackground.SEQUENTIAL)
+                .runRound());
+
+        assertThat(createRun(Long.MAX_VALUE).runRound().getMemberIds())
+                .hasSize(LINK_COUNT + 2)
+                .doesNotContain(reader.id());
+    }
+
+    @Test
     void markedReaderKeepsItsCauseInAllGroups() {
         runChain(1);
         RequestInfo marked = cluster.runRequest(ATTACKER, 0, "link-0", step -> step.get("f"));
@@ -138,6 +165,7 @@ class ChainTest {
     }
 
     private void runChain(int keyCount) {
+        cluster.timeMillis += 2 * History.TIME_RESOLUTION_MILLIS; // The scan omits all earlier steps.
         cluster.runRequest(ATTACKER, 0, "link-0", step -> step.set("f", 0));
         for (int link = 1; link <= LINK_COUNT; link++) {
             RequestInfo request = cluster.createRequest(USER);
