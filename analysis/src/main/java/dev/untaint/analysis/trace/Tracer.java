@@ -147,6 +147,7 @@ public final class Tracer {
         while (work < (long) WORK_PER_THREAD * workers.getParallelism()
                 && refusal.isEmpty()
                 && !isIdle(input.endOffset())
+                && !chains.hasFound()
                 && listEvaluations().isEmpty()) {
             long phaseWork = runPhase(input.endOffset());
             work += phaseWork;
@@ -289,7 +290,7 @@ public final class Tracer {
             }
         }
         context.members.addReceived(batches, workers);
-        dependencies.forEach(chains::addDependencies);
+        dependencies.forEach(chains::addReceived);
         return idCount / 16 + 1;
     }
 

@@ -61,9 +61,21 @@ public final class Chains {
         int hopCount = mayScan ? hops.addBatch(batch, isReceived) : 0;
         if (hopCount > 0 && oldestMemberId != Long.MAX_VALUE) {
             creditBytes += hopCount * CREDIT_BYTES_PER_HOP;
-            long remainingBytes = context.endOffset - (scan == null ? findFirstOffset() : scan.getNextOffset());
-            isScanning = remainingBytes > 0 && creditBytes >= Math.min(remainingBytes, MIN_CREDIT_BYTES);
+            startScanWithCredit(MIN_CREDIT_BYTES);
         }
+    }
+
+    /** Takes another tracer's dependencies. It sends no member while it scans, so this one scans now too. */
+    public void addReceived(MemberBatch dependencies) {
+        addDependencies(dependencies);
+        if (mayScan && creditBytes > 0) {
+            startScanWithCredit(0);
+        }
+    }
+
+    private void startScanWithCredit(long minCreditBytes) {
+        long remainingBytes = context.endOffset - (scan == null ? findFirstOffset() : scan.getNextOffset());
+        isScanning |= remainingBytes > 0 && creditBytes >= Math.min(remainingBytes, minCreditBytes);
     }
 
     /** Returns whether {@link #scanPage} has work. */
@@ -105,7 +117,7 @@ public final class Chains {
     }
 
     /** Adds the readers whose writers are members to the closure, and keeps the others. */
-    public void addDependencies(MemberBatch batch) {
+    private void addDependencies(MemberBatch batch) {
         for (int index = 0; index < batch.size(); index++) {
             long writerId = MemberBatch.decodeWriter(batch.getCause(index));
             if (context.members.contains(writerId)) {
@@ -127,6 +139,11 @@ public final class Chains {
             collectReaders(sortedIds[index]);
         }
         followDependencies();
+    }
+
+    /** Returns whether {@link #drainFound} has anything, for which the other groups wait. */
+    public boolean hasFound() {
+        return found.size() > 0;
     }
 
     /** Returns the dependencies that this tracer has found since the last call. */
