@@ -25,6 +25,8 @@ One entry per design decision: the problem, each option that was tried with its 
 - [Redesigns towards a repair in 5 seconds](repair-redesigns.md)
 - [The default bound of an apply](apply-bound.md)
 - [Undoing created fields without their timelines](creations.md)
+- [The five-hour removal on four-core log nodes](removal-speed.md)
+- [Chains without a message per link](chains.md)
 - [The sweep after `done`](sweep-after-done.md)
 - [The fence and slow shards](slow-shard-fence.md)
 
