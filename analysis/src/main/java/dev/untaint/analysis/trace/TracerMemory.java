@@ -37,7 +37,11 @@ final class TracerMemory {
     private long checkedWork;
 
     TracerMemory(
-            MemoryBudget.Reservation reservation, TraceContext context, Partitions partitions, Chains chains, LongSupplier heapBytes) {
+            MemoryBudget.Reservation reservation,
+            TraceContext context,
+            Partitions partitions,
+            Chains chains,
+            LongSupplier heapBytes) {
         this.chains = chains;
         this.reservation = reservation;
         this.context = context;

@@ -13,8 +13,9 @@ import java.util.stream.IntStream;
 /**
  * Members of a closure, immutable and sorted by id.
  *
- * <p>Between tracers, a batch may instead hold the start times of child requests, in place of their causes, or readers with
- * the writers on which they depend. A round is then complete only when those have arrived too. Such a batch is never part of a closure.
+ * <p>Between tracers, a batch may instead hold the start times of child requests, in place of their causes, or readers
+ * with the writers on which they depend. A round is then complete only when those have arrived too. Such a batch is
+ * never part of a closure.
  *
  * <p>The content can move from the heap to a spill file, which changes no result. Thread-safe.
  */

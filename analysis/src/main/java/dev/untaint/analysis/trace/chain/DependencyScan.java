@@ -3,9 +3,9 @@ package dev.untaint.analysis.trace.chain;
 import dev.untaint.analysis.history.HistoryReader;
 import dev.untaint.analysis.trace.closure.Candidates;
 import dev.untaint.analysis.trace.closure.TraceContext;
-import dev.untaint.model.record.ByteSlice;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.NodeIds;
+import dev.untaint.model.record.ByteSlice;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.OpCursor;
 import dev.untaint.model.record.RecordView;
@@ -70,7 +70,7 @@ final class DependencyScan {
     }
 
     /**
-     * Scans the next records before {@code toOffset}, and stops once it has more than {@code maxBytes}. Adds the readers
+     * Scans the next records before {@code toOffset}, and stops at more than {@code maxBytes}. Adds the readers
      * to {@code dependencies}, with their {@linkplain MemberBatch#encodeWriter writers}. Returns the work done.
      */
     long scanPage(long toOffset, long maxBytes, Candidates dependencies) {
