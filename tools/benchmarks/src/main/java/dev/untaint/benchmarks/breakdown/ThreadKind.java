@@ -15,6 +15,7 @@ enum ThreadKind {
     /** On a log node, Raft and the admin API. */
     OTHER();
 
+    @SuppressWarnings("ImmutableEnumChecker") // List.of returns an immutable list.
     private final List<String> prefixes;
 
     ThreadKind(String... prefixes) {
