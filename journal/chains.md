@@ -43,6 +43,8 @@ idle time from 0.56 s to about 0.4 s, but three further runs were no faster: 2.5
 The simulator's 1,000 runs from seed 7,300,000 had 536 scans, and 17 times a dependency added members. `ChainTest` fails without any one of seven conditions of a dependency. It does
 not fail without the check for marked readers, whose batch the exchange delivers first anyway.
 
+**A mistake.** Each link within one batch first counted as a hop. So a chain within one group made the others scan 128 KiB per member.
+
 ## Limits
 
 - The scan reads all records of the chain's time range, on one thread. So it gains only where a link has less than about 128 KiB of other records, and it ends when its

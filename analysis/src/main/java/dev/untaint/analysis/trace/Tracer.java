@@ -285,11 +285,11 @@ public final class Tracer {
             } else if (batch.hasDependencies()) {
                 dependencies.add(batch);
             } else {
-                chains.countHops(batch, true);
                 batches.add(batch);
             }
         }
         context.members.addReceived(batches, workers);
+        chains.countHops(batches, true);
         dependencies.forEach(chains::addReceived);
         return idCount / 16 + 1;
     }
@@ -316,7 +316,7 @@ public final class Tracer {
         List<MemberBatch> found = new ArrayList<>(members.drainFound());
         List<MemberBatch> added = new ArrayList<>(members.drainReceived());
         added.addAll(found);
-        found.forEach(batch -> chains.countHops(batch, false));
+        chains.countHops(found, false);
         found.addAll(retention.drainFound());
         found.addAll(chains.drainFound());
         BitSet shardsWithWork = new BitSet();

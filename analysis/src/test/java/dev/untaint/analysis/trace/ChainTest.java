@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.analysis.history.History;
 import dev.untaint.model.record.RequestInfo;
+import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.MemberBatch;
 import dev.untaint.model.spill.MemoryBudget;
 import java.util.Random;
@@ -40,6 +41,25 @@ class ChainTest {
 
         assertThat(countExchanges(run)).isGreaterThan(LINK_COUNT / GROUP_COUNT / 2);
         assertThat(run.getMemberIds()).hasSize(LINK_COUNT + 1);
+    }
+
+    @Test
+    void chainWithinOneGroupStartsNoScanInAnother() {
+        cluster.runRequest(ATTACKER, 0, "local", step -> step.set("f", 0));
+        TestRun run = createRun(Long.MAX_VALUE).runRound();
+        for (int link = 1; link <= 60; link++) {
+            long value = link;
+            cluster.runRequest(USER, 0, "local", step -> step.get("f").set("f", value));
+        }
+        for (int index = 0; index < 5_000; index++) {
+            cluster.runRequest(USER, 1, "untouched", step -> step.put("f", new Value.Bytes(new byte[200])));
+        }
+        TestRun.Group bystander = run.groups.get(1);
+        bystander.endOffset = bystander.history.getEndOffset();
+        run.settle().accessCount.set(0);
+
+        assertThat(run.runRound().getMemberIds()).hasSize(61);
+        assertThat(run.accessCount).hasValueLessThan(2_000);
     }
 
     @Test

@@ -52,15 +52,14 @@ public final class Chains {
     }
 
     /** Counts the hops of new members. Those of different rounds make no chain. */
-    public void countHops(MemberBatch batch, boolean isReceived) {
+    public void countHops(List<MemberBatch> batches, boolean isReceived) {
         if (countedEndOffset != context.endOffset) {
             countedEndOffset = context.endOffset;
             hops.clear();
             creditBytes = 0;
         }
-        int hopCount = mayScan ? hops.addBatch(batch, isReceived) : 0;
-        if (hopCount > 0 && oldestMemberId != Long.MAX_VALUE) {
-            creditBytes += hopCount * CREDIT_BYTES_PER_HOP;
+        if (mayScan && hops.addBatches(batches, isReceived) && oldestMemberId != Long.MAX_VALUE) {
+            creditBytes += CREDIT_BYTES_PER_HOP;
             startScanWithCredit(MIN_CREDIT_BYTES);
         }
     }

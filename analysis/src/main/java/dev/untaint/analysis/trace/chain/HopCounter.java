@@ -2,6 +2,8 @@ package dev.untaint.analysis.trace.chain;
 
 import dev.untaint.model.repair.MemberBatch;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.List;
 
 /** Measures the longest chain of causes among the members of small batches, in received batches. Not thread-safe. */
 final class HopCounter {
@@ -16,21 +18,23 @@ final class HopCounter {
     private final Long2IntOpenHashMap hopCountsByMember = new Long2IntOpenHashMap(0);
     private int maxHopCount = IGNORED_HOP_COUNT;
 
-    /** Returns the number of hops by which the longest chain has grown. */
-    int addBatch(MemberBatch batch, boolean isReceived) {
-        if (batch.size() > MAX_BATCH_SIZE) {
-            return 0;
-        }
+    /** Returns whether the longest chain has grown. The batches count as one message, whatever links they have. */
+    boolean addBatches(List<MemberBatch> batches, boolean isReceived) {
         if (hopCountsByMember.size() > MAX_MEMBER_COUNT) {
             clear();
         }
         int previousMax = maxHopCount;
-        for (int index = 0; index < batch.size(); index++) {
-            int hopCount = hopCountsByMember.get(batch.getCause(index)) + (isReceived ? 1 : 0);
-            hopCountsByMember.putIfAbsent(batch.getId(index), hopCount);
-            maxHopCount = Math.max(maxHopCount, hopCount);
+        var addedIds = new LongOpenHashSet(0);
+        for (MemberBatch batch : batches) {
+            for (int index = 0; index < batch.size() && batch.size() <= MAX_BATCH_SIZE; index++) {
+                long cause = batch.getCause(index);
+                int hopCount = hopCountsByMember.get(cause) + (isReceived && !addedIds.contains(cause) ? 1 : 0);
+                hopCountsByMember.putIfAbsent(batch.getId(index), hopCount);
+                addedIds.add(batch.getId(index));
+                maxHopCount = Math.max(maxHopCount, hopCount);
+            }
         }
-        return maxHopCount - previousMax;
+        return maxHopCount > previousMax;
     }
 
     void clear() {
