@@ -91,6 +91,9 @@ final class RunControl {
     private long refreshMillis = PLAN_REFRESH_MILLIS;
     private long previousRoundMillis = Long.MAX_VALUE;
     private long convergenceMillis;
+    /** The last time at which a group was computing. */
+    private long computingMillis;
+
     private long attemptTimeoutMillis = FIRST_ATTEMPT_TIMEOUT_MILLIS;
     private long responseTimeoutMillis = FIRST_RESPONSE_TIMEOUT_MILLIS;
     private @Nullable TraceCounts completeCounts;
@@ -212,6 +215,7 @@ final class RunControl {
     /** Takes the next step that the reports allow. Only an {@code applying} run goes beyond tracing. */
     void advance(boolean applying, long nowMillis, Supplier<Stamp> createStamp) {
         long elapsedMillis = nowMillis - roundStartMillis;
+        computingMillis = streamReports().anyMatch(RunReport::computing) ? nowMillis : computingMillis;
         if (attempt != null
                 && (elapsedMillis > attemptTimeoutMillis
                         || Math.min(elapsedMillis, getUnresponsiveMillis()) > responseTimeoutMillis)) {
@@ -278,6 +282,14 @@ final class RunControl {
             mayGetShorter = replay.tryConverge(elapsedMillis, !isShort && !isShorter);
         } else if (previousRoundMillis != Long.MAX_VALUE) {
             convergenceMillis += elapsedMillis;
+            long minMillis = Math.min(elapsedMillis, previousRoundMillis);
+            // Two long rounds show that some shard is always slow. Only computing gets shorter with further rounds.
+            if (replay == null
+                    && minMillis > ACCEPTABLE_ROUND_MILLIS
+                    && computingMillis - roundStartMillis <= elapsedMillis / 2) {
+                mayGetShorter = false;
+                adaptTimeouts(minMillis);
+            }
         }
         previousRoundMillis = elapsedMillis;
         if (isShort || !mayGetShorter || convergenceMillis >= MAX_CONVERGENCE_MILLIS) {
@@ -340,6 +352,12 @@ final class RunControl {
     private boolean isRoundDisturbed() {
         return hasAwaitedDeployment
                 || ReplayControl.hasShardFailed(streamReports().toList());
+    }
+
+    /** An attempt waits for the shards twice as often as a staging round, which takes {@code roundMillis}. */
+    private void adaptTimeouts(long roundMillis) {
+        attemptTimeoutMillis = Math.clamp(4 * roundMillis, attemptTimeoutMillis, MAX_ATTEMPT_TIMEOUT_MILLIS);
+        responseTimeoutMillis = Math.max(responseTimeoutMillis, 2 * roundMillis);
     }
 
     private void doubleAttemptTimeout() {

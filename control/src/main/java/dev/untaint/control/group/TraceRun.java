@@ -358,7 +358,8 @@ abstract class TraceRun {
                 unresponsiveMillis,
                 sessions.stream().mapToLong(ShardSession::getTimestamp).max().orElse(0),
                 new ControlMessage.Activity(progress, waitingFor),
-                createEngineReport());
+                createEngineReport(),
+                !isSettled());
         term.timelines.recordRun(this, report, sessions);
         return report;
     }

@@ -138,6 +138,7 @@ class ReplayControlTest {
                         pass,
                         false,
                         List.of(),
-                        null));
+                        null),
+                false);
     }
 }

@@ -153,6 +153,7 @@ public sealed interface ControlMessage extends Message {
      * @param refusal why the repair is impossible; else empty
      * @param unresponsiveMillis the longest time for which a shard that has yet to reach the fence has sent nothing
      * @param maxTimestamp the latest that a shard has reported
+     * @param computing the round waits for the group's tracer or engine, and not only for shards
      */
     record RunReport(
             Stamp id,
@@ -165,7 +166,8 @@ public sealed interface ControlMessage extends Message {
             long unresponsiveMillis,
             long maxTimestamp,
             Activity activity,
-            @Nullable EngineReport engine) {}
+            @Nullable EngineReport engine,
+            boolean computing) {}
 
     /**
      * The part of a {@link RunReport} for the replay engine.

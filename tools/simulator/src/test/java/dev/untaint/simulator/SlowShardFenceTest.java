@@ -9,14 +9,18 @@ import static dev.untaint.simulator.Scenario.add;
 import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.untaint.model.id.NodeIds;
+import dev.untaint.protocol.message.ControlMessage;
 import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.simulator.environment.Envelope;
 import dev.untaint.simulator.environment.EventQueue;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.ServiceKey;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,6 +52,26 @@ class SlowShardFenceTest {
         }
 
         assertThat(fencedMillis).isBetween(1L, MAX_FENCED_MILLIS);
+        scenario.assertPromisesHold();
+    }
+
+    /** Only one of the two shards could be fenced early, so no round ever gets short. */
+    @Test
+    void slowClusterNeedsTwoStagingRoundsAndOneAttempt() {
+        forgeValues();
+        delayMessages(receiver -> receiver < NodeIds.MAX_SHARDS, 400);
+        Set<Long> rounds = new HashSet<>();
+        scenario.getCluster().getNetwork().addFilter(envelope -> {
+            if (envelope.message() instanceof ControlMessage.GroupDirective directive) {
+                directive.runs().forEach(run -> rounds.add(run.round()));
+            }
+            return envelope;
+        });
+
+        scenario.startRepair();
+        scenario.waitForDone();
+
+        assertThat(rounds).hasSizeLessThanOrEqualTo(4);
         scenario.assertPromisesHold();
     }
 
@@ -113,9 +137,13 @@ class SlowShardFenceTest {
     }
 
     private void delayMessagesToSlowShard(long delayMillis) {
+        delayMessages(receiver -> receiver == slowShardId, delayMillis);
+    }
+
+    private void delayMessages(IntPredicate isSlowReceiver, long delayMillis) {
         Set<Envelope> delayed = Collections.newSetFromMap(new IdentityHashMap<>());
         scenario.getCluster().getNetwork().addFilter(envelope -> {
-            if (envelope.receiver() != slowShardId || delayed.remove(envelope)) {
+            if (!isSlowReceiver.test(envelope.receiver()) || delayed.remove(envelope)) {
                 return envelope;
             }
             delayed.add(envelope);

@@ -202,7 +202,8 @@ final class Tampering {
                         run.unresponsiveMillis(),
                         rewriteTimestamp.applyAsLong(run.maxTimestamp()),
                         run.activity(),
-                        run.engine()))
+                        run.engine(),
+                        run.computing()))
                 .toList();
         return envelope.withMessage(new ControlMessage.GroupReport(
                 report.stamp(),
