@@ -41,8 +41,7 @@ final class EngineState {
     /** A unit of work retains a few hundred bytes. */
     private static final int BUDGET_BYTES_PER_WORK = 4 << 10;
 
-    private static final int WAITING_CALLS_PER_LINGER_MILLI = 4;
-    private static final int MAX_LINGER_MILLIS = 4;
+    private static final int MAX_LINGER_MILLIS = 16;
 
     final RequestTable requests;
     final ReplayContext context;
@@ -349,7 +348,7 @@ final class EngineState {
     /** A chain must not be delayed. With many calls in progress, each output wakes most groups and shards. */
     private long computeLingerMillis() {
         long waitingCount = partitions.sum(partition -> partition.scope.store.getWaitingCount());
-        return Math.min(waitingCount / WAITING_CALLS_PER_LINGER_MILLI, MAX_LINGER_MILLIS);
+        return Math.clamp((long) Math.sqrt((double) waitingCount) - 1, 0, MAX_LINGER_MILLIS);
     }
 
     private @Nullable List<FieldBase> listBases() {

@@ -20,7 +20,9 @@ final class TimeWindow {
     private static final long MILLISECOND = Timestamps.createFirst(Ids.START_MILLIS + 1);
     private static final long MAX_SPAN = 86_400_000 * MILLISECOND;
     private static final int PEER_SLICES = 8;
-    private static final int MAX_UNFINISHED_SLICES = 4;
+
+    /** The slowest request takes about a second on busy machines, and the others must go on meanwhile. */
+    private static final int MAX_UNFINISHED_SLICES = 24;
 
     /** A suspect causes about this much work, in all engines and mostly after its slice has ended. */
     private static final int WORK_PER_SUSPECT = 256;
