@@ -28,6 +28,10 @@ A JVM's eighth cold trace of the typical history, on 4 cores, took 1.06 s and re
 A fifth of the CPU time fills the page cache, and no Java method has more than 4%. At full size that is about 0.8 s of CPU time on four cores, and about as much of the disk's.
 The phases overlap them little, so a typical group needs about 1.5 s. Further rounds and the commit add a few round trips each.
 
+**That estimate was wrong for the real machines.** In the first run on 1,000 shards, a typical leader's tracer used 5.8 CPU s and was busy for 5 s. It got little more than one core, beside the
+live traffic, the host's steal and 7 CPU s of compilation. Two leaders with about 50% steal were busy for 11 s, and all others waited for them. The rounds that followed are in
+[the fence's entry](slow-shard-fence.md#when-some-shard-is-always-slow).
+
 ## Changes
 
 | change | evidence | gain by itself |
@@ -58,6 +62,7 @@ So all are upper bounds.
 There is no gain here, for 14 MB of traffic. The join is 28% of the CPU time, and the leader still parses every row. Three disks would shorten the column's read, which the
 prototype cannot show: by at most 0.25 s at full size. Timelines cannot be requested the same way, because each replica has merged its runs differently. So the earlier
 [estimate of a factor of 2.4](repair-redesigns.md#one-groups-cold-trace) needs runs that are partitioned by key, and a whole tracer on each replica.
+On the real machines the followers were 80% idle while their leaders lacked CPU, so that design would gain more there than this prototype suggests.
 
 **Folding only observed fields.** A field that no step has read gets no timeline.
 

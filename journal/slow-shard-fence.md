@@ -34,6 +34,22 @@ hold most commands for a further round. An early fence lasts at most 3 s, and ap
 
 300 random seeds had 22 early fences. It was not measured with real processes.
 
+## When some shard is always slow
+
+The incident on 1,000 shards had a command p99 of 949 ms before the repair, and several machines that lost half their time to the host. Its first round took 12 s, and
+**15 further rounds took 18 s**. From the fifth round on, the tracers mostly ended within 0.4 s, but each round waited 0.9 to 2.8 s for whichever shards were slow then.
+
+So no round was ever short, and the coordinator waited for its limit of 8 s. Three attempts were then aborted, after 0.2, 0.4 and 0.5 s. After each, the shards that had
+missed it could be fenced early, and the next round took 1.0 to 2.8 s. The fourth attempt took 0.5 s.
+
+| option | verdict |
+|---|---|
+| Lower the limit of 8 s | It would also fence a saturated cluster whose tracers are still catching up. |
+| Fence more shards early | The slow ones differ from round to round, and the longest hold was already 3.3 s. |
+| **Fence after two long rounds, if the second mostly waited for shards** | Built. Reports say whether a group is computing. The attempt's timeouts become 4 and 2 times the shorter round. |
+
+One long round is not enough, because a paused or failed shard causes that, and the next round is short again. The price is that such a cluster holds all commands once, for about as long as a round.
+
 ## What is left
 
 - Calls to the slow shard wait for its early fence, which lasts several of its round trips.

@@ -12,6 +12,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.model.id.NodeIds;
 import dev.untaint.protocol.message.ControlMessage;
 import dev.untaint.protocol.message.StreamMessage;
+import dev.untaint.shard.stream.ShardOptions;
+import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.environment.Envelope;
 import dev.untaint.simulator.environment.EventQueue;
 import dev.untaint.simulator.workload.ClientRequest;
@@ -55,24 +57,26 @@ class SlowShardFenceTest {
         scenario.assertPromisesHold();
     }
 
-    /** Only one of the two shards could be fenced early, so no round ever gets short. */
+    /** A group fences only one of two shards early, so no round ever gets short. */
     @Test
     void slowClusterNeedsTwoStagingRoundsAndOneAttempt() {
-        forgeValues();
-        delayMessages(receiver -> receiver < NodeIds.MAX_SHARDS, 400);
+        var oneGroup = new Scenario(
+                new ClusterOptions(1, 2, 1, ClusterOptions.LONG_RETENTION_MILLIS, 0, ShardOptions.DEFAULTS));
+        oneGroup.runCommand(FORGER, A, set(999));
+        delayMessages(oneGroup, receiver -> receiver < NodeIds.MAX_SHARDS, 400);
         Set<Long> rounds = new HashSet<>();
-        scenario.getCluster().getNetwork().addFilter(envelope -> {
+        oneGroup.getCluster().getNetwork().addFilter(envelope -> {
             if (envelope.message() instanceof ControlMessage.GroupDirective directive) {
                 directive.runs().forEach(run -> rounds.add(run.round()));
             }
             return envelope;
         });
 
-        scenario.startRepair();
-        scenario.waitForDone();
+        oneGroup.startRepair();
+        oneGroup.waitForDone();
 
-        assertThat(rounds).hasSizeLessThanOrEqualTo(4);
-        scenario.assertPromisesHold();
+        assertThat(rounds).containsExactlyInAnyOrder(1L, 2L, 3L, 4L);
+        oneGroup.assertPromisesHold();
     }
 
     @Test
@@ -137,19 +141,21 @@ class SlowShardFenceTest {
     }
 
     private void delayMessagesToSlowShard(long delayMillis) {
-        delayMessages(receiver -> receiver == slowShardId, delayMillis);
+        delayMessages(scenario, receiver -> receiver == slowShardId, delayMillis);
     }
 
-    private void delayMessages(IntPredicate isSlowReceiver, long delayMillis) {
+    private static void delayMessages(Scenario scenario, IntPredicate isSlowReceiver, long delayMillis) {
         Set<Envelope> delayed = Collections.newSetFromMap(new IdentityHashMap<>());
         scenario.getCluster().getNetwork().addFilter(envelope -> {
             if (!isSlowReceiver.test(envelope.receiver()) || delayed.remove(envelope)) {
                 return envelope;
             }
             delayed.add(envelope);
-            events.schedule(
-                    delayMillis * EventQueue.MICROS_PER_MILLI,
-                    () -> scenario.getCluster().getNetwork().inject(envelope));
+            scenario.getCluster()
+                    .getEvents()
+                    .schedule(
+                            delayMillis * EventQueue.MICROS_PER_MILLI,
+                            () -> scenario.getCluster().getNetwork().inject(envelope));
             return null;
         });
     }
