@@ -64,7 +64,8 @@ record CancellationCheck(RunRecord run, Repair repair) {
         } else if (idText == null) {
             boolean isJustified =
                     Math.min(findFirstRestorableMillis(), getSelector().getSearchStartMillis()) < coveredFromMillis
-                            || (needsAnyRecord && hasPartlyCoveredNewChild(coveredFromMillis));
+                            || (needsAnyRecord
+ && (hasPartlyCoveredNewChild(coveredFromMillis) || namesUncoveredMember(times, coveredFromMillis)));
             return isJustified ? null : "its selector is covered";
         }
         long requestId = Ids.parseRequestId(idText);
@@ -74,6 +75,12 @@ record CancellationCheck(RunRecord run, Repair repair) {
         return isCovered(requestId, coveredFromMillis, times.createdTimestamp())
                 ? "all steps of that request are retained"
                 : null;
+    }
+
+    /** The engine can miss a record that follows such a request before the round is complete, which would name it. */
+    private boolean namesUncoveredMember(RepairTimes times, long coveredFromMillis) {
+        return Arrays.stream(getSelector().listNamedIds())
+                .anyMatch(id -> mayBeMember(id) && !isCovered(id, coveredFromMillis, times.createdTimestamp()));
     }
 
     /** A new child has no id with a time, so a refusal cannot name it. It needs a step that the repair can change. */
