@@ -79,7 +79,7 @@ class ReplayCostTest extends ReplayEngineTestBase {
             addRate(step);
             return DONE;
         });
-        IntStream.range(0, 2_000).forEach(_ -> run("ada", "credit"));
+        IntStream.range(0, 6_000).forEach(_ -> run("ada", "credit"));
         List<ReplayProgress> reports = replay().progressReports;
 
         assertTrue(

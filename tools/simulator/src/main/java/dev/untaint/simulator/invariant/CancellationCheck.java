@@ -65,7 +65,8 @@ record CancellationCheck(RunRecord run, Repair repair) {
             boolean isJustified =
                     Math.min(findFirstRestorableMillis(), getSelector().getSearchStartMillis()) < coveredFromMillis
                             || (needsAnyRecord
- && (hasPartlyCoveredNewChild(coveredFromMillis) || namesUncoveredMember(times, coveredFromMillis)));
+                                    && (hasPartlyCoveredNewChild(coveredFromMillis)
+                                            || namesUncoveredMember(times, coveredFromMillis)));
             return isJustified ? null : "its selector is covered";
         }
         long requestId = Ids.parseRequestId(idText);
