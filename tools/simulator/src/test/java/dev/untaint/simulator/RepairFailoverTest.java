@@ -20,13 +20,13 @@ import dev.untaint.shard.stream.ShardOptions;
 import dev.untaint.simulator.cluster.ClusterOptions;
 import dev.untaint.simulator.environment.Envelope;
 import dev.untaint.simulator.environment.SimulatedStore;
+import dev.untaint.simulator.workload.Instruction;
 import dev.untaint.simulator.workload.Program;
 import dev.untaint.simulator.workload.ServiceKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -41,19 +41,6 @@ class RepairFailoverTest {
             new Scenario(new ClusterOptions(3, 3, 1, ClusterOptions.LONG_RETENTION_MILLIS, 0, ShardOptions.DEFAULTS));
     private final List<Envelope> sent = new ArrayList<>();
 
-    @BeforeEach
-    void createChain() {
-        scenario.waitUntilServing(C);
-        scenario.runCommand(FORGER, getKey(0), set(1));
-        for (int link = 1; link <= LINK_COUNT; link++) {
-            scenario.runCommand(USER, getKey(link), call(Program.createQuery(getKey(link - 1), GET)), set(1));
-        }
-        scenario.getCluster().getNetwork().addFilter(envelope -> {
-            sent.add(envelope);
-            return envelope;
-        });
-    }
-
     @AfterEach
     void checkRepair() {
         scenario.getCluster().getLogNodes().forEach(node -> node.restart(SimulatedStore.Recovery.INTACT));
@@ -65,6 +52,7 @@ class RepairFailoverTest {
     @ParameterizedTest
     @EnumSource(names = {"STAGE", "FENCE", "PREPARE"})
     void newCoordinatorRepeatsNoMemberAndNoChunk(ControlMessage.RunPhase phase) {
+        createChain(set(1));
         var directives = scenario.holdMessages(
                 envelope -> Scenario.isInPhase(envelope, phase) && NodeIds.getGroup(envelope.receiver()) == 2);
         scenario.startRepair();
@@ -81,6 +69,7 @@ class RepairFailoverTest {
 
     @Test
     void planSurvivesItsCoordinator() {
+        createChain(set(1));
         scenario.getSimulation()
                 .getAdministrator()
                 .createRepair(now -> new Selector(FORGER, 0, now, null, null), false, _ -> {});
@@ -98,6 +87,8 @@ class RepairFailoverTest {
 
     @Test
     void membersOfAFailedLeaderReachTheGroupsThatMissedThem() {
+        // The tracers follow a chain of adds with a message per link, and one of sets without.
+        createChain(add(1));
         var lost = scenario.holdMessages(
                 envelope -> envelope.message() instanceof ControlMessage.Members && isBetween(envelope, 1, 2));
         var late = scenario.holdMessages(envelope -> envelope.message() instanceof ControlMessage.Members members
@@ -123,6 +114,7 @@ class RepairFailoverTest {
 
     @Test
     void shardsThatFailInSuccessiveFencesHoldNoCommandForALease() {
+        createChain(set(1));
         scenario.startRepair();
         for (ServiceKey failing : List.of(B, C, B)) {
             sent.clear();
@@ -138,12 +130,25 @@ class RepairFailoverTest {
 
     @Test
     void leaderThatFailsInTheFenceHoldsNoCommandOfOtherGroupsForAnElection() {
+        createChain(set(1));
         var fence = scenario.holdMessages(envelope -> Scenario.isInPhase(envelope, ControlMessage.RunPhase.FENCE)
                 && NodeIds.getGroup(envelope.receiver()) == 1);
         scenario.startRepair();
         crashNode(fence.waitForMessage().receiver());
         fence.discard();
         assertCommandsAreBarelyHeld();
+    }
+
+    private void createChain(Instruction write) {
+        scenario.waitUntilServing(C);
+        scenario.runCommand(FORGER, getKey(0), write);
+        for (int link = 1; link <= LINK_COUNT; link++) {
+            scenario.runCommand(USER, getKey(link), call(Program.createQuery(getKey(link - 1), GET)), write);
+        }
+        scenario.getCluster().getNetwork().addFilter(envelope -> {
+            sent.add(envelope);
+            return envelope;
+        });
     }
 
     private void assertCommandsAreBarelyHeld() {
