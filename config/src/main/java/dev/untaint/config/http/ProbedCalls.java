@@ -11,10 +11,14 @@ import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.function.BooleanSupplier;
 
 /** Makes HTTP calls that may take minutes on a live node, and fail within seconds on one that is paused or cut off. */
 public final class ProbedCalls {
+    private static final Duration LATE_PROBE = Duration.ofMillis(400);
+
     private ProbedCalls() {}
 
     /**
@@ -23,7 +27,42 @@ public final class ProbedCalls {
      */
     public static HttpResponse<InputStream> sendRequest(HttpClient http, HttpRequest request, Duration probeTimeout)
             throws IOException, InterruptedException {
-        return sendRequest(http, request, createProbe(http, request, probeTimeout));
+        Probe probe = createProbe(http, request, probeTimeout);
+        return sendRequest(http, request, probe, probe);
+    }
+
+    /**
+     * Like {@link #sendRequest}, but the wait for the headers also ends if a health check is late and another node has
+     * the role that the call needs.
+     *
+     * @param isReplaced asks the other nodes; it is called repeatedly while the health check is late
+     */
+    public static HttpResponse<InputStream> sendRequestUnlessReplaced(
+            HttpClient http, HttpRequest request, Duration probeTimeout, BooleanSupplier isReplaced)
+            throws IOException, InterruptedException {
+        Probe probe = createProbe(http, request, probeTimeout);
+        return sendRequest(http, request, () -> runUnlessReplaced(probe, isReplaced), probe);
+    }
+
+    private static void runUnlessReplaced(Probe probe, BooleanSupplier isReplaced)
+            throws IOException, InterruptedException {
+        FutureTask<Boolean> check = new FutureTask<>(() -> {
+            probe.run();
+            return true;
+        });
+        Thread thread = Thread.startVirtualThread(check);
+        try {
+            while (!thread.join(LATE_PROBE)) {
+                if (isReplaced.getAsBoolean()) {
+                    throw new HttpTimeoutException("another node has taken the role");
+                }
+            }
+            if (check.state() == Future.State.FAILED) {
+                throw new IOException(check.exceptionNow());
+            }
+        } finally {
+            check.cancel(true);
+        }
     }
 
     /**
@@ -33,7 +72,7 @@ public final class ProbedCalls {
     public static HttpResponse<InputStream> sendUnrepeatableRequest(
             HttpClient http, HttpRequest request, Duration probeTimeout) throws IOException, InterruptedException {
         Probe probe = createProbe(http, request, probeTimeout);
-        return sendRequest(http, request, () -> {
+        Probe timeoutProbe = () -> {
             try {
                 probe.run();
             } catch (IOException failure) {
@@ -41,7 +80,8 @@ public final class ProbedCalls {
                     throw failure;
                 }
             }
-        });
+        };
+        return sendRequest(http, request, timeoutProbe, timeoutProbe);
     }
 
     private static Probe createProbe(HttpClient http, HttpRequest request, Duration timeout) {
@@ -52,15 +92,15 @@ public final class ProbedCalls {
                 BodyHandlers.discarding());
     }
 
-    private static HttpResponse<InputStream> sendRequest(HttpClient http, HttpRequest request, Probe probe)
+    private static HttpResponse<InputStream> sendRequest(HttpClient http, HttpRequest request, Probe headerProbe, Probe bodyProbe)
             throws IOException, InterruptedException {
         String address = request.uri().getAuthority();
         FutureTask<HttpResponse<InputStream>> call = new FutureTask<>(() -> http.send(
                 request,
                 _ -> BodySubscribers.<InputStream, InputStream>mapping(
-                        BodySubscribers.ofInputStream(), body -> new ProbedBody(body, address, probe))));
+                        BodySubscribers.ofInputStream(), body -> new ProbedBody(body, address, bodyProbe))));
         Thread.startVirtualThread(call);
-        Thread prober = probe.startThread(_ -> call.cancel(true));
+        Thread prober = headerProbe.startThread(_ -> call.cancel(true));
         try {
             return call.get();
         } catch (CancellationException _) {

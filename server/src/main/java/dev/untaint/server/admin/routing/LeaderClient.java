@@ -50,6 +50,12 @@ public final class LeaderClient implements AutoCloseable {
     /** Identifies the polls and retries of one call. */
     public static final String CALL_ID_HEADER = "Untaint-Call-Id";
 
+    /** Only the leader of the node's log group responds with 200. */
+    public static final String LEADER_CHECK_PATH = AccessControl.INTERNAL_PATH + "is-leader";
+
+    /** Only the coordinator responds with 200. */
+    public static final String COORDINATOR_CHECK_PATH = AccessControl.INTERNAL_PATH + "is-coordinator";
+
     /** A leader with another layout version than this header's responds with 412. */
     static final String LAYOUT_VERSION_HEADER = "Untaint-Layout-Version";
 
@@ -240,7 +246,7 @@ public final class LeaderClient implements AutoCloseable {
                     .timeout(timeout);
             headers.forEach(request::header);
             try {
-                HttpResponse<InputStream> response = ProbedCalls.sendRequest(http, request.build(), LONG_TIMEOUT);
+                HttpResponse<InputStream> response = ProbedCalls.sendRequestUnlessReplaced(http, request.build(), LONG_TIMEOUT, () -> replicas.stream().anyMatch(other -> other.replica() != node.replica() && isLeader(other, group)));
                 if (response.statusCode() != HttpStatus.SERVICE_UNAVAILABLE.getCode()) {
                     leaderReplicas.put(group, node.replica());
                     return response;
@@ -258,7 +264,8 @@ public final class LeaderClient implements AutoCloseable {
                 mayHaveSubmitted |=
                         !(error instanceof ConnectException || error instanceof HttpConnectTimeoutException);
                 failures.add(node.name() + ": " + error.getClass().getSimpleName());
-                leaderReplicas.replace(group, node.replica(), (node.replica() + 1) % replicas.size());
+                // Also if the call did not start here: one that cannot be repeated would never get past this node.
+                leaderReplicas.put(group, (node.replica() + 1) % replicas.size());
             } catch (InterruptedException _) {
                 Thread.currentThread().interrupt();
                 break;
@@ -266,6 +273,22 @@ public final class LeaderClient implements AutoCloseable {
         }
         String name = group == COORDINATOR ? "the metadata group" : "log group " + group;
         throw ApiException.createUnavailable(name + " did not answer (" + String.join("; ", failures) + ")");
+    }
+
+    private boolean isLeader(LogNodeConfig node, int group) {
+        HttpRequest request = HttpRequest.newBuilder(
+                        node.adminUrl().resolve(group == COORDINATOR ? COORDINATOR_CHECK_PATH : LEADER_CHECK_PATH))
+                .header(Header.AUTHORIZATION, getRootAuthorization())
+                .timeout(SHORT_TIMEOUT)
+                .build();
+        try {
+            return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() == HttpStatus.OK.getCode();
+        } catch (IOException _) {
+            return false;
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return false;
+        }
     }
 
     /** Returns by name whether each log node says that it is ready, within {@link #READY_TIMEOUT}. */
