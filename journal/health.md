@@ -32,17 +32,44 @@ In one more run, at a load average of 80, the last slow command ended 1.9 s afte
 
 The simulator first showed no verdict for a starved leader. Its model of Raft took each pause for a lost heartbeat, so an election came first. It now counts a slow process as responsive.
 
+## When everything is starved
+
+**Problem.** With all nodes on less than a core, leaders yielded 33 times in [one check](independent-check.md), and a removal of 285 requests took 114 s. A rehearsal with 1,000 processes on 32 saturated cores had
+78 yields in six minutes, 33 of them with a broken link among the findings. The comparison was biased: schedulers run a thread first that has slept, so an idle follower is punctual on any host.
+
+| option | result |
+|---|---|
+| Let a former leader report the delay that it had as the leader. | Not built. It ends the moves only after each replica has led once, and each move restarts a trace. |
+| Require idle cores on the alternative's host (`CpuShortage`). | Not built. A container that is idle within a small quota would pass, and a busy host that would still give a fair share would not. |
+| **The alternative spins a thread for 200 ms, and must get two fifths of a core.** | Chosen: `CpuTest`. It measures what the role would get. A failed test is not repeated for 10 s, so it adds at most 0.8% of a core. |
+| Pause the trace before a verdict on the disk, to see whether the lag ends. | Not built. It would slow each trace that causes any lag. |
+| **Allow a repair 500 ms of lag, and any lag on a leader that inherited it.** | Chosen. A lag that follows the role then costs one move. The price: a second slow disk in the same repair stays the leader. |
+| Ignore unanswered probes only at a tick that is 250 ms late. | Too weak, by the rehearsal's logs: probes wait behind appends through many shorter turns. |
+| **While the loop is late, count only a silence of 15 s.** | Chosen. Ignoring it for good would leave an overloaded leader's broken link unrepaired. |
+
+Ten nodes shared one core with eight spinning processes for 60 s, at 40 commands/s with three removals. One run each, before the last three rules. Other work loaded the core unequally, so only the counts compare.
+
+| version | yields | new terms | removals, s |
+|---|---|---|---|
+| before | 5 | 10 | 19.7, 3.9, 2.8 |
+| with `CpuTest` | 0 | 0 | 17.9, 8.0, 16.8 |
+
+The rules for the disk and the backlog have tests in the simulator and of the judge, and no measurement of their own. Raft's timeouts still elect another leader after a stall of half a second.
+
 ## What it replaced, and what stays
 
-The judge replaced the counting in `ReachabilityMonitor`. These detectors stay, since they act when a holder cannot judge itself, or concern no role:
+The judge replaced the counting in `ReachabilityMonitor`. It decides every move of a role whose holder still runs. It runs in that holder, so it cannot replace these:
 
-- Raft's timeouts, leases, and `LeaderStallDetector` for a leader whose event loop hangs;
-- `MemberMonitor`, `ReplacementPlanner` and the check of a failing store.
+| detector | why it stays |
+|---|---|
+| Raft's timeouts, leases | The holder has stopped. A lease is also what excludes a second owner. |
+| `LeaderStallDetector` | The judge runs on the event loop that hangs, and a transfer needs the disk that hangs. Stopping the heartbeats from the appender's thread needs neither. |
+| `MemberMonitor` | It moves no role from a live holder. It says which processes can get a copy, including those without any role. |
+| The mass-failure rule of `FailoverControl` | The owners are silent, so they cannot judge. It compares as the judge does: an owner counts as failed relative to the owners in other zones. |
+| Those of `MemberMonitor` and `ReplacementPlanner` | They delay copies of gigabytes and terabytes, by a minute and by hours, where a verdict costs one transfer. One threshold would be wrong for one of them. |
+| The check of a failing store | An I/O error needs no comparison. |
 
-`FailoverControl`, `MemberMonitor` and `ReplacementPlanner` still have their own rules for a mass failure.
-
-**Left.** No run with real processes has tested an overload, or a thousand shards. If no replica reaches everybody, the one with the fewest complaints leads, and nothing relays the rest.
-The admin API does not route around a broken link.
+**Left.** If no replica reaches everybody, the one with the fewest complaints leads, and nothing relays the rest. The admin API does not route around a broken link.
 
 ## Elections on slow disks
 

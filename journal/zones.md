@@ -17,10 +17,43 @@ None of this grants a stream or a vote. An assignment is advice to the log group
 **Checked.** In `ZoneOutageTest`, standbys serve all 12 shards 3.5 simulated seconds after the crash or the partition of any zone. Without zones, the same crash leaves a shard
 unserved at 6 s, and none at 11 s. Nothing was timed on real processes: the model-written script for that needs `nft`, which the machine lacked.
 
+## The outage, second by second
+
+The goal is that all keys are served within 3 s. Nine log nodes and twelve shards ran in network namespaces at 240 commands/s, half of them with a call. The zone with the coordinator,
+one leader and four owners was cut off silently as a repair began. One run, before the changes below:
+
+| seconds | what ends |
+|---|---|
+| 0.6, 0.8 | The elections of the coordinator and the leader. |
+| 1.3 | The leases in the other groups. Their standbys serve 50 ms later. |
+| 2.1 | The leases that the new leader must assume to have been renewed at its election. |
+| 2.3 | The lease that its standbys must witness, from their first poll. They serve at 2.4 s. |
+| 2.8 | The repair. |
+| 3.4 | The commands that were in flight to a lost owner, 750 ms after its successor is known. |
+
+So a small cluster with zones met the goal, and the 9 s were those of a shard without any copy. No step is serial per shard: a leader offers all vacant streams in one pass, and their openings share commits.
+The other faults show only at size, and were found by reading. The fixes for the first two had been [made once](losing-machines.md), on a line of work that was not merged.
+
+| fault | change | its own gain |
+|---|---|---|
+| Each held call, and each tick, probed the owner and the standby. | One probe per 200 ms, to the standby only after 500 ms of silence. A late reply ends the hold. That needs no detector of congestion. | 4,201 probes for 2,500 calls in `CongestionTest`. The earlier work had 23,858 before its detector, and 2,183 with it. |
+| The pacing took the outage as the repair's cost. | The share returns to its value from 2 s before a failover. | In `ThroughputControllerTest`, full speed instead of under 10%. |
+| A group with most owners in the lost zone suspected the network. | Standbys report their owner's zone, and one zone does not count. | 4 s for such a group, by its timeout. |
+| A standby's witness began at its first accepted poll. For group 0, that follows the slowest election of all groups. | It begins with the term, and needs no accepted poll. | Up to 250 ms, and more for group 0. Not measured alone. |
+| With zones in turn, all standbys of a zone were in the next one. | They are spread over the other zones. | 1.5 times the load instead of twice. |
+| A shard without owner and standby waited 8 s for missed heartbeats. | The group reports it when the lease ends, and a third process becomes its standby. As its target, that process would also take the shard from an owner that only restarts. | 9.0 to 2.0 s with real processes, and no failed command. |
+| An admin call waited 6 s for a silent node, and a change that could not be repeated met the same node again. | It leaves the node once another one leads, and the next call starts after it. | CREATE_FIGURE |
+
+After the changes, the same cut served all keys after 2.5 s at a load average of 79, so the small cluster gained nothing measurable. In the simulator, 1,000 shards in 24 groups were all served after 2.75 and 3.0 s, before the change of the witness.
+
+A new leader could count the leases from its last contact with its predecessor, which would save about 0.6 s. That was not built. It changes the argument that excludes a second owner,
+and the live owners need most of that time to find the new leader.
+
 ## Left
 
-- A graceful restart of a log node during the outage stops its group. It should be refused, or be safe by the receipts of the group's shards.
-- A log group waits 4 s longer if more than half of its owners, and at least eight, fail at once. Nothing keeps a group's owners from being in one zone.
+- With two replicas left, a stall of half a second in either ends the term. At a load average of 109, one such second election made a run's outage 6.8 s.
+- A command's first call to a silent owner is lost, since each caller learns of the silence by itself.
+- Each service orders its standbys alike, so the shards of one lost host can go to few hosts.
 - With more than three zones, leaders are spread only within each group's three.
 - A whole zone's replacements start one per round, and then all copy at the same time.
 - A replacement from before the zones is not checked against them. The status does not show zones.
