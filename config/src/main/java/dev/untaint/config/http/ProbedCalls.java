@@ -92,7 +92,8 @@ public final class ProbedCalls {
                 BodyHandlers.discarding());
     }
 
-    private static HttpResponse<InputStream> sendRequest(HttpClient http, HttpRequest request, Probe headerProbe, Probe bodyProbe)
+    private static HttpResponse<InputStream> sendRequest(
+            HttpClient http, HttpRequest request, Probe headerProbe, Probe bodyProbe)
             throws IOException, InterruptedException {
         String address = request.uri().getAuthority();
         FutureTask<HttpResponse<InputStream>> call = new FutureTask<>(() -> http.send(

@@ -178,6 +178,8 @@ final class OwnerHealth {
                 : host.table.getAssignment(info.id()).standbyId();
         if (standbyId == Member.NONE || standbyId == host.self.nodeId() || host.isDrained(standbyId)) {
             standbyProber = null;
+            // An owner that has recovered must not yield on its last observation.
+            judge.addObservation(CLIENTS_ID, new Observation(host.self.nodeId(), 0, new long[2], nowMillis));
             return;
         }
         Network network = host.environment.network();

@@ -93,7 +93,9 @@ public final class ClusterEndpoints {
                 AccessControl.INTERNAL_PATH + "monotonic-millis",
                 context -> Json.respond(context, replicas.getContext().getMonotonicMillis()));
         routes.get(LeaderClient.LEADER_CHECK_PATH, context -> Json.respond(context, local.readGroup(_ -> true)));
-        routes.get(LeaderClient.COORDINATOR_CHECK_PATH, context -> Json.respond(context, local.readCoordinator(_ -> true)));
+        routes.get(
+                LeaderClient.COORDINATOR_CHECK_PATH,
+                context -> Json.respond(context, local.readCoordinator(_ -> true)));
         routes.post(AccessControl.INTERNAL_PATH + "drop-history-caches", context -> {
             replicas.dropHistoryCaches();
             Json.respond(context, Map.of());

@@ -246,7 +246,12 @@ public final class LeaderClient implements AutoCloseable {
                     .timeout(timeout);
             headers.forEach(request::header);
             try {
-                HttpResponse<InputStream> response = ProbedCalls.sendRequestUnlessReplaced(http, request.build(), LONG_TIMEOUT, () -> replicas.stream().anyMatch(other -> other.replica() != node.replica() && isLeader(other, group)));
+                HttpResponse<InputStream> response = ProbedCalls.sendRequestUnlessReplaced(
+                        http,
+                        request.build(),
+                        LONG_TIMEOUT,
+                        () -> replicas.stream()
+                                .anyMatch(other -> other.replica() != node.replica() && isLeader(other, group)));
                 if (response.statusCode() != HttpStatus.SERVICE_UNAVAILABLE.getCode()) {
                     leaderReplicas.put(group, node.replica());
                     return response;
