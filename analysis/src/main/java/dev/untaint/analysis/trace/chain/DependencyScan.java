@@ -85,7 +85,7 @@ final class DependencyScan {
         }
         reader.clearCache();
         nextOffset = count < offsets.size() ? offsets.getLong(count) : toOffset;
-        return count + 1;
+        return count + 1L;
     }
 
     private void scanRecord(RecordView record, Candidates dependencies) {
