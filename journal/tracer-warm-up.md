@@ -53,3 +53,15 @@ had met no tree of summaries, no later run and no direct read. Some of the deopt
 
 Principals gained nothing by themselves. Trap limits gain as much as the span, but would change all code of a log node, and [cost a shard CPU](always-on-cost.md). Their cost on a log node was not measured.
 The warm-up now also reads timelines of that gigabyte from the disk, once per process.
+
+## More rounds for a large history
+
+On the [incident's real machines](removal-speed.md#profile), a leader's compilers still used 7 CPU s during the first round. So the slices are now traced once per 2 GiB of history, up to five times.
+These are two runs each of `IncidentBenchmark trace DIRECTORY 8 warm-up cold cold`, on that entry's typical history, with trap limits of 0.
+
+| CPU seconds | warm-up | first trace | second trace |
+|---|---|---|---|
+| once | 23.1, 23.0 | 4.8, 4.6 | 3.6, 3.4 |
+| five times | 46.1, 45.0 | 3.8, 4.0 | 3.6, 3.5 |
+
+The elapsed times overlapped. The exchange, the saving of members and the feeds' transfer are still not warmed up.

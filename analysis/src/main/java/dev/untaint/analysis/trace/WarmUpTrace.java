@@ -31,7 +31,12 @@ public final class WarmUpTrace {
     /** The slices are spread over this much history, because only older runs have long timelines and direct reads. */
     private static final long MAX_SPAN_BYTES = 1 << 30;
 
-    private static final int ROUND_COUNT = 8;
+    private static final int SLICE_COUNT = 8;
+
+    /** Each slice is traced once for this much history, since a larger repair gains more from complete compilation. */
+    private static final long HISTORY_BYTES_PER_REPETITION = 2L << 30;
+
+    private static final int MAX_REPETITION_COUNT = 5;
     private static final int MEMBERS_PER_ROUND = 8_192;
     private static final int MARKED_PER_ROUND = 256;
     /** Each round ends with a scan of this fraction of the part, as in a repair's later rounds. */
@@ -45,6 +50,7 @@ public final class WarmUpTrace {
     private final long endOffset;
     private final long spanBytes;
     private final long rangeBytes;
+    private final int maxRoundCount;
 
     private final List<Closure> samples = new ArrayList<>();
     private @Nullable Tracer tracer;
@@ -62,6 +68,8 @@ public final class WarmUpTrace {
         endOffset = history.getEndOffset();
         spanBytes = Math.min(MAX_SPAN_BYTES, endOffset - history.getStartOffset());
         rangeBytes = Math.min(HISTORY_BYTES, spanBytes);
+        long repetitionCount = (endOffset - history.getStartOffset()) / HISTORY_BYTES_PER_REPETITION;
+        maxRoundCount = SLICE_COUNT * Math.clamp(repetitionCount, 1, MAX_REPETITION_COUNT);
     }
 
     /** Does a bounded amount of work, and returns whether any is left. */
@@ -75,7 +83,7 @@ public final class WarmUpTrace {
         boolean isSettled = output.idle() && output.unsentFeeds().isEmpty();
         if (!output.refusal().isEmpty() || (isSettled && roundEndOffset == endOffset)) {
             tracer = null;
-            return roundCount < ROUND_COUNT;
+            return roundCount < maxRoundCount;
         }
         roundEndOffset = isSettled ? endOffset : roundEndOffset;
         return true;
@@ -87,7 +95,7 @@ public final class WarmUpTrace {
     }
 
     private Tracer createTracer() {
-        long fromOffset = endOffset - spanBytes + spanBytes / ROUND_COUNT * roundCount++;
+        long fromOffset = endOffset - spanBytes + spanBytes / SLICE_COUNT * (roundCount++ % SLICE_COUNT);
         long[] requestIds = sampleRequestIds(fromOffset);
         long[] markedIds = Arrays.copyOf(requestIds, Math.min(requestIds.length, MARKED_PER_ROUND));
         members = List.of(new MemberBatch(requestIds, requestIds));
@@ -114,7 +122,7 @@ public final class WarmUpTrace {
     /** Returns every second request, sorted, so that folds see both members and survivors. */
     private long[] sampleRequestIds(long fromOffset) {
         LongLinkedOpenHashSet requestIds = new LongLinkedOpenHashSet();
-        history.scan(fromOffset, Math.min(endOffset, fromOffset + rangeBytes / ROUND_COUNT), stored -> {
+        history.scan(fromOffset, Math.min(endOffset, fromOffset + rangeBytes / SLICE_COUNT), stored -> {
             if (stored.record() instanceof StreamRecord.Step step) {
                 requestIds.add(step.request().id());
             }
