@@ -9,3 +9,89 @@ These were written before any machine was borrowed. One machine cannot answer th
 3. What does a real network cost, and a zone that loses power in mid-repair? Is an acknowledged write lost?
 
 The scripts, the zones, the fault and the verification are rehearsed on one machine first.
+
+## The cluster
+
+223 virtual machines with 896 cores ran `incident.yaml`, in [this layout](incident-layout.md): 72 log machines and 144 service machines of 4 cores in three zones, 6 load generators and a driver.
+They share their hosts with other tenants, and their network is a tunnel that runs on their own cores. **Each row is one run**, on new JVMs and evicted page caches, without an earlier plan.
+Service machines with at most 5 processes, which have the hottest shards, also ran the optimizing compiler.
+
+The history has 1.6 billion steps and 240 million keys. A log machine generated its replica of 9.2 to 12.6 GB in 450 to 1,007 s, with a median of 613, and a service machine its stores in a median of 294 s.
+
+| before the removal | measured |
+|---|---|
+| achieved rate | 44,787 of 45,032 requests/s |
+| query p50 and p99 | 39 and 577 ms |
+| command p50 and p99 | 185 and 949 ms |
+| CPU per call, in the JVMs | 436 µs: 369 in services, 67 in log nodes |
+| log per call | 56 bytes |
+| a service machine | 60% busy, 6% stolen by its host, 27,000 packets/s. Its JVMs ran on 1.1 of those 2.4 cores; the rest is the tunnel and the kernel's other work. |
+| a leader's machine, and a follower's | 32% busy and 15% stolen; 11% and 3% |
+
+[The first run](incident-benchmark.md#the-run-at-full-size) had 445 µs per call, and we had blamed its short warm-up. With 90 s the figure is flat from second 50 on. These services have only the
+first compiler and fewer calls to batch, so the two figures do not separate the causes.
+
+## Removal
+
+**Verified, and 14 times slower than its goal.** The oracle took 245 s. It ran without reconcilers, like the first run.
+
+| figure | goal | measured |
+|---|---|---|
+| removed requests, changed fields | | 2,030,447; 2,085,301 |
+| `repair_seconds` | 2.5 | **34.5**, of which the plan took 12.4 |
+| throughput ratio, worst second | 0.95 | **0.9495**, 0.88 |
+| longest hold | 250 ms | **3,345 ms** |
+| query and command p99 during the repair | | 2,515 and 4,493 ms |
+| bytes read and CPU per member | | 12.8 KB, 400 µs; 281 MB of 72 replicas stayed cached |
+
+### The limit
+
+Each row spreads the work that the repair added over what the live traffic left idle. It is a limit for this code's work, not for the problem.
+
+| resource | work | capacity | least seconds |
+|---|---|---|---|
+| **log machines' cores** | 782 CPU s | 216 idle of 288 | **3.6** |
+| service machines' cores | 95 CPU s | 195 idle of 576 | 0.5 |
+| the busiest disk | 1.3 GB of the 28 GB read | 3.5 GB/s | 0.4 |
+| coordination | 9 round trips and 7 commits | at most 17 ms a round trip | 0.3 |
+
+The repair took 9.6 times its limit. Only leaders trace, so two thirds of those idle cores were out of its reach.
+
+### Phases
+
+Seconds since the submission at which half, 90% and all of the 24 groups or 1,000 shards had ended. In round 1 every group keeps receiving members until the last one ends, so its row has each leader's working time.
+
+| phase | from | half | 90% | last | why the last were last |
+|---|---|---|---|---|---|
+| creation | 0 | | | 0.8 | |
+| round 1: the trace | 0.8 | 7.7 | 9.6 | 12.7 | Slower machines. Two leaders with the usual work lost 46 and 49% of their cores to their hosts. |
+| round 2: staging | 12.9 | 13.3 | 14.1 | 14.3 | A leader at 66% steal, and a service machine at 50%. |
+| round 8, one of seven more | 20.3 | 20.3 | 20.6 | 21.3 | One service machine at 60% steal. The median shard took 14 ms. |
+| round 13, between two fences | 26.4 | 26.4 | 26.4 | 29.3 | The same machine. Two of its shards failed over meanwhile. |
+| activation | 31.3 | 31.4 | 31.5 | 32.7 | One service machine at 64% steal. |
+| effects and sweep | 31.3 | 31.7 | 32.1 | 34.5 | The same machine. |
+
+| share of the cores | computing | kernel and sending | waiting for the disk | stolen | idle | waiting for what |
+|---|---|---|---|---|---|---|
+| leaders, round 1 | 37% | 26% | 2% | 11% | 24% | The median tracer was idle for 6.4 s, for other groups' members. |
+| followers, round 1 | 7% | 7% | 2% | 3% | 80% | They do not trace. |
+| services, round 1 | 28% | 32% | 0% | 6% | 33% | Live traffic; no different from before. |
+| leaders, round 2 | 24% | 25% | 3% | 12% | 36% | From here on, tracers were idle for over 80% of each round, for the slowest shards. |
+| services, until 90% had swept | 37% | 33% | 0% | 8% | 22% | |
+
+The tunnel's own process counts as computing and as kernel time. A leader read 100 MB/s in round 1, and its disk was 23% busy.
+
+### Each second
+
+| seconds | what | cause |
+|---|---|---|
+| 0.8 | creation | not broken down |
+| 6.7 | round 1, on a typical leader | Its 4 cores were saturated: about one each for the tracer, the compiler, and the kernel with the tunnel. A leader spent 5.5 CPU s tracing and 7 compiling, although its warm-up had ended. |
+| 5.3 | round 1's tail | two leaders on stolen machines |
+| 11.3 | eight staging rounds | Each waited for a few shards on machines with 50 to 65% steal, and so was too long for the coordinator to fence after it. Together they added 6,000 members to 2 million. |
+| 7.2 | four fences, with three staging rounds between them | Three fences were aborted for such shards. |
+| 0.8 | activation and sweep, until 90% had ended | |
+| 2.4 | their tail | one stolen machine |
+
+So 26 of the 34.5 s went to waiting for the slowest of 216 machines, or to rounds that only that made necessary. A service machine needs 60% of its cores for the live traffic, so one that loses half is saturated.
+The other 8.3 s are still 3.3 times the goal. [The fence of a slow cluster](slow-shard-fence.md) and [the tracer's warm-up](tracer-warm-up.md) follow from this run.
