@@ -33,6 +33,8 @@ public final class BreakdownRecorder {
     private static final String CLOCK_PATH = "/v1/internal/monotonic-millis";
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final int CONNECTION_COUNT = 9;
+    private static final int MAX_ROUND_TRIP_HOSTS = 12;
+    private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
 
     private interface Call<T> {
         T run(String target) throws IOException, InterruptedException;
@@ -45,8 +47,8 @@ public final class BreakdownRecorder {
     private final Map<String, String> hosts = new TreeMap<>();
     private final List<String> logNodes;
     private final List<String> failures = new ArrayList<>();
+    private final Map<String, Long> roundTripMicros = new TreeMap<>();
     private Map<String, DiskSpeed> disks = Map.of();
-    private Map<String, Long> roundTripMicros = Map.of();
     private Collection<String> sampledHosts = List.of();
 
     /** Without {@code machines}, the breakdown has only the leaders' timelines. */
@@ -61,7 +63,11 @@ public final class BreakdownRecorder {
 
     /** Measures the round trips and the log nodes' disks, which takes about a second. The cluster should be idle. */
     public void measureHardware() throws InterruptedException {
-        roundTripMicros = callAll("round trip", nodesByHost.keySet(), this::measureRoundTripMicros);
+        // One host at a time, since hundreds of handshakes would wait for each other on this machine.
+        List<String> allHosts = List.copyOf(nodesByHost.keySet());
+        for (int index = 0; index < allHosts.size(); index += Math.ceilDiv(allHosts.size(), MAX_ROUND_TRIP_HOSTS)) {
+            roundTripMicros.putAll(callAll("round trip", List.of(allHosts.get(index)), this::measureRoundTripMicros));
+        }
         if (machines != null) {
             List<String> logHosts = cluster.getLogNodes().stream()
                     .map(NodeConfig::host)
@@ -158,7 +164,7 @@ public final class BreakdownRecorder {
         for (int index = 0; index < CONNECTION_COUNT; index++) {
             try (Socket socket = new Socket()) {
                 long startNanos = System.nanoTime();
-                socket.connect(address);
+                socket.connect(address, CONNECT_TIMEOUT_MILLIS);
                 shortestNanos = Math.min(shortestNanos, System.nanoTime() - startNanos);
             }
         }

@@ -55,7 +55,7 @@ record LimitTable(Recording recording) {
         return table.formatSection(
                 "Limits",
                 "The work that the repair added to the live traffic's until `done`, spread evenly over the capacity."
-                        + " Speeds are the medians of all machines, measured before the repair.");
+                        + " Speeds are the medians over machines, measured before the repair.");
     }
 
     private void addCpuRow(MarkdownTable table, String resource, List<Samples> machines) {
