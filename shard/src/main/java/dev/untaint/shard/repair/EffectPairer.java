@@ -15,6 +15,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Pairs the effects and emits of an activated repair, a page of keys at a time: a background thread plans it from the
@@ -23,6 +25,9 @@ import java.util.Objects;
  */
 final class EffectPairer {
     private static final int MAX_PAGE_KEYS = 512;
+
+    /** A held call waits for the page that is being planned, so pages start at this size again after each. */
+    private static final int MIN_PAGE_KEYS = 16;
 
     /** A page ends with the key that reaches this size. */
     private static final long FULL_PAGE_BYTES = 4 << 20;
@@ -56,11 +61,9 @@ final class EffectPairer {
     /** The keys for which a call waits. */
     private final LinkedHashSet<String> awaitedKeys = new LinkedHashSet<>();
 
+    private int maxPageKeys = MIN_PAGE_KEYS;
     private boolean storeCaughtUp;
     private boolean planning;
-
-    /** The first of the unplanned keys is awaited. */
-    private boolean hasUrgentKey;
 
     EffectPairer(RepairFollower repair, Commit commit, StagedEmits staged, EffectResolver resolver, RepairPacer pacer) {
         this.repair = repair;
@@ -97,15 +100,30 @@ final class EffectPairer {
     boolean holdsCalls(String key) {
         if (!staged.isEmpty() && staged.mayNeedReconciler(key)) {
             unplannedKeys.addFirst(activateKey(staged.takeKey(key)));
-            hasUrgentKey = true;
         }
         ActiveKey active = activeKeys.get(key);
         boolean isHeld = active != null && active.reconciliationCount > 0;
         if (isHeld && awaitedKeys.add(key)) {
+            maxPageKeys = MIN_PAGE_KEYS;
+            moveAwaitedKeysForward();
             repair.startWorkIfReleased();
             planPage();
         }
         return isHeld;
+    }
+
+    /** Keeps the order of each key's decisions. */
+    private void moveAwaitedKeysForward() {
+        moveForward(unplannedKeys, TakenKey::key);
+        moveForward(decisions, decision -> decision.pairing().key());
+        moveForward(provisionalDecisions, decision -> decision.pairing().key());
+    }
+
+    private <T> void moveForward(ArrayDeque<T> queue, Function<T, String> getKey) {
+        Predicate<T> isAwaited = element -> awaitedKeys.contains(getKey.apply(element));
+        List<T> awaited = queue.stream().filter(isAwaited).toList();
+        queue.removeIf(isAwaited);
+        awaited.reversed().forEach(queue::addFirst);
     }
 
     /** Works until the pacer, a background thread, the resolver or the reconcilers make it wait. */
@@ -117,7 +135,8 @@ final class EffectPairer {
             resolveStatus(provisionalDecisions.removeFirst().pairing());
         }
         while (!decisions.isEmpty()
-                && repair.host.getDueReconciliationCount() < MAX_DUE_RECONCILIATIONS
+                && (repair.host.getDueReconciliationCount() < MAX_DUE_RECONCILIATIONS
+                        || awaitedKeys.contains(decisions.getFirst().pairing().key()))
                 && pacer.hasCapacity()) {
             if (!recordDecisions()) {
                 break;
@@ -133,24 +152,29 @@ final class EffectPairer {
         return taken;
     }
 
+    private boolean hasUrgentKey() {
+        return !unplannedKeys.isEmpty()
+                && awaitedKeys.contains(unplannedKeys.getFirst().key());
+    }
+
     private void planPage() {
         boolean hasBacklog = decisions.size() + provisionalDecisions.size() >= MAX_RECORD_DECISIONS;
-        if (!storeCaughtUp || planning || resolver.isBlocked() || (hasBacklog && !hasUrgentKey)) {
+        if (!storeCaughtUp || planning || resolver.isBlocked() || (hasBacklog && !hasUrgentKey())) {
             return;
         }
-        hasUrgentKey = false;
         List<TakenKey> page = new ArrayList<>();
-        while (page.size() < MAX_PAGE_KEYS
+        while (page.size() < maxPageKeys
                 && !unplannedKeys.isEmpty()
                 && (!hasBacklog || awaitedKeys.contains(unplannedKeys.getFirst().key()))) {
             page.add(unplannedKeys.removeFirst());
         }
-        for (TakenKey next; !hasBacklog && page.size() < MAX_PAGE_KEYS && (next = staged.takeNextKey()) != null; ) {
+        for (TakenKey next; !hasBacklog && page.size() < maxPageKeys && (next = staged.takeNextKey()) != null; ) {
             page.add(activateKey(next));
         }
         if (page.isEmpty()) {
             return;
         }
+        maxPageKeys = Math.min(MAX_PAGE_KEYS, 2 * maxPageKeys);
         planning = true;
         PairingPlanner planner = repair.pairings.createPlanner(commit.epoch());
         session.submit(
@@ -191,6 +215,9 @@ final class EffectPairer {
                 (decision.isProvisional() ? provisionalDecisions : decisions).add(decision);
             }
             releaseKey(key, active);
+        }
+        if (!awaitedKeys.isEmpty()) {
+            moveAwaitedKeysForward();
         }
     }
 
