@@ -20,6 +20,33 @@ so the newer side runs without them.
 The newer incident run was not cold: 5.5 GB stayed in the page cache. So only that row gained, and its gain may be overstated. The latencies and the summary got worse, although
 each change had gained in its own micro benchmark.
 
+## 8737e64c
+
+The same runs, with each thread's CPU time by kind. Only the gateway's and the statement's handlers lost `RESUBMITTABLE`, since 4a12fc92 has it for `settle` too.
+
+| run | 4a12fc92 | 8737e64c |
+|---|---|---|
+| `medium.yaml` with half its history, two runs: `done`, s | 3.75, 3.08 | 2.79, 2.79; swept after 3.04, 2.93 |
+| its plan, s | 2.01, 1.59 | 1.79, 1.70 |
+| its longest hold, ms | 85, 74 | 85, 81 |
+| its query p99 during the repair, ms | 132, 115 | 171, 149 |
+| its command p99 during the repair, ms | 534, 470 | 589, 568 |
+| its query p50; command p50, ms | 8.5, 7.5; 33.0, 29.7 | 7.3, 7.9; 29.5, 31.2 |
+| its CPU per call, µs | 122, 115 | 114, 118 |
+| the services' optimizing compilers until the plan; after it, CPU s | 3.4, 3.1; 9.5, 9.1 | 5.9, 5.8; 5.4, 5.8 |
+| the services' background threads until the plan, CPU s | 1.2, 1.1 | 2.9, 2.8 |
+| `incident-local.yaml` with half its commands, one run: the summary; with `exposed`, s | 2.6; 7.9 | 2.8; 8.5, and [not cold](breakdown.md#runs-that-were-not-cold) |
+
+So the hold, the medians and the CPU per call **did not get worse**: the earlier differences are as large as those between runs of one commit. The p99 did, by 10 to 30%. The shards now work
+and compile more during the trace, and the peak after the activation is higher and shorter: 330 ms for queries, against 200.
+
+In that peak, the services' compilers run on up to 14 of the 32 cores, while up to 39 event loops wait for a core, and none runs more than half of the time. It is the
+[known cost](tail-latency.md) of 74 JVMs that each compile the sweep.
+
+**Wrong guess:** that the cause is the work before `done`, which no longer ramps up. One run had the ramp-up from the activation on, and the sweep only after 500 ms. Its host was
+contended, as was its control's, so only the shape counts: the compilers' peak moved with the sweep. The queries had two peaks of about 400 ms instead of one of 690, and the command p99 stayed, at 918 against 924 ms.
+It was not kept, and **the p99 is not fixed**.
+
 ## Two experiments whose code is lost
 
 An event loop for the HTTP ingress, and a [warm-up of the replay engine](replay-speed.md), were unfinished. They stayed on branches that were never pushed, and those no longer exist.

@@ -71,3 +71,25 @@ The two decompressions alone take nearly the third that was the goal, so no scan
 | Scan a third on each replica, as `507e7431` did | No gain on one machine, whose cores the four leaders already fill. Up to a factor of 3 on separate machines. Not ported. |
 
 `requests` and `changes` take 2.4 and 4.3 CPU seconds in a JVM's first run, and 0.8 and 1.6 in its second. So two thirds of a first summary is compilation and cold code.
+
+## Warming up the scans
+
+On a halved `incident-local.yaml` and 32 idle cores, the summary's own threads took 3 to 5 CPU seconds of its 2.6 s, and the log nodes' optimizing compilers 21 to 24, in
+[both versions](comparisons-with-0.2.md). So a leader now follows the tracer's warm-up with the scans of a summary (`WarmUpSummary`), on the same sampled requests and without shards.
+
+`IncidentBenchmark generate DIRECTORY 0.2 cluster.log_groups=1 'cluster.shards={gateway: 2, ledger: 2}' attack.payout_rates=120` has 26,860 members. `summarize DIRECTORY 4 warm-up cold` ran on four busy cores.
+The runs did not alternate, and the benchmark now reads through the node's class of history, as the warm-up does.
+
+| CPU seconds, with the compilers | warm-up | `requests` | `changes` | `exposed` |
+|---|---|---|---|---|
+| the tracer's warm-up only, two runs | 21.3, 22.8 | 2.7, 2.6 | 4.4, 4.7 | 14.2, 14.3 |
+| with the summary's, one run | 27.2 | 1.6 | 2.8 | 9.4 |
+| a JVM's second summary, for comparison | | 0.6, 0.7 | 1.5, 2.3 | 10.7, 11.5 |
+
+What stays cold is the rows' JSON, the combining node, and the shards' evaluation. **The goal of a third of the time is still missed.**
+
+| redesign | verdict |
+|---|---|
+| Skip the timelines of created fields, as the tracer does | A row needs the value, and the write column has only its length. Not built. |
+| Start `exposed` with the other sections | It would end up to 2.6 s earlier on 32 cores, and delay the others on a log machine of 4. Not built. |
+| Scan on the followers too | As above: no gain on one machine. Not ported. |
