@@ -78,3 +78,4 @@ A prototype served the connections on a second event loop, and passed requests a
 | two loops | 5,384 and 8,600 | 84% and 66% |
 
 That is not conclusive, and it adds two wake-ups to every request. So it was not adopted, and needs runs on an idle machine.
+A later run with one loop kept 76% of 5,058 requests/s, at a load average of over 100.

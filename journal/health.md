@@ -56,6 +56,10 @@ Ten nodes shared one core with eight spinning processes for 60 s, at 40 commands
 
 The rules for the disk and the backlog have tests in the simulator and of the judge, and no measurement of their own. Raft's timeouts still elect another leader after a stall of half a second.
 
+**At full size,** with 1,000 shards at 45,000 requests/s, no leader yielded during a removal or its lead-in. Thirteen owners gave up their shards, five of them on an observation
+that had already ended, which is now withdrawn. Several leaders lost 45 to 70% of their cores to their hosts, and were the last to finish the trace. They stayed, since they still got over a fifth of a core.
+Moving them would probably have helped. An idle follower's steal time cannot show that, since steal needs demand. `CpuTest` on all cores of both could, and was not built.
+
 ## What it replaced, and what stays
 
 The judge replaced the counting in `ReachabilityMonitor`. It decides every move of a role whose holder still runs. It runs in that holder, so it cannot replace these:
@@ -83,6 +87,8 @@ The leader was killed while all three replicas had the delay, once for each. Bef
 | 350 ms | 1.7 s | 5.7 s |
 | 600 ms | 3.3 s | 10.6 s |
 | 1 s | 5.4 s | 18.4 s |
+
+The limit of 2 s stays. A shard's lease is at most 3 s, so a group with slower fsyncs would serve little even with a leader.
 
 ## A witness of a graceful stop
 

@@ -46,6 +46,14 @@ The other faults show only at size, and were found by reading. The fixes for the
 
 After the changes, the same cut served all keys after 2.5 s at a load average of 79, so the small cluster gained nothing measurable. In the simulator, 1,000 shards in 24 groups were all served after 2.75 and 3.0 s, before the change of the witness.
 
+One more run of each kind had a load average of 165 to 193 on 32 cores, and **missed the goal**:
+
+| fault | all keys served after | repair |
+|---|---|---|
+| none | | 3.6 s |
+| silent cut | 3.1 s | 4.1 s |
+| kill | 3.9 s | 7.2 s |
+
 A new leader could count the leases from its last contact with its predecessor, which would save about 0.6 s. That was not built. It changes the argument that excludes a second owner,
 and the live owners need most of that time to find the new leader.
 
