@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.api.CommandRef;
 import dev.untaint.api.Service;
 import dev.untaint.config.ClusterFile;
-import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,12 +41,17 @@ class RootTokenRotationTest {
         }
     }
 
-    /** Every node but the coordinator forwards this call. */
-    private static void assertStatus(ClusterFile file, String token, int expected) throws IOException {
+    /** Every node but the coordinator forwards this call. During an election it gets 503, whatever the token. */
+    private static void assertStatus(ClusterFile file, String token, int expected) {
         for (URI url : file.getAdminUrls()) {
-            try (var call = new RawAdminCall(url, "GET /v1/tokens HTTP/1.1", token, 0)) {
-                assertThat(call.readResponse()).startsWith("HTTP/1.1 " + expected);
-            }
+            var response = new AtomicReference<>("");
+            ProcessCluster.waitUntil("a response other than 503", () -> {
+                try (var call = new RawAdminCall(url, "GET /v1/tokens HTTP/1.1", token, 0)) {
+                    response.set(call.readResponse());
+                }
+                return !response.get().startsWith("HTTP/1.1 503");
+            });
+            assertThat(response.get()).startsWith("HTTP/1.1 " + expected);
         }
     }
 }

@@ -3,8 +3,8 @@ package dev.untaint.simulator;
 import static dev.untaint.simulator.Scenario.FORGER;
 import static dev.untaint.simulator.Scenario.GET;
 import static dev.untaint.simulator.Scenario.USER;
+import static dev.untaint.simulator.Scenario.add;
 import static dev.untaint.simulator.Scenario.call;
-import static dev.untaint.simulator.Scenario.set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.untaint.model.record.Value;
@@ -18,16 +18,16 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Repairs a taint chain whose links alternate between two log groups. */
+/** Repairs a taint chain whose links alternate between two log groups. They are adds, so each needs a message. */
 class ChainTest {
     private static final int LINK_COUNT = 300;
 
     @Test
     void linksShareFeedChunks() {
         Scenario scenario = new Scenario();
-        scenario.runCommand(FORGER, getKey(0), set(1));
+        scenario.runCommand(FORGER, getKey(0), add(1));
         for (int link = 1; link <= LINK_COUNT; link++) {
-            scenario.runCommand(USER, getKey(link), call(Program.createQuery(getKey(link - 1), GET)), set(1));
+            scenario.runCommand(USER, getKey(link), call(Program.createQuery(getKey(link - 1), GET)), add(1));
         }
         List<Message> messages = new ArrayList<>();
         scenario.getCluster().getNetwork().addFilter(envelope -> {
