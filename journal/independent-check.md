@@ -8,6 +8,7 @@ A [fourth check](#the-check-of-the-seven-rules) covers the commits from `bc612d4
 A [fifth](#the-check-of-failover-and-resumption) covers failover, resumption and spares. **It found four more**, of which three have fixes. Its last commit is `f8de89b9`.
 A [sixth](#the-check-of-replay) covers replay, up to `9af0cf38`. **It found one more**, now confirmed fixed.
 A [seventh](#the-check-of-backups-causes-and-the-sweep-after-done) covers backups, causes and the sweep after `done`. It found no wrong answer and no loss.
+An [eighth](#the-check-of-release-030) covers zones, chains, deployments and the upgrade to 0.3.0. It found neither.
 
 ## What is promised, and how it was checked
 
@@ -446,3 +447,42 @@ Made by a model that had written none of the code, with real processes and publi
 - **The check's mistakes.** The model of causes missed that a revert changes the payloads of emitters that ran after the replay, which rightly removes their consequences. In the first run of restores,
   half the requests got 400, since they called the added service from processes that did not know it.
 - **Not checked:** S3, `backup run`, `restore-nodes`, TLS, zones, spares, power loss, slow disks, replays under partitions, and causes with compensators, reconcilers, equal emits or expired tokens. The four new workloads had no planted violation.
+
+## The check of release 0.3.0
+
+Made by a model that had written none of the code, with real processes and public interfaces only. Each cluster has 6 log nodes in 2 groups, and 6 shards of 2 services, in three zones.
+Each node has a network namespace. The machine's load average was 80 to 150 on 32 cores, so no time or throughput is judged. **No run found a wrong answer or a loss.**
+
+Six clients each send one command at a time to keys of their own, with an idempotency key, and repeat it until the status is final. Their reads reach their writes, inputs, outputs and payloads.
+Each client's history so has one possible order, and a serial model computes every epoch from what the clients sent. It needs no `/v1/history`, and takes only the stopped requests from the reports.
+
+| promise | compared with the model |
+|---|---|
+| Durable, exact | Each acknowledged output in its epoch, and the final fields |
+| The closure | `requests` has exactly the model's commands, and about its number of children. A command with 409 has seen a difference. |
+| A replay | `replayed` has exactly the commands that see a difference. A stop needs the reason of an interruption. |
+| No mix | Each value of an unflagged query is a current one of its epoch. A request after `done` has the new epoch. |
+| Effects, exactly once | Executed and reconciled amounts add up to the corrected one. A cancelled effect never arrives, and an irreversible one has. |
+
+After a run, the verifier must find a missing member, a further member and a wrong output that are planted in its record.
+A fault starts while a repair traces, after its apply, or at its fence. A zone stays down until the repair is `done`.
+
+| scenario on `801a4682` | commands | repairs | faults | result |
+|---|---|---|---|---|
+| Removals. A zone is killed, silently cut off, or paused. An owner and its standby lose their disks. | 2,670 | 5 | 5 | Pass |
+| Replays, with the same faults | 2,802 | 5 | 5 | Pass |
+| Replays under random partitions, also one-way, and then a removal that reaches back before them. Twice. | 3,779 | 8 | 32 | Pass |
+| Four chains across both log groups, of about 600 links in a removal and 250 or more in a replay. A leader is killed. | 10,156 | 4 | 4 | Pass |
+| 16 clients read and then set one counter. A leader is killed in each replay. The tickets must be 1 to N, in their original order. | 6,808 | 3 | 3 | Pass |
+| A replay while a process lacks the handler, which is then deployed or killed, and one while a process is down. `violations` must have exactly the keys that reconcilers' children have made negative. | 4,406 | 4 | 3 | Pass |
+| `accept-loss` in a split, and just after one. Two replicas lose their disks. | 1,724 | 2 | 2 | Pass |
+| The same, with all three replicas of the source back at their state before the split | 1,740 | 2 | 2 | Pass |
+| TLS. The root token is rotated during a replay, a spare replaces a replica, and a second replica is then killed. | 3,104 | 3 | 2 | Pass |
+| A backup during a split, a replay and a killed zone. The restored cluster finishes that replay, and removes an earlier attack. | 1,568, and 1,915 with the restored history | 2, and 3 after the restore | 1 | Pass |
+| Data of `4a12fc92`, killed under load with two removals and an open plan. The new build applies the plan, replays, reverts an old removal, and removes. | 3,331 | 6 | 2 | Pass |
+
+- **A message points at the wrong processes.** While `s1-0` lacked the handler, `blocked_on` said "other or unknown code on s1-1, s1-2". Those two had it.
+- **A replay barely outran live chains on starved cores.** In a first attempt, each live command lengthened a chain across both groups, and a round trip took about 10 ms. The replay needed over 12 rounds,
+  and ended after about 140 s. That attempt was stopped without a verdict, and most live commands of the runs above lengthen no chain.
+- **Not checked:** power loss, slow disks, clocks, retention, containments, pins, causes, compensators, S3, joined and embedded processes, closures that spill, and a loss of acknowledged commands before `accept-loss`.
+  Clients share a key only in the counter's scenario, and chains repeat no value. The upgrade, `accept-loss` and the restored cluster have no check of the effects' amounts.
