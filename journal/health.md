@@ -47,14 +47,15 @@ The simulator first showed no verdict for a starved leader. Its model of Raft to
 | Ignore unanswered probes only at a tick that is 250 ms late. | Too weak, by the rehearsal's logs: probes wait behind appends through many shorter turns. |
 | **While the loop is late, count only a silence of 15 s.** | Chosen. Ignoring it for good would leave an overloaded leader's broken link unrepaired. |
 
-Ten nodes shared one core with eight spinning processes for 60 s, at 40 commands/s with three removals. One run each, before the last three rules. Other work loaded the core unequally, so only the counts compare.
+Ten nodes shared one core with eight spinning processes for 60 s, at 40 commands/s with three removals. One run each. Other work loaded the core unequally, so only the counts compare.
 
 | version | yields | new terms | removals, s |
 |---|---|---|---|
 | before | 5 | 10 | 19.7, 3.9, 2.8 |
 | with `CpuTest` | 0 | 0 | 17.9, 8.0, 16.8 |
+| with all rules, at a load average of 190 | 0 | 6 | 37.5, 4.6, 5.2 |
 
-The rules for the disk and the backlog have tests in the simulator and of the judge, and no measurement of their own. Raft's timeouts still elect another leader after a stall of half a second.
+The rules for the disk and the backlog have tests in the simulator and of the judge, and no measurement of their own. In the last run, 14% of the commands failed. Raft's timeouts still elect another leader after a stall of half a second.
 
 **At full size,** with 1,000 shards at 45,000 requests/s, no leader yielded during a removal or its lead-in. Thirteen owners gave up their shards, five of them on an observation
 that had already ended, which is now withdrawn. Several leaders lost 45 to 70% of their cores to their hosts, and were the last to finish the trace. They stayed, since they still got over a fifth of a core.

@@ -41,7 +41,7 @@ The other faults show only at size, and were found by reading. The fixes for the
 | A group with most owners in the lost zone suspected the network. | Standbys report their owner's zone, and one zone does not count. | 4 s for such a group, by its timeout. |
 | A standby's witness began at its first accepted poll. For group 0, that follows the slowest election of all groups. | It begins with the term, and needs no accepted poll. | Up to 250 ms, and more for group 0. Not measured alone. |
 | With zones in turn, all standbys of a zone were in the next one. | They are spread over the other zones. | 1.5 times the load instead of twice. |
-| A shard without owner and standby waited 8 s for missed heartbeats. | The group reports it when the lease ends, and a third process becomes its standby. As its target, that process would also take the shard from an owner that only restarts. | 9.0 to 2.0 s with real processes, and no failed command. |
+| A shard without owner and standby waited 8 s for missed heartbeats. | The group reports it when the lease ends, and a third process becomes its standby. As its target, that process would also take the shard from an owner that only restarts. | 9.0 to 2.0 s with real processes, and no failed command. A second run, at a load average of 190, took 4.6 s. |
 | An admin call waited 6 s for a silent node, and a change that could not be repeated met the same node again. | It leaves the node once another one leads, and the next call starts after it. | With the coordinator frozen, creating a repair took 52 s before, and 2.7 s after. One run each. |
 
 After the changes, the same cut served all keys after 2.5 s at a load average of 79, so the small cluster gained nothing measurable. In the simulator, 1,000 shards in 24 groups were all served after 2.75 and 3.0 s, before the change of the witness.
