@@ -38,6 +38,7 @@ The report lists it as stopped.
 | 31000346, `small`, causes | An effect is unpaired, and the oracle expects `changed`. | An operator had released its corrected payload. The next repair left the key alone, but the oracle paired all its effects again, and gave the replaced one another emit of its request. Such pairs now stay, like those of a new run. |
 | 31000679, `membership` | No `allow_compensations` is required, and the oracle expects it. | An `unknown` effect had got its emit back by a revert, and lost it again. It is never compensated, but the oracle counted every attempted effect. |
 | 7200324, removals | The serial oracle finds no reason for a member. | Only an aborted attempt of its step had read the forged value. That may have caused the abort, so the tracer counts it, as does the removal's oracle. The serial oracle now gets such reads too. |
+| 31005431, `growing` | A replay is refused for the retention, although its selector's times are covered. | The selector also includes the id of an older request. The check accepted that only if the refusal named the request, but the engine had met an expired new child first. |
 
 ## Others
 
