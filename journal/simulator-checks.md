@@ -127,3 +127,20 @@ Each range of new seeds ran on the newest commit of its time. `mixed` is `--all-
 | 7021546, `mixed` and `membership` on `5b37c935` | The engine deferred one call for ever, and filled the heap. That ended its range, which the table omits. | `e3fc4897` is reverted |
 
 No single commit has passed 20,000 seeds.
+
+### With all kinds of repair, causes and zones
+
+Each range has 1,000 seeds: 40% `small`, 25% each `growing` and `membership`, and 10% `zones`, half of each with causes. From `71ffab43` on, outdated processes lack the handler, and the checks of pins and sweeps are strict.
+
+| commit | first seed | failed |
+|---|---|---|
+| `b885a990` | 31000000 | 2 |
+| `79784896` | 31001000 | 0 |
+| `f11e654a` | 31002000 | 2 |
+| `71ffab43` | 31003000 | 0 |
+| `d8c8a0d9` | 31004000 | 0 |
+| `38fe5106` | 31005000 | 1 |
+| `156ee775` | 33000000 | 0 |
+| `3f1463dc` | 31006000 | 0 |
+
+All five were [gaps of the checks](bugs/replay-seed-failures.md#the-oracle-was-wrong), and pass on their commits with the corrected checks. The stricter checks found nothing.
