@@ -3,7 +3,6 @@ package dev.untaint.analysis.replay;
 import dev.untaint.analysis.replay.message.EngineMessage;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.Timestamps;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * the records in use close together. No result depends on it. The engine's thread calls it.
  *
  * <p>The window moves forward in <b>slices</b> of about equal work, and other engines may be a few slices ahead.
- * No slice starts while those after the oldest unfinished work of all engines have had much work. While
+ * No slice starts while many calls wait for a message or an executor. While
  * many calls run more than once, this engine folds only up to the <b>lead</b> after the oldest unfinished work of all
  * engines. No limit precedes its engine's oldest work, so the engine that is furthest behind can always go on.
  */
@@ -21,8 +20,8 @@ final class TimeWindow {
     private static final long MAX_SPAN = 86_400_000 * MILLISECOND;
     private static final int PEER_SLICES = 8;
 
-    /** The slowest request takes about a second on busy machines, and the others must go on meanwhile. */
-    private static final int MAX_UNFINISHED_SLICES = 24;
+    /** It counts calls and not the time since the oldest, so that one slow shard does not stop the others. */
+    private static final long MAX_WAITING_CALLS = 4_096;
 
     /** A suspect causes about this much work, in all engines and mostly after its slice has ended. */
     private static final int WORK_PER_SUSPECT = 256;
@@ -35,11 +34,6 @@ final class TimeWindow {
 
     /** The lead changes after this many executions. */
     private static final int SAMPLE_EXECUTIONS = 64;
-
-    private record EndedSlice(long endTimestamp, long workCount) {}
-
-    /** Those whose calls may still run. Each but the last has the work of half a slice or more. */
-    private final ArrayDeque<EndedSlice> unfinishedSlices = new ArrayDeque<>();
 
     private final EngineMessage.WindowLimit[] peerLimits;
     private final long sliceWork;
@@ -87,29 +81,14 @@ final class TimeWindow {
     }
 
     /** {@code firstTimestamp} is that of the first fold that waits, or {@link Long#MAX_VALUE}. */
-    boolean canReach(long firstTimestamp) {
+    boolean canReach(long firstTimestamp, long waitingCount) {
         return firstTimestamp != Long.MAX_VALUE
                 && firstTimestamp <= getLimit()
-                && (countUnfinishedWork() < MAX_UNFINISHED_SLICES * sliceWork || firstTimestamp <= findOldestOfAll());
-    }
-
-    private long countUnfinishedWork() {
-        long oldest = findOldestOfAll();
-        while (!unfinishedSlices.isEmpty() && unfinishedSlices.getFirst().endTimestamp < oldest) {
-            unfinishedSlices.removeFirst();
-        }
-        long sum = 0;
-        for (EndedSlice ended : unfinishedSlices) {
-            sum += ended.workCount;
-        }
-        return sum;
+                && (waitingCount < MAX_WAITING_CALLS || firstTimestamp <= findOldestOfAll());
     }
 
     /** Adds a slice that starts at {@code firstTimestamp}, which it {@link #canReach}. */
     void addSlice(long firstTimestamp) {
-        boolean joinsLast = !unfinishedSlices.isEmpty() && unfinishedSlices.getLast().workCount < sliceWork / 2;
-        unfinishedSlices.add(
-                new EndedSlice(sliceEnd, workCount + (joinsLast ? unfinishedSlices.removeLast().workCount : 0)));
         if (workCount > 2 * sliceWork) {
             slice = Math.max(MILLISECOND, slice / (workCount / sliceWork));
         } else if (workCount < sliceWork / 2 && isSliceWhole) {
