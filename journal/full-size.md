@@ -16,7 +16,7 @@ The scripts, the zones, the fault and the verification are rehearsed on one mach
 They share their hosts with other tenants, and their network is a tunnel that runs on their own cores. **Each row is one run**, on new JVMs and evicted page caches, without an earlier plan.
 Service machines with at most 5 processes, which have the hottest shards, also ran the optimizing compiler.
 
-The history has 1.6 billion steps and 240 million keys. A log machine generated its replica of 9.2 to 12.6 GB in 450 to 1,007 s, with a median of 613, and a service machine its stores in a median of 294 s.
+One history, generated by `23a68254`, served all rows. It has 1.6 billion steps and 240 million keys. A log machine generated its replica of 9.2 to 12.6 GB in 450 to 1,007 s, with a median of 613, and a service machine its stores in a median of 294 s.
 
 | before the removal | measured |
 |---|---|
@@ -33,7 +33,7 @@ first compiler and fewer calls to batch, so the two figures do not separate the 
 
 ## Removal
 
-**Verified, and 14 times slower than its goal.** The oracle took 245 s. It ran without reconcilers, like the first run.
+**Verified, and 14 times slower than its goal.** The oracle took 245 s. It ran on `4bfc4b4d`, without reconcilers, like the first run.
 
 | figure | goal | measured |
 |---|---|---|
@@ -93,5 +93,48 @@ The tunnel's own process counts as computing and as kernel time. A leader read 1
 | 0.8 | activation and sweep, until 90% had ended | |
 | 2.4 | their tail | one stolen machine |
 
-So 26 of the 34.5 s went to waiting for the slowest of 216 machines, or to rounds that only that made necessary. A service machine needs 60% of its cores for the live traffic, so one that loses half is saturated.
+So up to 26 of the 34.5 s went to waiting for the slowest of 216 machines, or to rounds that this caused; one staging round and one fence are always needed. A service machine needs 60% of its cores for the live traffic, so one that loses half is saturated.
 The other 8.3 s are still 3.3 times the goal. [The fence of a slow cluster](slow-shard-fence.md) and [the tracer's warm-up](tracer-warm-up.md) follow from this run.
+
+## Replay
+
+**Verified, and 30 times slower than its goal.** It ran on `4b9479b2`, with reconcilers and a warm-up of 75 s. The oracle took 386 s.
+
+| figure | goal | measured |
+|---|---|---|
+| requests run again, changed fields | | 1,484,944; 1,131,139 |
+| `repair_seconds` | 15 | **457**, of which the plan took 412 |
+| throughput ratio, worst second | 0.95 | 0.995, 0.82 |
+| honest requests lost | 0.01% | 72 of 1,485,016, or 0.005% |
+| error in the sellers' money | | 181.59 for 2 sellers; without a repair 5,432,099.54 for 4,391 |
+| longest hold | | 2,644 ms |
+| query and command p99 during the repair | | 512 and 1,218 ms; before it 730 and 1,245 |
+| the limit: 8,829 CPU s on the 211 idle cores of the log machines | | 42 s. The services' cores give 10 s, and the busiest disk 2.5. |
+
+The repair took 11 times its limit, and the limit alone is 2.8 times the goal: a rerun cost the log nodes 5.6 ms of CPU.
+
+| phase | from | half | 90% | last | why the last were last |
+|---|---|---|---|---|---|
+| marked search | 0.3 | 2.4 | 5.1 | 12.8 | The same two leaders as in the removal, at 45 and 47% steal. |
+| round 1 | 0.3 | 411.7 | 411.7 | 411.7 | All groups advance through the history together, so all end together. |
+| round 2 | 411.8 | 436.0 | 436.4 | 437.4 | A service machine at 45% steal. |
+| round 4, one of thirteen more | 440.1 | 440.7 | 440.9 | 442.0 | The same machine, at 63%. |
+| effects and sweep | 453.0 | 453.0 | 453.7 | 457.3 | Two `notification` shards, which resolve the changed emails, on machines that were 93 to 95% busy or stolen. |
+
+| share of the cores | computing | kernel and sending | waiting for the disk | stolen | idle |
+|---|---|---|---|---|---|
+| leaders, round 1 | 23% | 30% | 3% | 10% | 34% |
+| followers, round 1 | 5% | 7% | 2% | 4% | 80% |
+| services, round 1 | 28% | 33% | 0% | 6% | 33% |
+
+A leader's engine ran on 0.32 cores in round 1, and the replayed handlers on 0.04 of each service machine. So the machines mostly waited for each other.
+
+| seconds | what | cause |
+|---|---|---|
+| 149 | round 1: the median leader's engine was inside a call | Its threads waited for a core longer than they ran. The 90th percentile is 196 s. |
+| 211 | round 1: the slowest engine's excess over that | The two leaders on stolen machines took 351 and 360 s, and set the pace of all groups. |
+| 52 | round 1: the slowest engine was outside a call | Waiting for shards and other groups. Not broken down. |
+| 26 | round 2 | It caught up with the 7 minutes of live traffic since the cut: about 65,000 reruns. |
+| 13 | thirteen more staging rounds | Each waited for a few shards on stolen machines. |
+| 3 | two drains and fences, of which the first was aborted | |
+| 4 | effects and sweep | 3.6 s of it is the tail. |
