@@ -97,6 +97,7 @@ One entry per design decision: the problem, each option that was tried with its 
 - [A recent snapshot of each stream](stream-snapshots.md)
 - [The replicated log](replicated-log.md)
 - [Repairing corrupt pages](page-repair.md)
+- [Equal index runs on all replicas](equal-index-runs.md)
 - [Storage faults](storage-faults.md)
 - [Detecting a change of `tracking_enabled`](fixed-settings.md)
 

@@ -36,7 +36,9 @@ record AlignedMergePolicy(long smallRangeBytes, List<Integer> rangeFactors) impl
                     List<T> inputs = files.subList(first, end);
                     // An unaligned file of an earlier release may reach far beyond its range.
                     if (inputs.size() > 1
-                            && inputs.getLast().getEndOffset() - inputs.getFirst().getStartOffset() <= 2 * rangeBytes
+                            && inputs.getLast().getEndOffset()
+                                            - inputs.getFirst().getStartOffset()
+                                    <= 2 * rangeBytes
                             && MergePolicy.sumBytes(inputs) <= limitBytes
                             && inputs.stream().allMatch(isMergeable)) {
                         return inputs;

@@ -20,7 +20,8 @@ record IndexMergePolicy(AlignedMergePolicy completeRanges) implements MergeSelec
     /** Returns whether {@code runs} are all of one small range. Their boundaries differ between replicas. */
     boolean isWholeSmallRange(List<IndexRun> runs) {
         long rangeEndOffset = completeRanges.getRangeEndOffset(runs.getFirst().getStartOffset());
-        return runs.getLast().getStartOffset() < rangeEndOffset && runs.getLast().getEndOffset() >= rangeEndOffset;
+        return runs.getLast().getStartOffset() < rangeEndOffset
+                && runs.getLast().getEndOffset() >= rangeEndOffset;
     }
 
     @Override

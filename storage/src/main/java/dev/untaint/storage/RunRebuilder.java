@@ -44,10 +44,11 @@ final class RunRebuilder {
     }
 
     /**
-     * Returns a run for the range of the consecutive {@code runs}, or null if some of its records have expired. Requires
-     * {@link #isEnabled}.
+     * Returns a run for the range of the consecutive {@code runs}, or null if some of its records have expired.
+     * Requires {@link #isEnabled}.
      */
-    @Nullable IndexRun rebuildRuns(List<IndexRun> runs, Function<IndexType, SortedPostings> postings) throws IOException {
+    @Nullable IndexRun rebuildRuns(List<IndexRun> runs, Function<IndexType, SortedPostings> postings)
+            throws IOException {
         List<Part> parts = new ArrayList<>();
         try {
             return writeParts(runs.getFirst().getStartOffset(), runs.getLast().getEndOffset(), parts)
@@ -70,7 +71,8 @@ final class RunRebuilder {
                 }
                 reader.writeFrame(frames);
             }
-            var columns = new FrameColumns(frames.getArray(), frames.size(), offset, Objects.requireNonNull(indexer)::getServiceHash);
+            var columns = new FrameColumns(
+                    frames.getArray(), frames.size(), offset, Objects.requireNonNull(indexer)::getServiceHash);
             parts.add(new Part(directory.createPart(List.of(new Range(offset, offset + frames.size())), columns), 0));
         }
         return true;

@@ -93,7 +93,10 @@ final class HistoryBenchmark {
 
     private static boolean hasBackgroundWork(Version version) {
         return version.getMemTables().size() > 1
-                || hasMerge(IndexMergePolicy.create(HistoryOptions.createDefault(true).maxMemTableBytes()), version.getFiles(IndexRun.class))
+                || hasMerge(
+                        IndexMergePolicy.create(
+                                HistoryOptions.createDefault(true).maxMemTableBytes()),
+                        version.getFiles(IndexRun.class))
                 || hasMerge(
                         AlignedMergePolicy.create(
                                 HistoryOptions.createDefault(true).maxMemTableBytes()),
