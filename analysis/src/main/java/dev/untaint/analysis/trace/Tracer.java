@@ -1,6 +1,7 @@
 package dev.untaint.analysis.trace;
 
 import dev.untaint.analysis.history.History;
+import dev.untaint.analysis.trace.chain.Chains;
 import dev.untaint.analysis.trace.closure.Members;
 import dev.untaint.analysis.trace.closure.PhaseLimits;
 import dev.untaint.analysis.trace.closure.PhaseTimes;
@@ -43,6 +44,7 @@ import java.util.function.LongSupplier;
  *   <li>{@link MarkedSearch} finds the marked requests.
  *   <li>{@link MemberLoader} reads the steps of new members, and registers the fields that they wrote.
  *   <li>{@link TailScan} moves the end offset forward. A field is then folded once for the whole tail.
+ *   <li>{@link Chains} scans for dependencies, if the members have been arriving one after the other.
  *   <li>{@link Partitions} folds the fields in about time order, and finds the requests that observe a difference.
  * </ol>
  *
@@ -66,6 +68,7 @@ public final class Tracer {
     private final MarkedSearch markedSearch;
     private final TailScan tailScan;
     private final RetentionCheck retention;
+    private final Chains chains;
     private final TracerMemory memory;
     /** Batches that wait for a phase. The caller keeps them anyway, so they need no bound of their own. */
     private final ArrayDeque<MemberBatch> receivedBatches = new ArrayDeque<>();
@@ -106,10 +109,11 @@ public final class Tracer {
         partitions = new Partitions(context, workers, limits);
         feeds = new Feeds(context, workers, partitions);
         retention = new RetentionCheck(job);
-        memberLoader = new MemberLoader(context, workers, partitions, feeds, retention, limits);
+        chains = new Chains(context, limits.getChainBytes());
+        memberLoader = new MemberLoader(context, workers, partitions, feeds, retention, chains, limits);
         markedSearch = new MarkedSearch(context, retention);
         tailScan = new TailScan(context, partitions, memberLoader, markedSearch);
-        this.memory = new TracerMemory(memory, context, partitions, this::getAllocatedBytes);
+        this.memory = new TracerMemory(memory, context, partitions, chains, this::getAllocatedBytes);
         refusal = job.frozen() ? "" : Refusals.checkSelector(job);
     }
 
@@ -167,6 +171,7 @@ public final class Tracer {
         return context.members.getAllocatedBytes()
                 + context.earlierClosures.getAllocatedBytes()
                 + retention.getAllocatedBytes()
+                + chains.getAllocatedBytes()
                 + partitions.getAllocatedBytes()
                 + feeds.getAllocatedBytes();
     }
@@ -217,6 +222,7 @@ public final class Tracer {
                 && !memberLoader.isInPass()
                 && !memberLoader.hasDeferredEffects()
                 && !needsMarkedSearch()
+                && !chains.isScanning()
                 && context.endOffset >= endOffset
                 && partitions.getFirstOffset() == FieldQueue.EMPTY
                 && !partitions.hasOutdatedBases();
@@ -255,6 +261,10 @@ public final class Tracer {
             workers.enterPhase(TracePhase.SCAN_TAIL);
             return tailScan.scanPage(endOffset);
         }
+        if (chains.isScanning()) {
+            workers.enterPhase(TracePhase.SCAN_DEPENDENCIES);
+            return chains.scanPage();
+        }
         workers.enterPhase(TracePhase.FOLD);
         if (partitions.getFirstOffset() == FieldQueue.EMPTY) {
             return partitions.updateBases();
@@ -264,17 +274,22 @@ public final class Tracer {
 
     private long addReceivedBatches() {
         List<MemberBatch> batches = new ArrayList<>();
+        List<MemberBatch> dependencies = new ArrayList<>();
         long idCount = 0;
         while (!receivedBatches.isEmpty() && getLoadableCount() + idCount < limits.getMaxPassMembers()) {
             MemberBatch batch = receivedBatches.removeFirst();
             idCount += batch.size();
             if (batch.hasStartTimes()) {
                 retention.addReceived(batch);
+            } else if (batch.hasDependencies()) {
+                dependencies.add(batch);
             } else {
+                chains.countHops(batch, true);
                 batches.add(batch);
             }
         }
         context.members.addReceived(batches, workers);
+        dependencies.forEach(chains::addDependencies);
         return idCount / 16 + 1;
     }
 
@@ -300,7 +315,9 @@ public final class Tracer {
         List<MemberBatch> found = new ArrayList<>(members.drainFound());
         List<MemberBatch> added = new ArrayList<>(members.drainReceived());
         added.addAll(found);
+        found.forEach(batch -> chains.countHops(batch, false));
         found.addAll(retention.drainFound());
+        found.addAll(chains.drainFound());
         BitSet shardsWithWork = new BitSet();
         BitSet unsentFeeds = new BitSet();
         feeds.collectShards(shardsWithWork, unsentFeeds);

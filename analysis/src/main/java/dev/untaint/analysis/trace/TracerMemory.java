@@ -1,5 +1,6 @@
 package dev.untaint.analysis.trace;
 
+import dev.untaint.analysis.trace.chain.Chains;
 import dev.untaint.analysis.trace.closure.Refusals;
 import dev.untaint.analysis.trace.closure.TraceContext;
 import dev.untaint.analysis.trace.field.Partitions;
@@ -26,6 +27,7 @@ final class TracerMemory {
     private final MemoryBudget.Reservation reservation;
     private final TraceContext context;
     private final Partitions partitions;
+    private final Chains chains;
     private final LongSupplier heapBytes;
 
     /** The memory that was left after the last eviction. */
@@ -35,7 +37,8 @@ final class TracerMemory {
     private long checkedWork;
 
     TracerMemory(
-            MemoryBudget.Reservation reservation, TraceContext context, Partitions partitions, LongSupplier heapBytes) {
+            MemoryBudget.Reservation reservation, TraceContext context, Partitions partitions, Chains chains, LongSupplier heapBytes) {
+        this.chains = chains;
         this.reservation = reservation;
         this.context = context;
         this.partitions = partitions;
@@ -60,6 +63,7 @@ final class TracerMemory {
             partitions.evictEvents();
             if (heapBytes.getAsLong() > evictionThreshold) {
                 partitions.dropCaches();
+                chains.dropCaches();
             }
             byteCount = heapBytes.getAsLong();
             evictionBytes = byteCount;

@@ -13,8 +13,8 @@ import java.util.stream.IntStream;
 /**
  * Members of a closure, immutable and sorted by id.
  *
- * <p>Between tracers, a batch may instead hold the start times of child requests, in place of their causes. A round is
- * then complete only when those have arrived too. Such a batch is never part of a closure.
+ * <p>Between tracers, a batch may instead hold the start times of child requests, in place of their causes, or readers with
+ * the writers on which they depend. A round is then complete only when those have arrived too. Such a batch is never part of a closure.
  *
  * <p>The content can move from the heap to a spill file, which changes no result. Thread-safe.
  */
@@ -84,7 +84,20 @@ public final class MemberBatch {
     }
 
     public boolean hasStartTimes() {
-        return size() > 0 && causes.get(0) < 0;
+        return size() > 0 && causes.get(0) < 0 && !hasDependencies();
+    }
+
+    /** Returns a number below all encoded start times. {@code requestId} must not be derived. */
+    public static long encodeWriter(long requestId) {
+        return Long.MIN_VALUE + requestId;
+    }
+
+    public static long decodeWriter(long encodedWriter) {
+        return encodedWriter - Long.MIN_VALUE;
+    }
+
+    public boolean hasDependencies() {
+        return size() > 0 && causes.get(0) < Long.MIN_VALUE / 2;
     }
 
     public int size() {

@@ -21,7 +21,7 @@ public final class Candidates {
         return ids.size();
     }
 
-    long getId(int index) {
+    public long getId(int index) {
         return ids.getLong(index);
     }
 

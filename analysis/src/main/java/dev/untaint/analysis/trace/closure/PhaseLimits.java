@@ -45,6 +45,10 @@ public record PhaseLimits(long budgetBytes, int parallelism, int minBulkMembers)
         return Math.clamp(Math.min(budgetBytes / 2_048, 1 << 20) / taskCount, minWork, 1 << 16);
     }
 
+    public long getChainBytes() {
+        return Math.min(budgetBytes / 16, 256 << 20);
+    }
+
     public long getTimelineCacheBytes() {
         return Math.min(budgetBytes / 12, 256 << 20);
     }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The result of one bounded call of the tracer.
  *
- * @param found the new members that this tracer found, and start times, which the other groups need
+ * @param found the new members that this tracer found, start times and dependencies, which the other groups need
  * @param added all new members, whoever found them
  * @param chunks at most one for each ready feed
  * @param idle all input is traced. Only feeds may be left.

@@ -9,6 +9,7 @@ public enum TracePhase {
     FIND_TIMELINES,
     FOLD_NEW_FIELDS,
     SCAN_TAIL,
+    SCAN_DEPENDENCIES,
     FOLD,
     LOAD_HOT_FIELDS,
     MANAGE_MEMORY,

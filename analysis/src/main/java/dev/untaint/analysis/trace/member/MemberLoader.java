@@ -4,6 +4,7 @@ import dev.untaint.analysis.fold.FoldState;
 import dev.untaint.analysis.history.Consequences;
 import dev.untaint.analysis.history.HistoryReader;
 import dev.untaint.analysis.history.WriteCursor;
+import dev.untaint.analysis.trace.chain.Chains;
 import dev.untaint.analysis.trace.closure.Candidates;
 import dev.untaint.analysis.trace.closure.PhaseLimits;
 import dev.untaint.analysis.trace.closure.RetentionCheck;
@@ -49,6 +50,7 @@ public final class MemberLoader {
     private final Partitions partitions;
     private final Feeds feeds;
     private final RetentionCheck retention;
+    private final Chains chains;
     private final PhaseLimits limits;
     private final List<Task> tasks = new ArrayList<>();
     private final LongArrayFIFOQueue deferredEffectOffsets = new LongArrayFIFOQueue();
@@ -73,7 +75,9 @@ public final class MemberLoader {
             Partitions partitions,
             Feeds feeds,
             RetentionCheck retention,
+            Chains chains,
             PhaseLimits limits) {
+        this.chains = chains;
         this.limits = limits;
         batchSize = limits.getMinBatchMembers();
         this.retention = retention;
@@ -98,6 +102,7 @@ public final class MemberLoader {
             workers.enterPhase(TracePhase.ADD_MEMBERS);
             passIds = context.members.takePending(limits.getMaxPassMembers(), workers);
             retention.addRequests(passIds);
+            chains.onMembersAdded(passIds);
             prefetchColumn();
         }
         workers.enterPhase(TracePhase.LOAD_MEMBERS);
