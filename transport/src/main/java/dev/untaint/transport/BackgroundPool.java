@@ -90,7 +90,7 @@ public final class BackgroundPool implements Background, AutoCloseable {
         this.owner = owner;
         int coreCount = Runtime.getRuntime().availableProcessors();
         this.threadLimit = new ThreadLimit(
-                Math.clamp(coreCount / CORES_PER_PACED_THREAD, 1, parallelism),
+                parallelism, // A thread that waits for a follower must not count against the limit.
                 parallelism,
                 new IdleCores()::measureCount);
         ClassLoader contextClassLoader = Thread.currentThread().getContextClassLoader();

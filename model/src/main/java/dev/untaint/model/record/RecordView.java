@@ -30,6 +30,7 @@ public final class RecordView {
 
     private final ByteReader reader;
     private final OpCursor ops;
+    private int wrappedOffset;
     private final ByteSlice principal = new ByteSlice();
     private final ByteSlice callPath = new ByteSlice();
     private final ByteSlice key = new ByteSlice();
@@ -109,6 +110,7 @@ public final class RecordView {
     public RecordView wrap(byte[] bytes, int offset, int length) {
         reader.reset(bytes, offset, length);
         wrappedLength = length;
+        wrappedOffset = offset;
         readHeader();
         return this;
     }
@@ -132,6 +134,11 @@ public final class RecordView {
     }
 
     /** Returns the length that the last {@link #wrap} got. */
+    public void writeTo(dev.untaint.model.codec.ByteWriter writer) {
+        writer.writeUnsigned(wrappedLength);
+        writer.writeRaw(reader.getArray(), wrappedOffset, wrappedLength);
+    }
+
     public int getLength() {
         return wrappedLength;
     }

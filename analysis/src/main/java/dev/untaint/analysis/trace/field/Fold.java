@@ -130,7 +130,10 @@ public final class Fold {
         while (true) {
             long offset = timeline.getResumeOffset();
             FoldState state = timeline.getResumeState();
-            if (offset >= context.endOffset || (offset > lastTaintOffset && !state.isTainted())) {
+            if (offset >= context.endOffset || (offset > lastTaintOffset && (!state.isTainted()
+                    || (ObservationIndex.SUMMARIZES_OPERATIONS
+                            && (state.isSymbolic() || ObservationIndex.SUMMARIZES_ADDS)
+                            && offset > ObservationIndex.lastReads.get(timeline.name.fieldTerm))))) {
                 finishEvaluations(timeline, state);
                 return COMPLETE;
             }

@@ -136,6 +136,7 @@ public final class Partition implements MemberWrites.Visitor {
     public void visitCreation(long offset, int keyRow, long fieldTerm, byte[] field, MemberWrites.Creation creation) {
         int fieldCount = table.getFieldCount();
         if (offset < context.earlierClosures.getEndOffset()
+                || ObservationIndex.SKIPS_UNOBSERVED
                 || fold.loader.reader.mayBeRevisited(table.getKeyTerm(keyRow), fieldTerm, offset)
                 || table.findOrAddField(keyRow, fieldTerm, field) != fieldCount) {
             visitWrite(offset, keyRow, fieldTerm, field, MemberWrites.NO_DELTA);
@@ -150,6 +151,10 @@ public final class Partition implements MemberWrites.Visitor {
     public void visitWrite(long offset, int keyRow, long fieldTerm, byte[] field, long delta) {
         int fieldCount = table.getFieldCount();
         int row = table.findOrAddField(keyRow, fieldTerm, field);
+        if (ObservationIndex.SKIPS_UNOBSERVED && !ObservationIndex.lastReads.containsKey(fieldTerm)) {
+            compensations.undoCreation(row, new MemberWrites.Creation(0, offset, 0));
+            return;
+        }
         long cleanOffset = offset;
         if (offset < context.earlierClosures.getEndOffset()) {
             bases.addWrite(row, offset);

@@ -148,6 +148,7 @@ public final class IncidentBenchmark {
                 TracerBenchmark.measureWarmUp(saved.histories.getFirst(), topology);
                 return;
             }
+            dev.untaint.analysis.trace.field.ObservationIndex.build(saved.histories.getFirst(), topology);
             switch (cacheState) {
                 case "cold" -> {
                     PageCache.evictDirectory(directory);

@@ -86,7 +86,7 @@ final class TracerGroup implements AutoCloseable {
         this.groups = groups;
         this.round = round;
         pool = new BackgroundPool(Runnable::run, threadCount);
-        History owned = new OwnedHistory(history, topology, List.of(), _ -> true);
+        History owned = new OwnedHistory(FollowerJoins.CORES.isEmpty() ? history : new FollowerJoins(history), topology, List.of(), _ -> true);
         tracer = new Tracer(job, owned, topology, pool, new MemoryBudget(BUDGET_MIB << 20).createReservation());
         tracer.setClock(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
         shardIds = topology.getShards().stream().map(ShardInfo::id).toList();
@@ -99,6 +99,7 @@ final class TracerGroup implements AutoCloseable {
                 .sorted(Comparator.comparingLong(PhaseTimes::getElapsedMillis))
                 .toList();
         System.out.println("  busiest group, in ms: " + times.getLast());
+        System.out.println("  follower_bytes=" + FollowerJoins.TRANSFERRED_BYTES.getAndSet(0));
         PhaseTimes sum = new PhaseTimes();
         times.forEach(sum::addAll);
         if (groups.size() > 1) {
