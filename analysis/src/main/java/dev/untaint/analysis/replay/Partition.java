@@ -41,6 +41,9 @@ final class Partition {
     /** An estimate, with the call that the message may create. */
     private static final int MESSAGE_BYTES = 1 << 10;
 
+    /** Only valid while no command names a cause. */
+    private static final boolean KEEPS_EMITS_LOCAL = Boolean.getBoolean("experiment.localEmits");
+
     final CallScope scope;
     final RevisionQueue queue;
     final Calls calls;
@@ -158,7 +161,8 @@ final class Partition {
                             group, getSlot(to.service(), to.key()), fields.encode(EngineMessage.CODEC, message)));
                     continue;
                 }
-            } else if (context.topology.getGroupCount() > 1) {
+            } else if (context.topology.getGroupCount() > 1
+                    && !(KEEPS_EMITS_LOCAL && message instanceof EngineMessage.EmitChanged)) {
                 int group = message instanceof EngineMessage.FindCaller search ? search.group() : ALL_GROUPS;
                 remoteOutbox.add(new RemoteMessage(group, BROADCAST_SLOT, fields.encode(EngineMessage.CODEC, message)));
             }

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes what the repair changes about a settled call. */
 final class CallRevisions {
+    /** A revision keeps only the input. Reports and later repairs would have to run the handler again. */
+    private static final boolean IS_LEAN = Boolean.getBoolean("experiment.leanRevisions");
+
     private final CallScope scope;
     private final Children children;
     private final DuplicateEmits duplicateEmits;
@@ -98,8 +101,8 @@ final class CallRevisions {
                 data.call.path,
                 data.origin.handler(),
                 kind,
-                data.chosen,
-                data.chosen == null ? null : data.outline,
+                IS_LEAN && data.chosen != null ? new CallExecution(data.chosen.input(), List.of(), null, null) : data.chosen,
+                IS_LEAN || data.chosen == null ? null : data.outline,
                 orders,
                 findBinding(data),
                 data.original.records.isEmpty() ? data.origin.keyedRun() : null,

@@ -53,6 +53,8 @@ public final class CallStore {
 
     private static final int MAX_PACKED_BYTES = 32 << 20;
 
+    private static final boolean KEEPS_OBJECTS = Boolean.getBoolean("experiment.keepObjects");
+
     private record KeyId(String service, String key) {}
 
     private final FieldScope scope;
@@ -412,12 +414,14 @@ public final class CallStore {
     @SuppressWarnings("ReferenceEquality")
     public void packOldest(Consumer<CallData> beforePacking) {
         while (settled.size() > MAX_SETTLED_CALLS
-                || (expandedBytes > maxExpandedBytes && settled.size() + waiting.size() > 0)) {
+                || (!KEEPS_OBJECTS && expandedBytes > maxExpandedBytes && settled.size() + waiting.size() > 0)) {
             CallData data = settled.isEmpty() ? waiting.removeFirst() : settled.remove();
             if (data.call.data == data && data.canPack()) {
                 waiting.remove(data);
                 beforePacking.accept(data);
-                pack(data);
+                if (!KEEPS_OBJECTS) {
+                    pack(data);
+                }
             }
         }
     }

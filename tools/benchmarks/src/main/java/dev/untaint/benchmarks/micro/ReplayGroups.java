@@ -26,6 +26,7 @@ import dev.untaint.model.step.Limits;
 import dev.untaint.model.step.ServiceCode;
 import dev.untaint.model.step.StepDriver;
 import dev.untaint.model.topology.Topology;
+import dev.untaint.protocol.task.TaskItem;
 import dev.untaint.runtime.handler.ContextTickets;
 import dev.untaint.runtime.handler.HandlerScheduler;
 import dev.untaint.runtime.handler.ServiceHost;
@@ -33,6 +34,7 @@ import dev.untaint.shard.replay.ReplayExecutor;
 import dev.untaint.transport.BackgroundPool;
 import dev.untaint.transport.NodeEventLoop;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -45,6 +47,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -330,7 +333,27 @@ final class ReplayGroups {
         }
     }
 
+    /** The results of all repetitions, as if the survivors of a leader's failure had kept them. */
+    private static final Map<ByteBuffer, byte[]> KEPT_RESULTS = new ConcurrentHashMap<>();
+
     private ExecutorPayload runTask(ExecutorPayload task) {
+        if (!Boolean.getBoolean("experiment.keepResults")) {
+            return executeTask(task);
+        }
+        List<byte[]> items = TaskItem.LIST_CODEC.decode(task.content());
+        List<byte[]> missing = items.stream().filter(item -> !KEPT_RESULTS.containsKey(ByteBuffer.wrap(item))).toList();
+        List<byte[]> results = TaskItem.LIST_CODEC.decode(
+                executeTask(new ExecutorPayload(task.shardId(), 0, TaskItem.LIST_CODEC.encode(missing))).content());
+        for (int index = 0; index < missing.size(); index++) {
+            KEPT_RESULTS.put(ByteBuffer.wrap(missing.get(index)), results.get(index));
+        }
+        return new ExecutorPayload(
+                task.shardId(),
+                task.taskId(),
+                TaskItem.LIST_CODEC.encode(items.stream().map(item -> KEPT_RESULTS.get(ByteBuffer.wrap(item))).toList()));
+    }
+
+    private ExecutorPayload executeTask(ExecutorPayload task) {
         List<byte[]> results = new ArrayList<>();
         Objects.requireNonNull(executors.get(topology.getShard(task.shardId()).service()))
                 .execute(task.content(), (content, _) -> results.add(content));
