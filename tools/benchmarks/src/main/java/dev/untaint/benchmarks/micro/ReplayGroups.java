@@ -35,12 +35,14 @@ import dev.untaint.transport.NodeEventLoop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -54,6 +56,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplayGroups {
     private static final long BUDGET_MIB = Long.getLong("budgetMib", 8_192);
+    private static final long ROUND_TRIP_MILLIS = Long.getLong("roundTripMillis", 0);
+
+    /** Each task of one in {@link #SLOW_SHARD_INTERVAL} shards takes this much longer. */
+    private static final long SLOW_SHARD_MILLIS = Long.getLong("slowShardMillis", 0);
+
+    private static final int SLOW_SHARD_INTERVAL = 20;
 
     /** A service's real host, whose batches run on the calling thread. Every handler counts as resubmittable. */
     private record InlineCode(ServiceHost host) implements ServiceCode {
@@ -99,6 +107,8 @@ final class ReplayGroups {
         }
     }
 
+    private record Delivery(long dueNanos, long sequence, Runnable action) {}
+
     private static final class Group {
         final MeteredPool pool;
         final ReplayEngine engine;
@@ -119,6 +129,8 @@ final class ReplayGroups {
     /** Bounded by the groups' calls and their outstanding tasks. */
     private final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
 
+    private final PriorityQueue<Delivery> deliveries =
+            new PriorityQueue<>(Comparator.comparingLong(Delivery::dueNanos).thenComparingLong(Delivery::sequence));
     private final List<Group> groups = new ArrayList<>();
     private final Map<String, ReplayExecutor> executors = new HashMap<>();
     private final BackgroundPool executorPool =
@@ -127,6 +139,7 @@ final class ReplayGroups {
     private long revisionBytes;
     private long batchBytes;
     private long taskBytes;
+    private long deliveryCount;
     private long callCount;
     private long batchCount;
     private long taskCount;
@@ -179,9 +192,12 @@ final class ReplayGroups {
         long startBytes = IoCounters.readStorageBytes(ProcessHandle.current());
         long startNanos = System.nanoTime();
         groups.forEach(this::startCall);
-        while (groups.stream().anyMatch(group -> group.running || !group.output.idle() || hasInput(group))) {
+        while (!deliveries.isEmpty() || groups.stream().anyMatch(group -> group.running || !group.output.idle() || hasInput(group))) {
             Objects.requireNonNullElse(events.poll(1, TimeUnit.MILLISECONDS), () -> {})
                     .run();
+            while (!deliveries.isEmpty() && deliveries.element().dueNanos <= System.nanoTime()) {
+                deliveries.remove().action.run();
+            }
             groups.stream().filter(ReplayGroups::hasWork).forEach(this::startCall);
         }
         double seconds = (System.nanoTime() - startNanos) / 1e9;
@@ -265,11 +281,22 @@ final class ReplayGroups {
         output.revisions().forEach(revision -> revisionBytes += revision.content().length);
         for (PeerBatch batch : output.batches()) {
             batchBytes += batch.content().length;
-            groups.get(batch.group()).batches.add(new PeerBatch(groups.indexOf(group), batch.content()));
+            var received = new PeerBatch(groups.indexOf(group), batch.content());
+            deliverAfter(ROUND_TRIP_MILLIS / 2, () -> groups.get(batch.group()).batches.add(received));
         }
         for (ExecutorPayload task : output.tasks()) {
             taskBytes += task.content().length;
-            executorPool.submit(() -> runTask(task), result -> group.results.add(result), ReplayGroups::rethrow);
+            long delayMillis = ROUND_TRIP_MILLIS + (task.shardId() % SLOW_SHARD_INTERVAL == 0 ? SLOW_SHARD_MILLIS : 0);
+            executorPool.submit(() -> runTask(task), result -> deliverAfter(delayMillis, () -> group.results.add(result)), ReplayGroups::rethrow);
+        }
+    }
+
+    /** Deliveries with equal delays keep their order. */
+    private void deliverAfter(long delayMillis, Runnable action) {
+        if (delayMillis == 0) {
+            action.run();
+        } else {
+            deliveries.add(new Delivery(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(delayMillis), deliveryCount++, action));
         }
     }
 
