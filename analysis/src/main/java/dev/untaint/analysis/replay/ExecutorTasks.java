@@ -4,6 +4,7 @@ import dev.untaint.analysis.replay.call.CallScope;
 import dev.untaint.analysis.replay.job.ExecutorPayload;
 import dev.untaint.model.codec.MalformedDataException;
 import dev.untaint.protocol.task.TaskItem;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -21,15 +22,24 @@ final class ExecutorTasks {
 
     private static final int FULL_TASK_BYTES = 4 << 20;
 
+    /** A shard with this many tasks gets another only if that is full, since few can be in transit at once. */
+    private static final int MAX_PARTIAL_TASKS = Integer.getInteger("pt", 8);
+
     private record Item(Partition partition, CallScope.PendingItem pending) {}
 
     private static final class Task {
         final List<Item> items = new ArrayList<>();
+        int shardId;
         long byteCount;
         long oldestTimestamp = Long.MAX_VALUE;
     }
 
     private final Map<Long, Task> outstanding = new HashMap<>();
+    private final Int2IntOpenHashMap outstandingCounts = new Int2IntOpenHashMap();
+
+    /** By shard: the task that takes its next items. */
+    private final Map<Integer, Task> openTasks = new TreeMap<>();
+
     private long taskCount;
     private long itemCount;
     private long byteCount;
@@ -43,6 +53,9 @@ final class ExecutorTasks {
         for (Task task : outstanding.values()) {
             timestamp = Math.min(timestamp, task.oldestTimestamp);
         }
+        for (Task task : openTasks.values()) {
+            timestamp = Math.min(timestamp, task.oldestTimestamp);
+        }
         return timestamp;
     }
 
@@ -52,21 +65,24 @@ final class ExecutorTasks {
 
     List<ExecutorPayload> createTasks(Partitions partitions) {
         List<ExecutorPayload> payloads = new ArrayList<>();
-        Map<Integer, Task> tasksByShard = new TreeMap<>();
         Map<Integer, Task> overflowsByShard = new TreeMap<>();
         for (Partition partition : partitions.all) {
             // An executor carries each write to the later calls of its task.
             partition.scope.items.sort(Comparator.comparingLong(CallScope.PendingItem::timestamp));
             for (CallScope.PendingItem pending : partition.scope.items) {
-                Task main = tasksByShard.get(pending.shardId());
+                Task main = openTasks.get(pending.shardId());
                 boolean overflows = !pending.mayBeLink() && main != null && main.items.size() >= FULL_TASK_ITEMS;
-                addItem(overflows ? overflowsByShard : tasksByShard, new Item(partition, pending), payloads);
+                addItem(overflows ? overflowsByShard : openTasks, new Item(partition, pending), payloads);
             }
             partition.scope.items.clear();
             partition.scope.fields.outputNumber++;
             partition.scope.oldestItemTimestamp = Long.MAX_VALUE;
         }
-        tasksByShard.forEach((shardId, task) -> payloads.add(startTask(shardId, task)));
+        for (int shardId : List.copyOf(openTasks.keySet())) {
+            if (outstandingCounts.get(shardId) < MAX_PARTIAL_TASKS) {
+                payloads.add(startTask(shardId, openTasks.remove(shardId)));
+            }
+        }
         overflowsByShard.forEach((shardId, task) -> payloads.add(startTask(shardId, task)));
         return payloads;
     }
@@ -86,12 +102,14 @@ final class ExecutorTasks {
         task.items.add(item);
         task.oldestTimestamp = Math.min(task.oldestTimestamp, item.partition.scope.oldestItemTimestamp);
         task.byteCount += item.pending.content().length;
+        itemCount++;
+        byteCount += item.pending.content().length;
     }
 
     private ExecutorPayload startTask(int shardId, Task task) {
         outstanding.put(++taskCount, task);
-        itemCount += task.items.size();
-        byteCount += task.byteCount;
+        task.shardId = shardId;
+        outstandingCounts.addTo(shardId, 1);
         return new ExecutorPayload(
                 shardId,
                 taskCount,
@@ -110,6 +128,7 @@ final class ExecutorTasks {
             throw new MalformedDataException("shard " + payload.shardId() + " returned " + results.size()
                     + " results, expected " + task.items.size());
         }
+        outstandingCounts.addTo(task.shardId, -1);
         itemCount -= task.items.size();
         byteCount -= task.byteCount;
         for (int index = 0; index < results.size(); index++) {

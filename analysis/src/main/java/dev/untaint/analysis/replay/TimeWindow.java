@@ -36,6 +36,8 @@ final class TimeWindow {
     /** The lead changes after this many executions. */
     private static final int SAMPLE_EXECUTIONS = 64;
 
+    private static final long MAX_ALLOWANCE = 16_384;
+
     private record EndedSlice(long endTimestamp, long workCount) {}
 
     /** Those whose calls may still run. Each but the last has the work of half a slice or more. */
@@ -49,6 +51,10 @@ final class TimeWindow {
     private boolean isSliceWhole;
     private long oldestTimestamp = Long.MAX_VALUE;
     private long lead = MAX_SPAN;
+
+    /** The repetitions that earlier useful runs pay for. One slow shard causes such bursts whatever the lead is. */
+    private long allowance;
+
     private int generation;
     private long sampledExecutions;
     private long sampledRepetitions;
@@ -139,7 +145,10 @@ final class TimeWindow {
         }
         sampledExecutions = executionCount;
         sampledRepetitions = repetitionCount;
-        if (2 * repetitions > executions) {
+        allowance = Math.min(MAX_ALLOWANCE, allowance + (executions - repetitions) / Integer.getInteger("ad", 4));
+        if (2 * repetitions > executions && repetitions <= allowance) {
+            allowance -= repetitions;
+        } else if (2 * repetitions > executions) {
             lead = Math.clamp(sliceEnd - findOldestOfAll(), 0, lead) / 4;
             generation++;
         } else if (4 * repetitions < executions) {

@@ -34,6 +34,7 @@ import dev.untaint.transport.BackgroundPool;
 import dev.untaint.transport.NodeEventLoop;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -62,6 +63,9 @@ final class ReplayGroups {
     private static final long SLOW_SHARD_MILLIS = Long.getLong("slowShardMillis", 0);
 
     private static final int SLOW_SHARD_INTERVAL = 20;
+
+    /** As in a log group. */
+    private static final int MAX_SENT_TASKS = 16;
 
     /** A service's real host, whose batches run on the calling thread. Every handler counts as resubmittable. */
     private record InlineCode(ServiceHost host) implements ServiceCode {
@@ -107,6 +111,11 @@ final class ReplayGroups {
         }
     }
 
+    private static final class ShardTasks {
+        final ArrayDeque<ExecutorPayload> unsent = new ArrayDeque<>();
+        int sentCount;
+    }
+
     private record Delivery(long dueNanos, long sequence, Runnable action) {}
 
     private static final class Group {
@@ -131,6 +140,7 @@ final class ReplayGroups {
 
     private final PriorityQueue<Delivery> deliveries =
             new PriorityQueue<>(Comparator.comparingLong(Delivery::dueNanos).thenComparingLong(Delivery::sequence));
+    private final Map<Integer, ShardTasks> tasksByShard = new HashMap<>();
     private final List<Group> groups = new ArrayList<>();
     private final Map<String, ReplayExecutor> executors = new HashMap<>();
     private final BackgroundPool executorPool =
@@ -286,8 +296,24 @@ final class ReplayGroups {
         }
         for (ExecutorPayload task : output.tasks()) {
             taskBytes += task.content().length;
+            ShardTasks tasks = tasksByShard.computeIfAbsent(task.shardId(), _ -> new ShardTasks());
+            tasks.unsent.add(task);
+            sendTasks(group, tasks);
+        }
+    }
+
+    private void sendTasks(Group group, ShardTasks tasks) {
+        for (; tasks.sentCount < MAX_SENT_TASKS && !tasks.unsent.isEmpty(); tasks.sentCount++) {
+            ExecutorPayload task = tasks.unsent.remove();
             long delayMillis = ROUND_TRIP_MILLIS + (task.shardId() % SLOW_SHARD_INTERVAL == 0 ? SLOW_SHARD_MILLIS : 0);
-            executorPool.submit(() -> runTask(task), result -> deliverAfter(delayMillis, () -> group.results.add(result)), ReplayGroups::rethrow);
+            executorPool.submit(
+                    () -> runTask(task),
+                    result -> deliverAfter(delayMillis, () -> {
+                        group.results.add(result);
+                        tasks.sentCount--;
+                        sendTasks(group, tasks);
+                    }),
+                    ReplayGroups::rethrow);
         }
     }
 
