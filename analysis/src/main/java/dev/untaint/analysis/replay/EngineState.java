@@ -181,8 +181,12 @@ final class EngineState {
         return tasks.getItemCount() + partitions.sum(partition -> partition.calls.countPendingItems());
     }
 
+    private long countWaitingCalls() {
+        return partitions.sum(partition -> partition.scope.store.getWaitingCount());
+    }
+
     private boolean canMoveWindow() {
-        return !isSaturated() && window.canReach(findFirstTimestamp());
+        return !isSaturated() && window.canReach(findFirstTimestamp(), countWaitingCalls());
     }
 
     private long findFirstTimestamp() {
@@ -347,8 +351,7 @@ final class EngineState {
 
     /** A chain must not be delayed. With many calls in progress, each output wakes most groups and shards. */
     private long computeLingerMillis() {
-        long waitingCount = partitions.sum(partition -> partition.scope.store.getWaitingCount());
-        return Math.clamp((long) Math.sqrt((double) waitingCount) - 1, 0, MAX_LINGER_MILLIS);
+        return Math.clamp((long) Math.sqrt((double) countWaitingCalls()) - 1, 0, MAX_LINGER_MILLIS);
     }
 
     private @Nullable List<FieldBase> listBases() {

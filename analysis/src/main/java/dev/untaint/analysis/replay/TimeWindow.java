@@ -22,7 +22,9 @@ final class TimeWindow {
     private static final int PEER_SLICES = 8;
 
     /** The slowest request takes about a second on busy machines, and the others must go on meanwhile. */
-    private static final int MAX_UNFINISHED_SLICES = 24;
+    private static final int MAX_UNFINISHED_SLICES = Integer.getInteger("us", 24);
+
+    private static final long MAX_WAITING_CALLS = Integer.getInteger("mw", 8_192);
 
     /** A suspect causes about this much work, in all engines and mostly after its slice has ended. */
     private static final int WORK_PER_SUSPECT = 256;
@@ -93,10 +95,10 @@ final class TimeWindow {
     }
 
     /** {@code firstTimestamp} is that of the first fold that waits, or {@link Long#MAX_VALUE}. */
-    boolean canReach(long firstTimestamp) {
+    boolean canReach(long firstTimestamp, long waitingCount) {
         return firstTimestamp != Long.MAX_VALUE
                 && firstTimestamp <= getLimit()
-                && (countUnfinishedWork() < MAX_UNFINISHED_SLICES * sliceWork || firstTimestamp <= findOldestOfAll());
+                && ((countUnfinishedWork() < MAX_UNFINISHED_SLICES * sliceWork && waitingCount < MAX_WAITING_CALLS) || firstTimestamp <= findOldestOfAll());
     }
 
     private long countUnfinishedWork() {
