@@ -72,3 +72,20 @@ All were errors of the benchmark, or hazards for it. The product's results were 
 | 2,000, three seeds | no drain, 200 to 300 requests/s | 1,499; 1,671; 1,851 | 3, 3; 3, 3; 4, 4 | 0; 1; 0 | verified |
 
 A removal of 7,306 requests was verified in 4 slices after a zone had been killed.
+
+## At full size
+
+[The replay of `incident.yaml`](full-size.md), on `4b9479b2`, was verified in 386 s, which **misses** the aim of 5 minutes. It had 1.66 billion steps, 1,484,944 reruns, and 72 stops in 33 passes.
+
+| stage | seconds | CPU of `bench`, s |
+|---|---|---|
+| read the lists | 8 | 22 |
+| 72 slices read the history, and export 999 MiB | 181 | 165 |
+| the prefix and the passes, with 1,216 queries | 176 | 633 |
+| responses, effects, all other steps, 244 million keys, money | 20 | 31 |
+
+`bench` had at most 12.4 GiB of heap in use after any stage. That build skipped the check of attack-free money once a request had stopped. Its result has 2 wrong sellers,
+against 4,391 without the repair, so it meets the present bound of one for each stop.
+
+Neither long stage was profiled there. The removal's slices took 242 s, and 171 s in the first run at full size. Each replica decodes all records of its group to export a third,
+so filtering by key before decoding is the first thing to try.
