@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -80,7 +81,7 @@ final class ExecutorTasks {
         }
         for (int shardId : List.copyOf(openTasks.keySet())) {
             if (outstandingCounts.get(shardId) < MAX_PARTIAL_TASKS) {
-                payloads.add(startTask(shardId, openTasks.remove(shardId)));
+                payloads.add(startTask(shardId, Objects.requireNonNull(openTasks.remove(shardId))));
             }
         }
         overflowsByShard.forEach((shardId, task) -> payloads.add(startTask(shardId, task)));
