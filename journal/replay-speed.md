@@ -51,12 +51,14 @@ and each such change passes through all later links of that account by itself.
 A chain of 1,000 links of which every second has another input took 3,500 executions instead of 128,000. The lead does not bound that case, since each validation folds the earlier nodes.
 
 The change passed 300 seeds. But in seed 7021546 of `--all-repairs --scale membership`, on `5b37c935`, a waiting call was made speculative and evaluated again without end, which filled the heap. The probable cause is that a call
-schedules its followers on one field before another field makes it wait. That was not confirmed. **The quadratic case is therefore still there.**
+schedules its followers on one field before another field makes it wait. [A later entry](replay-scale.md#chains) confirms it, and has the fix.
 
 **A warm-up** like the tracer's, on the node's own history and with an imitated executor, took 17 CPU seconds. The first replay then took 44 and 52 CPU seconds instead of 60 and 70. It was not measured on a cluster, where every
 log node would pay for it, and so was left out.
 
 ## Not reached
+
+[A later entry](replay-scale.md) has the present state of these goals.
 
 | goal | state |
 |---|---|
