@@ -138,3 +138,49 @@ A leader's engine ran on 0.32 cores in round 1, and the replayed handlers on 0.0
 | 13 | thirteen more staging rounds | Each waited for a few shards on stolen machines. |
 | 3 | two drains and fences, of which the first was aborted | |
 | 4 | effects and sweep | 3.6 s of it is the tail. |
+
+## Removal with a lost zone
+
+**Verified on the two other zones, and 2.4 times slower than its goal.** The oracle took 318 s. It ran on `2d5e98e0`, which has the changes that followed the first removal, without reconcilers and with a warm-up of 75 s. The lost zone had the coordinator, 8 leaders, the
+configuration key and a third of the processes. It was partitioned from 3.7 to 5.2 s after the submission, lost power at 6.1 s, and stayed down. From 46 s on, its addresses refused connections.
+
+| figure | goal | measured |
+|---|---|---|
+| removed requests, changed fields | | 2,020,698; 2,078,593 |
+| `repair_seconds` | 8 | **19.0**, of which the plan took 10.0. The sweep ended at 26.0. |
+| throughput ratio, worst second | 0.70 | **0.52**, 0.09 |
+| acknowledged writes lost | none | none |
+| longest hold | | 4,974 ms |
+| query and command p99 during the repair | | 7.4 and 30.4 s; before it 1.0 and 1.4 |
+| requests without a response, with 500, with 429 | | 10,806; 8,029; 21,928, of 2.8 million |
+| the limit: 499 CPU s on the 131 idle cores of the surviving log machines | | 3.8 s |
+
+Successful responses fell to 3,000 a second in the sixth second, and were back at the offered rate in the eleventh. The ratio counts only those within 1 s, and the median query took 2 to 3 s until second 16, and
+1 s until second 18. We had expected the two other zones to be overloaded for good. They carried the load, 68% busy and 9% stolen, and the median query was below 200 ms again after 30 s.
+
+| phase | from | half | 90% | last | why the last were last |
+|---|---|---|---|---|---|
+| creation | 0 | | | 0.4 | |
+| round 1, until it restarts | 0.4 | | | 5.0 | The fault. |
+| round 1, while the new leaders take over | 5.0 | | | 10.3 | The fault: they trace from nothing. Its timelines are incomplete, so it has no percentiles. |
+| round 2 | 10.3 | 10.4 | 10.5 | 10.8 | A service machine at 50% steal. The round ended at 11.4. |
+| round 3 | 11.4 | 11.5 | 11.5 | 11.8 | The same machine, at 64%. The round ended at 13.3. |
+| the fence | 13.3 | 13.3 | 13.4 | 14.2 | More work: the configuration's shard, which had failed over. |
+| effects and sweep | 14.6 | 15.0 | 15.5 | 26.0 | Two `order` shards with 47,000 changed fields each. One's home was the same stolen machine, and the other had failed over. |
+
+| share of the cores, from 5.5 to 10.3 s | computing | kernel and sending | waiting for the disk | stolen | idle |
+|---|---|---|---|---|---|
+| leaders | 43% | 22% | 1% | 10% | 24% |
+| surviving services | 34% | 32% | 0% | 9% | 26% |
+
+| seconds | what |
+|---|---|
+| 0.4 | creation |
+| 4.6 | the trace until the fault had been noticed. The 8 lost leaders' part of it was lost. |
+| 5.3 | the trace after it |
+| 3.0 | two staging rounds. For 2.1 s of them every shard had already staged; we did not find what the coordinator waited for. |
+| 1.3 | the fence and the commit, of which 0.8 is the configuration's shard |
+| 0.9 | activation and effects, until 90% had ended |
+| 3.5 | the last shards' effects |
+
+It was faster than the removal without a fault, because it needed 4 rounds instead of 16. That is newer code, and also another run: the stolen machines vary, so it does not measure the change.
