@@ -60,7 +60,7 @@ public final class Administrator {
     private final Map<Long, Set<Confirmation>> confirmationsByRepair = new HashMap<>();
     private final Map<Long, Set<Integer>> closedShardIdsByRepair = new HashMap<>();
 
-    /** The shards that have reached an early fence since the last commit that a group has reported. */
+    /** The shards whose last status, since the last commit that a group has reported, has an early fence. */
     private final Set<Integer> earlyFencedShardIds = new HashSet<>();
 
     private int reportedEpoch;
@@ -76,8 +76,11 @@ public final class Administrator {
                         envelope.sender(), status.feedId(), status.feedChunkCount(), status.repairProgress()));
                 shardErrors.add(status.error());
                 Routed route = envelope.route();
+                int shardId = route == null ? envelope.sender() : route.senderId();
                 if (status.fence() != null && status.fence().isEarlyFence()) {
-                    earlyFencedShardIds.add(route == null ? envelope.sender() : route.senderId());
+                    earlyFencedShardIds.add(shardId);
+                } else {
+                    earlyFencedShardIds.remove(shardId);
                 }
             } else if (envelope.message() instanceof ControlMessage.GroupReport report) {
                 report.runs().forEach(this::recordClosedStreams);
