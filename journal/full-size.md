@@ -1,5 +1,63 @@
 # The five-hour incident at full size
 
+| run on [223 machines](#the-cluster), at 45,000 requests/s | goal | took | its limit | verdict |
+|---|---|---|---|---|
+| [the first removal](#the-first-removal) | 2.5 s | 34.5 s | 3.6 s | verified |
+| the second removal, below | 2.5 s | **9.6 s** | 1.8 s | verified |
+| [replay](#replay) | 15 s | 457 s | 42 s | verified |
+| [removal with a lost zone](#removal-with-a-lost-zone) | 8 s | 19.0 s | 3.8 s | verified |
+
+## Where the time goes
+
+The second removal ran on `2d5e98e0`, without reconcilers. It removed 2,024,163 requests and changed 2,081,180 fields. Its throughput ratio was 0.968, which meets the goal, and its longest hold 2,131 ms, which misses it.
+
+**The limit is 1.8 s**: the 378 CPU s that the repair added on the log machines, over their 207 idle cores. The services' cores give 0.7 s, the busiest disk 0.3 s and the round trips 0.02 s.
+The repair took 5.3 times that. The limit counts this code's work, not the problem's.
+
+Seconds since the submission at which half, 90% and all of the 24 groups or 1,000 shards had ended. In round 1 all groups end together, so its row has each leader's working time.
+
+| phase | from | half | 90% | last | why the last were last |
+|---|---|---|---|---|---|
+| creation | 0 | | | 0.4 | |
+| round 1: the trace | 0.4 | 5.6 | 6.3 | 6.5 | No outlier. The slowest leader had the usual work, and 5% steal. |
+| round 2: staging | 6.7 | 7.0 | 7.0 | 7.2 | Slower machines: their hosts stole 34 to 51% of their cores. |
+| round 3: staging | 7.2 | 7.3 | 7.3 | 7.5 | One such machine. The round ended only at 8.2, for a reason that we did not find. |
+| the fence and the commit | 8.2 | 8.3 | 8.3 | 8.6 | One machine at 44% steal. |
+| effects and sweep | 8.6 | 9.1 | 9.4 | 10.9 | More work: two `order` shards with 47,000 fields each, against a median of 612. The repair was `done` at 9.6. |
+
+| share of the cores, until 90% had ended | computing | kernel and sending | waiting for the disk | stolen | idle | waiting for what |
+|---|---|---|---|---|---|---|
+| leaders, round 1 | 49% | 27% | 2% | 9% | 12% | The median tracer was idle for 1.7 s, for other groups' members. |
+| services, round 1 | 30% | 33% | 0% | 7% | 30% | Nearly all of it is the live traffic. |
+| leaders, round 3 | 30% | 27% | 2% | 11% | 30% | The shards. |
+| services, effects and sweep | 38% | 33% | 0% | 8% | 21% | |
+
+| single requests | typical, before | slowest 1%, before | slowest 1%, during the repair |
+|---|---|---|---|
+| queries | 53 ms | 2,136 ms | 1,734 ms |
+| commands | 164 ms | 2,146 ms | 2,269 ms |
+
+### From 34.5 to 9.6 s
+
+Two runs cannot separate new code from luck. The mean steal was the same in both, but it was on other machines. This split is an estimate from the phases:
+
+| seconds gained | where | likely cause |
+|---|---|---|
+| 8.8 | six staging rounds fewer | [The fence rule](slow-shard-fence.md). It would have fenced after round 3 of the first run too. |
+| 7.8 | no aborted fence, and shorter rounds | Probably luck: a round's slowest shard took 0.2 to 0.3 s, against 0.3 to 1.5 s. |
+| 4.1 | round 1's tail | Luck or placement: no leader with the first run's steal set the pace. |
+| 1.7 | round 1 on the median leader | Probably [the longer warm-up](tracer-warm-up.md). CPU per member fell from 400 to 217 µs, but that also counts the rounds saved. |
+| 2.5 | the finish and the creation | Luck: the first run's tail was one machine at up to 65% steal. |
+
+### What stands in the way
+
+| obstacle | measurement |
+|---|---|
+| Only leaders trace, on 4 cores that also carry the log and the tunnel. | Round 1 takes 6.3 s, with the leaders 12% idle. In the first removal, followers were 80% idle. Even on all cores this code needs 1.8 s. |
+| Each round waits for the slowest of 1,000 shards. | The median shard stages in 15 ms, and the last in 240 ms. Rounds and the fence take 1.9 s, and `done` 1.0 s more. |
+| The machines are shared, and their network runs on their cores. | A service machine is 60% busy before the repair, over half of it outside the JVMs. A few lose half of their cores at any time, so the p99 is 0.6 to 2.1 s without a repair. A hold of 250 ms cannot be shown here. |
+| A replay's groups advance together. | Two slow leaders cost 211 of its 457 s. Without them it would still cost 5.6 ms of CPU per rerun, or 42 s. |
+
 ## The questions for many machines
 
 These were written before any machine was borrowed. One machine cannot answer them: the history is 72 replicas of about 12 GB, and 1,000 service processes on 32 cores carry 150 requests/s, not 45,000.
@@ -14,6 +72,7 @@ The scripts, the zones, the fault and the verification are rehearsed on one mach
 
 223 virtual machines with 896 cores ran `incident.yaml`, in [this layout](incident-layout.md): 72 log machines and 144 service machines of 4 cores in three zones, 6 load generators and a driver.
 They share their hosts with other tenants, and their network is a tunnel that runs on their own cores. **Each row is one run**, on new JVMs and evicted page caches, without an earlier plan.
+The cluster was held for 67 minutes, and cost about 940 of the 1,000 core-hours that we had.
 Service machines with at most 5 processes, which have the hottest shards, also ran the optimizing compiler.
 
 One history, generated by `23a68254`, served all rows. It has 1.6 billion steps and 240 million keys. A log machine generated its replica of 9.2 to 12.6 GB in 450 to 1,007 s, with a median of 613, and a service machine its stores in a median of 294 s.
@@ -31,7 +90,7 @@ One history, generated by `23a68254`, served all rows. It has 1.6 billion steps 
 [The first run](incident-benchmark.md#the-run-at-full-size) had 445 µs per call, and we had blamed its short warm-up. With 90 s the figure is flat from second 50 on. These services have only the
 first compiler and fewer calls to batch, so the two figures do not separate the causes.
 
-## Removal
+## The first removal
 
 **Verified, and 14 times slower than its goal.** The oracle took 245 s. It ran on `4bfc4b4d`, without reconcilers, like the first run.
 
