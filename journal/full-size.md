@@ -72,7 +72,7 @@ The scripts, the zones, the fault and the verification are rehearsed on one mach
 
 223 virtual machines with 896 cores ran `incident.yaml`, in [this layout](incident-layout.md): 72 log machines and 144 service machines of 4 cores in three zones, 6 load generators and a driver.
 They share their hosts with other tenants, and their network is a tunnel that runs on their own cores. **Each row is one run**, on new JVMs and evicted page caches, without an earlier plan.
-The cluster was held for 67 minutes, and cost about 940 of the 1,000 core-hours that we had.
+The cluster was held for 67 minutes, and took 929 core-hours.
 Service machines with at most 5 processes, which have the hottest shards, also ran the optimizing compiler.
 
 One history, generated by `23a68254`, served all rows. It has 1.6 billion steps and 240 million keys. A log machine generated its replica of 9.2 to 12.6 GB in 450 to 1,007 s, with a median of 613, and a service machine its stores in a median of 294 s.
@@ -242,4 +242,4 @@ Successful responses fell to 3,000 a second in the sixth second, and were back a
 | 0.9 | activation and effects, until 90% had ended |
 | 3.5 | the last shards' effects |
 
-It was faster than the removal without a fault, because it needed 4 rounds instead of 16. That is newer code, and also another run: the stolen machines vary, so it does not measure the change.
+It was faster than the first removal, because it needed 4 rounds instead of 16. That is newer code, and also another run: the stolen machines vary, so it does not measure the change.
