@@ -37,10 +37,19 @@ import tools.jackson.databind.json.JsonMapper;
 /** Parses the lists of a replay, and compares them with what the oracle expects. Immutable. */
 final class ReplayLists {
     /** An effect that is not unchanged, or with {@code status} null a held emit of the request {@code id}. */
-    private record EffectRow(long id, EffectPairing.@Nullable Status status, Value.@Nullable Bytes newPayload) {
+    private record EffectRow(
+            long id, EffectPairing.@Nullable Status status, Value.@Nullable Bytes newPayload, boolean isOfNewChild) {
+        EffectRow(long effectId, EffectPairing.Status status, Value.@Nullable Bytes newPayload) {
+            this(effectId, status, newPayload, false);
+        }
+
         /** The oracle derives other ids for new children than the cluster does, so their senders stand for them. */
         static EffectRow ofHeld(long requestId, Map<Long, Long> senderIdsByNewChild, Value.Bytes payload) {
-            return new EffectRow(senderIdsByNewChild.getOrDefault(requestId, requestId), null, payload);
+            return new EffectRow(
+                    senderIdsByNewChild.getOrDefault(requestId, requestId),
+                    null,
+                    payload,
+                    senderIdsByNewChild.containsKey(requestId));
         }
     }
 
@@ -118,6 +127,7 @@ final class ReplayLists {
                 .collect(Collectors.toMap(Request::id, Request::senderId));
         Map<Long, Long> reportedSenderIds = parseRows(getLists("new-children"), _ -> true, row -> row).stream()
                 .collect(Collectors.toMap(ReplayLists::parseRequestId, ReplayLists::parseSenderId));
+        violations.compareRows(Check.CHILDREN, expectedSenderIds.values(), reportedSenderIds.values());
         expected.effects()
                 .pairs()
                 .forEach((id, pair) -> expectedRows.add(new EffectRow(id, pair.status(), pair.payload())));

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,7 @@ final class EffectLedger {
     private final Long2ObjectMap<Effect> effectsById = new Long2ObjectOpenHashMap<>();
     private final Map<Group, List<Effect>> groups = new HashMap<>();
     private final Set<Group> groupsWithLatePairs = new HashSet<>();
+    private final Set<Group> groupsWithReleases = new HashSet<>();
     private final Map<Group, List<RepairResult.Emit>> heldByGroup = new HashMap<>();
 
     /** An emit with a known {@code id} belongs to the new run of an aborted request, and takes over that effect. */
@@ -87,7 +89,7 @@ final class EffectLedger {
             return false;
         }
         effect.pairedEmit = null;
-        groupsWithLatePairs.add(new Group(emit));
+        groupsWithReleases.add(new Group(emit));
         heldByGroup.computeIfAbsent(new Group(emit), _ -> new ArrayList<>()).add(emit);
         return true;
     }
@@ -107,9 +109,12 @@ final class EffectLedger {
                     effect -> effect.isCancelled || facts.isCompensated().test(effect.id));
             effects.forEach(effect -> effect.isAttempted = facts.isAttempted().test(effect.id));
             List<RepairResult.Emit> unpaired = emitsByGroup.getOrDefault(group, new ArrayList<>());
-            boolean keepsPairs = groupsWithLatePairs.contains(group)
-                    && !facts.isKeyReported().test(group.key)
-                    && hasSamePayloads(group, effects, unpaired);
+            boolean keepsPairs = mayKeepPairs(group, effects, unpaired)
+                    && !facts.isKeyReported().test(group.key);
+            if (!keepsPairs) {
+                groupsWithLatePairs.remove(group);
+                groupsWithReleases.remove(group);
+            }
             Map<Effect, RepairResult.Emit> partners = keepsPairs ? Map.of() : pairGroup(effects, unpaired, facts);
             heldByGroup.compute(group, (_, held) -> keepsPairs ? held : unpaired.isEmpty() ? null : unpaired);
             result.held().addAll(heldByGroup.getOrDefault(group, List.of()));
@@ -150,16 +155,21 @@ final class EffectLedger {
                 : effect.payload.equals(payload) ? null : "its payload is " + effect.payload;
     }
 
-    /** Returns whether {@code emits} have the payloads that were paired or held before this repair. */
-    private boolean hasSamePayloads(Group group, List<Effect> effects, List<RepairResult.Emit> emits) {
-        Stream<Value.Bytes> earlier = Stream.concat(
-                effects.stream()
-                        .flatMap(effect -> Stream.ofNullable(effect.pairedEmit))
-                        .map(RepairResult.Emit::payload),
-                heldByGroup.getOrDefault(group, List.of()).stream().map(RepairResult.Emit::payload));
-        return earlier.collect(Collectors.groupingBy(payload -> payload, Collectors.counting()))
-                .equals(emits.stream()
-                        .collect(Collectors.groupingBy(RepairResult.Emit::payload, Collectors.counting())));
+    /**
+     * Returns whether a new run or a release has made a pair since the group was last paired, and {@code emits} are
+     * those that were paired or held before this repair. After a new run only their payloads count.
+     */
+    private boolean mayKeepPairs(Group group, List<Effect> effects, List<RepairResult.Emit> emits) {
+        if (!groupsWithLatePairs.contains(group) && !groupsWithReleases.contains(group)) {
+            return false;
+        }
+        Function<RepairResult.Emit, Object> identify =
+                groupsWithLatePairs.contains(group) ? RepairResult.Emit::payload : emit -> emit;
+        Stream<RepairResult.Emit> earlier = Stream.concat(
+                effects.stream().flatMap(effect -> Stream.ofNullable(effect.pairedEmit)),
+                heldByGroup.getOrDefault(group, List.of()).stream());
+        return earlier.collect(Collectors.groupingBy(identify, Collectors.counting()))
+                .equals(emits.stream().collect(Collectors.groupingBy(identify, Collectors.counting())));
     }
 
     private List<Effect> getEffects(RepairResult.Emit emit) {
