@@ -144,3 +144,9 @@ Each range has 1,000 seeds: 40% `small`, 25% each `growing` and `membership`, an
 | `3f1463dc` | 31006000 | 0 |
 
 All five were [gaps of the checks](bugs/replay-seed-failures.md#the-oracle-was-wrong), and pass on their commits with the corrected checks. The stricter checks found nothing.
+
+## A release taken for a repair's report
+
+Seed 91004250 (`--all-repairs --causes`) failed the pairing check. A replay changed two payouts of one request, and an operator released the first correction. A second repair touched neither.
+After it, the operator released the other correction. That record has the second repair's epoch, so the oracle took the key as reported, and expected new pairs. The product had rightly kept them.
+The oracle now counts only the pairings that the repair itself has made.

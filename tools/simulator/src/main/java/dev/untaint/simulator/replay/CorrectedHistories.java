@@ -304,7 +304,9 @@ public final class CorrectedHistories {
         Set<Key> reportedKeys = new HashSet<>();
         for (DurableRecord durable : state.getRecords()) {
             if (durable.record() instanceof StreamRecord.EffectsPaired paired && paired.epoch() == epoch) {
-                paired.pairings()
+                // A late pairing follows the repair, and is no part of its report.
+                paired.pairings().stream()
+                        .filter(pairing -> !pairing.source().isLate())
                         .forEach(pairing ->
                                 reportedKeys.add(new Key(durable.shard().service(), pairing.key())));
             }
