@@ -43,7 +43,8 @@ class ChainTest {
         scenario.waitForDone();
 
         // A chain of sets is followed without a message per link.
-        assertThat(countMessages(messages, ControlMessage.Members.class) >= LINK_COUNT).isEqualTo(usesAdds);
+        assertThat(countMessages(messages, ControlMessage.Members.class) >= LINK_COUNT)
+                .isEqualTo(usesAdds);
         // A simulated link takes several milliseconds, so only some links fall into one flush interval.
         assertThat(countMessages(messages, StreamMessage.FeedChunk.class)).isLessThan(LINK_COUNT * 9 / 10);
         assertThat(scenario.readField(getKey(LINK_COUNT))).isEqualTo(Value.ABSENT);
