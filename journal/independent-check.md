@@ -483,6 +483,22 @@ A fault starts while a repair traces, after its apply, or at its fence. A zone s
 
 - **A message points at the wrong processes.** While `s1-0` lacked the handler, `blocked_on` said "other or unknown code on s1-1, s1-2". Those two had it.
 - **A replay barely outran live chains on starved cores.** In a first attempt, each live command lengthened a chain across both groups, and a round trip took about 10 ms. The replay needed over 12 rounds,
-  and ended after about 140 s. That attempt was stopped without a verdict, and most live commands of the runs above lengthen no chain.
+  and ended after about 120 s, with a zone killed on the way. That attempt was stopped without a verdict, and most live commands of the runs above lengthen no chain.
 - **Not checked:** power loss, slow disks, clocks, retention, containments, pins, causes, compensators, S3, joined and embedded processes, closures that spill, and a loss of acknowledged commands before `accept-loss`.
   Clients share a key only in the counter's scenario, and chains repeat no value. The upgrade, `accept-loss` and the restored cluster have no check of the effects' amounts.
+
+### On the final code
+
+`20ada7d9` has the code of `d834c35f`. One chain is now outside the closure, and blind writes can end another.
+
+| commit | run | result |
+|---|---|---|
+| `d834c35f` | The 11 scenarios with a new seed: 36,691 commands, 43 repairs, 45 faults | Pass |
+| `20ada7d9` | The same with a third seed: 37,582 commands, 43 repairs, 45 faults | Pass |
+| `20ada7d9` | The checker of removals, without and with faults: 71,297 requests, 28 faults | Pass |
+| `20ada7d9` | 131 scripts of acceptance cases and earlier bugs | 130 pass. One misses a latency goal on the overloaded machine. |
+
+That script delays a leader's fsyncs, and allows commands of another group 1 s during a repair. They took up to 6.0 s at a load average near 300, and 1.9 s near 190 on `2d5e98e0`.
+The repairs finished. At a load average of 46 it passed with 58 ms, and its control with 18 ms. The control was not run under the overload.
+
+Three scripts ran as adapted copies: two format their emptied disks, and one follows the Spring example's move. The script of overload and 25 of the old resubmission were not run.
