@@ -10,8 +10,28 @@ class OpenSeedTest {
     @Test
     @ExpectedFailure(message = "was refused although its selector is covered")
     void replaysAfterANewChildOfAnEarlierReplayHasExpired() {
-        RunResult result = new RandomRun(35_320_218, RandomRun.Scale.SMALL, true, null).run();
+        assertPromisesHold(new RandomRun(35_320_218, RandomRun.Scale.SMALL, true, null));
+    }
 
-        assertThat(result.violations()).isEmpty();
+    @Test
+    @ExpectedFailure(message = "NullPointerException.*CorrectedRun")
+    void rerunsNoCallThatHasNeitherARecordNorAnInput() {
+        assertPromisesHold(new RandomRun(91_014_661, RandomRun.Scale.MEMBERSHIP, true, null));
+    }
+
+    @Test
+    @ExpectedFailure(message = "expected \\[KEEP_PINNED_WRITES\\]")
+    void requiresAConfirmationForThePinnedWriteOfARemovedRequest() {
+        assertPromisesHold(new RandomRun(91_019_350, RandomRun.Scale.ZONES, true, null).addConsequences());
+    }
+
+    @Test
+    @ExpectedFailure(message = "without a reason")
+    void listsADeferredEmitOnlyForAReason() {
+        assertPromisesHold(new RandomRun(91_014_089, RandomRun.Scale.MEMBERSHIP, true, null));
+    }
+
+    private static void assertPromisesHold(RandomRun run) {
+        assertThat(run.run().violations()).isEmpty();
     }
 }
