@@ -3,16 +3,38 @@ package dev.untaint.oracle.replay;
 import dev.untaint.oracle.RequestIds;
 import dev.untaint.oracle.Value;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The code that is deployed during a repair, and the inputs that the system derives for steps without an original. */
 public interface Application {
+    /**
+     * One version of a handler.
+     *
+     * @param isOtherCode it may differ from the code of the call's time, so it needs a confirmation
+     * @param isLookupResult the lookup from the version of that time ends at it. Only such code runs a new call.
+     */
+    record Code(Application application, boolean isOtherCode, boolean isLookupResult) {}
+
     boolean isReplayable(Target root);
 
     Handler createHandler(CallSite call, Value.Bytes input);
 
-    /** Returns the deployed versions of the code. A rerun uses the first that reproduces its original. */
-    default List<Application> listVersions(CallSite call) {
-        return List.of(this);
+    /**
+     * Returns the deployed handlers, as {@link Versions} orders them. A rerun uses the first that reproduces its
+     * original. {@code order} is that of the call's first record, or else of its predecessor.
+     */
+    default List<Code> listVersions(CallSite call, Order order) {
+        return List.of(new Code(this, false, true));
+    }
+
+    /** Returns the failure of a call or send to a service that was retired at {@code order}, or null. */
+    default @Nullable Reply findRefusal(Target target, Order order) {
+        return null;
+    }
+
+    /** Returns whether an original's call got {@code reply} because its service was retired. */
+    default boolean isRefusal(Reply reply) {
+        return false;
     }
 
     /** Returns the id of the new child that replaces the child {@code abortedId}, which a cutover has aborted. */

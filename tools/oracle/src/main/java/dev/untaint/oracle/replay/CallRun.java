@@ -78,7 +78,7 @@ final class CallRun {
         request.differsFromOriginal |= !candidates.contains(trace.original);
         if (!candidates.isEmpty()) {
             repeatStep(candidates.getFirst(), order, timeMillis);
-        } else if (rerun != null || startRerun()) {
+        } else if (rerun != null || (!refuseCall(order) && startRerun(order))) {
             rerunStep(Objects.requireNonNull(rerun), order, timeMillis);
         }
     }
@@ -135,13 +135,36 @@ final class CallRun {
         endStep(callees, trace.steps.size() == source.steps.size(), source.reply);
     }
 
+    /** Returns true if the callee's service is retired. A call with an original is refused only if that was. */
+    private boolean refuseCall(Order order) {
+        Reply refusal = trace.original == null
+                ? pass.application.findRefusal(Objects.requireNonNull(trace.findTarget()), order)
+                : trace.original.isRefused ? trace.original.reply : null;
+        if (caller == null || refusal == null) {
+            return false;
+        }
+        trace.steps.add(StepTrace.createUnrecorded());
+        endStep(List.of(), true, refusal);
+        return true;
+    }
+
+    private Application.@Nullable Code findCode(Order order) {
+        return trace.original != null
+                ? trace.original.code
+                : pass.application.listVersions(createSite(), order).stream()
+                        .filter(Application.Code::isLookupResult)
+                        .findFirst()
+                        .orElse(null);
+    }
+
     /** Returns false if the call stops instead. */
-    private boolean startRerun() {
+    private boolean startRerun(Order order) {
         Set<StopCause> causes = request.listStopCauses();
-        Application code = trace.original == null ? pass.application : trace.original.code;
+        Application.Code code = findCode(order);
         if (causes.isEmpty() && code != null) {
-            HandlerRun handler = new HandlerRun(code, pass.state, createSite(), trace);
+            HandlerRun handler = new HandlerRun(code.application(), pass.state, createSite(), trace);
             pass.openHandlers.add(handler);
+            pass.runsOtherCode |= code.isOtherCode();
             if (handler.reproduceSteps(trace)) {
                 rerun = new Rerun(handler, groupCallees(trace.original), groupCallees(previous), trace.groupCallees());
                 return true;
@@ -158,8 +181,14 @@ final class CallRun {
     }
 
     private void rerunStep(Rerun running, Order order, long timeMillis) {
-        StepAccess.Result result = running.handler.runStep(
-                trace, trace.steps.size(), pass.state.getFields(getKey()), timeMillis, Integer.MAX_VALUE);
+        StepAccess.Result result;
+        try {
+            result = running.handler.runStep(
+                    trace, trace.steps.size(), pass.state.getFields(getKey()), order, timeMillis, Integer.MAX_VALUE);
+        } catch (MissingCodeException _) {
+            pass.stopRequest(request.request.id(), EnumSet.of(StopCause.NOT_REPRODUCIBLE));
+            return;
+        }
         if (!commitStep(result.actions(), order, timeMillis, result.readsTime())) {
             return;
         }

@@ -31,7 +31,10 @@ final class CallTrace {
 
     @Nullable Long randomSeed;
     /** The version that reproduces this original in the current repair, or null if none does. */
-    @Nullable Application code;
+    Application.@Nullable Code code;
+
+    /** Its service was retired. */
+    boolean isRefused;
 
     /** Creates an original. */
     CallTrace(String path) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** One execution of a call's handler. */
 final class HandlerRun implements AutoCloseable {
@@ -23,14 +24,24 @@ final class HandlerRun implements AutoCloseable {
     }
 
     /** Runs step {@code index} on {@code fields}, with the replies that the earlier steps of {@code trace} got. */
-    StepAccess.Result runStep(CallTrace trace, int index, Map<String, Value> fields, long timeMillis, int fieldLimit) {
+    StepAccess.Result runStep(
+            CallTrace trace,
+            int index,
+            Map<String, Value> fields,
+            @Nullable Order order,
+            long timeMillis,
+            int fieldLimit) {
         List<Reply> replies = index == 0
                 ? List.of()
                 : trace.steps.get(index - 1).callees().stream()
                         .map(callee -> Objects.requireNonNull(callee.reply))
                         .toList();
         KeyOverlay overlay = state.createOverlay(site.target().key(), fields);
-        return new StepAccess(overlay, ids, timeMillis, replies, fieldLimit).runHandler(handler);
+        StepAccess step = new StepAccess(overlay, ids, timeMillis, replies, fieldLimit);
+        if (order != null) {
+            step.setSendRefusals(target -> application.findRefusal(target, order));
+        }
+        return step.runHandler(handler);
     }
 
     /**
@@ -40,13 +51,22 @@ final class HandlerRun implements AutoCloseable {
      * of callees without a record, and takes the timestamp from a step that has a record only by chance.
      */
     boolean reproduceSteps(CallTrace trace) {
+        try {
+            return compareSteps(trace);
+        } catch (MissingCodeException _) {
+            return false;
+        }
+    }
+
+    private boolean compareSteps(CallTrace trace) {
         for (int index = 0; index < trace.steps.size(); index++) {
             StepTrace step = trace.steps.get(index);
             // A step that exceeds the limit has observed all fields.
             int fieldLimit = trace.hasRecord && step.actions().contains(new Action.GetAll())
                     ? application.getMaxFieldsPerKey()
                     : Integer.MAX_VALUE;
-            StepAccess.Result result = runStep(trace, index, step.readFields(), step.timeMillis(), fieldLimit);
+            StepAccess.Result result =
+                    runStep(trace, index, step.readFields(), step.order(), step.timeMillis(), fieldLimit);
             Reply expected = index == trace.steps.size() - 1 ? trace.reply : null;
             // The message of a failure may depend on the ids of discarded sends, which no record has.
             boolean hasSameEnd = switch (result.end()) {

@@ -34,6 +34,11 @@ final class OutputIds {
         }
     }
 
+    boolean hasCorrespondingSend(Target target, long delayMillis) {
+        SendSite site = new SendSite(target, delayMillis);
+        return counts.getInt(site) < getOriginalIds(site).size();
+    }
+
     long takeChildId(Target target, long delayMillis) {
         return takeId(
                 new SendSite(target, delayMillis),

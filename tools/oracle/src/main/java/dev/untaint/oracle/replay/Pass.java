@@ -82,6 +82,7 @@ final class Pass {
     final LongSet movedIds = new LongOpenHashSet();
     final List<RepairResult.Emit> emits = new ArrayList<>();
     final Causes.PassEmits causeEmits;
+    boolean runsOtherCode;
 
     private final Setup setup;
     private final boolean isReplay;
@@ -128,6 +129,7 @@ final class Pass {
         fork.newChildren.addAll(newChildren);
         fork.movedIds.addAll(movedIds);
         fork.emits.addAll(emits);
+        fork.runsOtherCode = runsOtherCode;
         return fork;
     }
 
@@ -240,6 +242,7 @@ final class Pass {
                 stopCauses,
                 rerunIds,
                 movedIds,
+                runsOtherCode,
                 effects);
     }
 

@@ -33,6 +33,7 @@ public record RepairResult(
         Map<Long, Set<StopCause>> stopCauses,
         Set<Long> rerunIds,
         Set<Long> movedIds,
+        boolean runsOtherCode,
         EffectPairing effects) {
     public record FieldChange(Key key, String field, Value before, Value after) {}
 
@@ -67,6 +68,9 @@ public record RepairResult(
         }
         if (!movedIds.isEmpty()) {
             risks.add(Risk.MOVES_REQUEST);
+        }
+        if (runsOtherCode) {
+            risks.add(Risk.RUNS_OTHER_CODE);
         }
         return risks;
     }

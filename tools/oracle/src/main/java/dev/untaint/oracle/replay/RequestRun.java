@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the calls of one request share during a pass. */
@@ -108,7 +109,8 @@ final class RequestRun {
         }
         if (original.target != null
                 && pass.application
-                        .listVersions(CallSite.create(request, null, original, 0))
+                        .listVersions(
+                                CallSite.create(request, null, original, 0), findStartOrder(original, Order.FIRST))
                         .isEmpty()) {
             causes.add(StopCause.NOT_REPRODUCIBLE);
         }
@@ -126,12 +128,25 @@ final class RequestRun {
         List<CallTrace> unreproducedCalls = new ArrayList<>();
         Map<CallTrace, CallSite> sites = new HashMap<>();
         sites.put(root, CallSite.create(request, null, root, 0));
+        Map<CallTrace, Order> predecessors = new HashMap<>();
         for (CallTrace call : root.listTree()) {
             CallSite site = sites.get(call);
             if (site == null) {
                 continue; // It has no record, and no version reproduces its caller.
             }
-            call.code = findVersion(call, site, application, state);
+            call.isRefused = call != root && !call.hasRecord && call.reply != null && application.isRefusal(call.reply);
+            if (call.isRefused) {
+                continue;
+            }
+            Order startOrder = findStartOrder(call, predecessors.getOrDefault(call, Order.FIRST));
+            Order order = startOrder;
+            for (StepTrace step : call.steps) {
+                order = step.order() != null && step.order().isAfter(order) ? step.order() : order;
+                for (CallTrace callee : step.callees()) {
+                    predecessors.put(callee, order);
+                }
+            }
+            call.code = findVersion(call, site, application.listVersions(site, startOrder), state);
             if (call.code == null) {
                 unreproducedCalls.add(call);
             }
@@ -144,10 +159,17 @@ final class RequestRun {
         return unreproducedCalls;
     }
 
-    private static @Nullable Application findVersion(
-            CallTrace call, CallSite site, Application application, State state) {
-        for (Application version : application.listVersions(site)) {
-            try (HandlerRun handler = new HandlerRun(version, state, site, call)) {
+    private static Order findStartOrder(CallTrace call, Order predecessor) {
+        return call.steps.stream()
+                .flatMap(step -> Stream.ofNullable(step.order()))
+                .findFirst()
+                .orElse(predecessor);
+    }
+
+    private static Application.@Nullable Code findVersion(
+            CallTrace call, CallSite site, List<Application.Code> versions, State state) {
+        for (Application.Code version : versions) {
+            try (HandlerRun handler = new HandlerRun(version.application(), state, site, call)) {
                 if (handler.reproduceSteps(call)) {
                     return version;
                 }

@@ -5,5 +5,6 @@ public enum Risk {
     KEEPS_PINNED_WRITE,
     /** It compensates an effect, while an emit of that type is held or changed, or any child is held. */
     COMPENSATES_EFFECT,
-    MOVES_REQUEST
+    MOVES_REQUEST,
+    RUNS_OTHER_CODE
 }

@@ -1,11 +1,14 @@
 package dev.untaint.oracle.replay;
 
 import dev.untaint.oracle.Value;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What a handler uses during one step. Each operation may throw {@link StepFailure}. */
@@ -19,6 +22,7 @@ public final class StepAccess {
     private final List<Action> actions = new ArrayList<>();
     private @Nullable StepFailure failure;
     private boolean readsTime;
+    private Function<Target, @Nullable Reply> findSendRefusal = _ -> null;
 
     /** The result of a step. {@code actions} has only reads if it failed. */
     record Result(List<Action> actions, StepEnd end, boolean hasOperation, boolean readsTime) {}
@@ -30,6 +34,11 @@ public final class StepAccess {
         this.replies = replies;
         this.fieldLimit = fieldLimit;
         initialFieldCount = overlay.countFields();
+    }
+
+    /** {@code findRefusal} applies to the sends that have no original. */
+    void setSendRefusals(Function<Target, @Nullable Reply> findRefusal) {
+        findSendRefusal = findRefusal;
     }
 
     /** Returns the replies to the calls with which the previous step ended. */
@@ -73,6 +82,13 @@ public final class StepAccess {
 
     /** Returns the child's request id. */
     public long send(Target target, Value.Bytes input, long delayMillis) {
+        Reply refusal =
+                failure != null || ids.hasCorrespondingSend(target, delayMillis) ? null : findSendRefusal.apply(target);
+        if (refusal != null) {
+            failStep(
+                    refusal.status(),
+                    new String(Objects.requireNonNull(refusal.body()).bytes(), StandardCharsets.UTF_8));
+        }
         long id = ids.takeChildId(target, delayMillis);
         runAction(new Action.Send(id, target, input, delayMillis));
         return id;

@@ -293,8 +293,10 @@ final class LiveSystem implements Application {
     }
 
     @Override
-    public List<Application> listVersions(CallSite call) {
-        return Stream.concat(Stream.of(this), earlierVersions.stream()).toList();
+    public List<Code> listVersions(CallSite call, Order order) {
+        return Stream.concat(Stream.of(this), earlierVersions.stream())
+                .map(code -> new Code(code, code != this, code == this))
+                .toList();
     }
 
     private long deriveId(Object... site) {

@@ -9,6 +9,7 @@ import dev.untaint.oracle.replay.Application;
 import dev.untaint.oracle.replay.CallSite;
 import dev.untaint.oracle.replay.Handler;
 import dev.untaint.oracle.replay.Key;
+import dev.untaint.oracle.replay.Order;
 import dev.untaint.oracle.replay.Target;
 import dev.untaint.simulator.workload.CallRegistry;
 import dev.untaint.simulator.workload.Deployment;
@@ -42,12 +43,16 @@ record SimulatedApplication(
     }
 
     @Override
-    public List<Application> listVersions(CallSite call) {
-        if (records.hasWithheldEmit(call.request().id())) {
+    public List<Code> listVersions(CallSite call, Order order) {
+        if (call.originalPath() != null
+                && records.hasWithheldEmit(call.request().id())) {
             return List.of();
         }
         return Stream.concat(Stream.of(version), deployment.listEarlierVersions(version).reversed().stream())
-                .<Application>map(other -> new SimulatedApplication(registry, deployment, other, limits, records))
+                .map(other -> new Code(
+                        new SimulatedApplication(registry, deployment, other, limits, records),
+                        false,
+                        other == version))
                 .toList();
     }
 
