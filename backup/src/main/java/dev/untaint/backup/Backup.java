@@ -72,6 +72,10 @@ public final class Backup {
         return name;
     }
 
+    public String getClusterId() {
+        return manifest.clusterId();
+    }
+
     public Instant getTime() {
         return Instant.ofEpochMilli(manifest.timeMillis());
     }

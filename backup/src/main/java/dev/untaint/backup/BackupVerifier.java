@@ -25,12 +25,34 @@ public final class BackupVerifier {
     /** Verifies every backup, or throws with the name of a bad file. */
     public static Summary verifyAll(Repository repository) throws IOException, InterruptedException {
         Backup newest = new Backup(repository, repository.getManifestName(null));
+        Set<Blob> newestBlobs = newest.listBlobs();
+        Summary newestSummary = readBlobs(repository, 1, newest.getTime(), newest.getTime(), newestBlobs);
+        try {
+            Summary rest = verifyOtherFiles(repository, newest, newestBlobs);
+            return new Summary(
+                    rest.backupCount,
+                    rest.oldestTime,
+                    rest.newestTime,
+                    newestSummary.fileCount + rest.fileCount,
+                    newestSummary.byteCount + rest.byteCount);
+        } catch (IOException error) {
+            throw new IOException(
+                    error.getMessage() + "; the newest backup, of " + newest.getTime() + ", is intact", error);
+        }
+    }
+
+    private static Summary verifyOtherFiles(Repository repository, Backup newest, Set<Blob> verifiedBlobs)
+            throws IOException, InterruptedException {
+        List<String> _ = repository.readClaims();
         List<String> names = repository.listManifestNames();
         Set<String> knownNames = Set.copyOf(names);
         Set<Blob> blobs = new HashSet<>();
         for (String name : names) {
             Manifest manifest = repository.readManifest(name);
-            if (!manifest.previous().isEmpty() && !knownNames.contains(manifest.previous())) {
+            if (!manifest.clusterId().equals(newest.getClusterId())) {
+                throw new IOException("%s is a backup of cluster %s, but the newest one is of cluster %s"
+                        .formatted(repository.locateFile(name), manifest.clusterId(), newest.getClusterId()));
+            } else if (!manifest.previous().isEmpty() && !knownNames.contains(manifest.previous())) {
                 repository.readManifest(manifest.previous()); // It throws, unless the file has just appeared.
             }
             blobs.add(manifest.clusterFile());
@@ -41,6 +63,7 @@ public final class BackupVerifier {
                 }
             }
         }
+        blobs.removeAll(verifiedBlobs);
         Instant oldestTime =
                 Instant.ofEpochMilli(repository.readManifest(names.getFirst()).timeMillis());
         return readBlobs(repository, names.size(), oldestTime, newest.getTime(), blobs);

@@ -11,14 +11,19 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds backups of a running cluster to a repository. The first one starts at a new base for each log, and reuses the
- * files of the repository's newest backup. It may be killed at any time. One thread may use it.
+ * files of the repository's newest backup. So does the next one after the store has lost a file. It may be killed at any
+ * time. One thread may use it.
  */
 public final class BackupWriter implements AutoCloseable {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
@@ -34,7 +39,14 @@ public final class BackupWriter implements AutoCloseable {
     /** The metadata group's, and then each log group's. */
     private final List<LogWriter> logs = new ArrayList<>();
 
-    private String previousName = "";
+    /** By name, the last manifests: from the oldest whose batches the next backup needs, or else only the last. */
+    private final LinkedHashMap<String, Manifest> chain = new LinkedHashMap<>();
+
+    private final FileAudit audit;
+
+    /** Null until the store is claimed. */
+    private @Nullable String claimName;
+
     private boolean isAudited;
 
     /** {@code clusterFile} gives the addresses, the root token and the certificates. */
@@ -42,6 +54,7 @@ public final class BackupWriter implements AutoCloseable {
         this.repository = repository;
         clusterId = clusterFile.clusterId();
         cluster = new ClusterExport(clusterFile);
+        audit = new FileAudit(repository);
     }
 
     /**
@@ -63,22 +76,65 @@ public final class BackupWriter implements AutoCloseable {
 
     /** As {@link #createBackup}, without retries. The next call continues what a failed one has uploaded. */
     Instant attemptBackup() throws IOException, InterruptedException {
+        requireClaim();
         ClusterExport.TakenCut taken = takeCutAfterBases();
         List<Cut.LogEnd> ends = taken.cut().ends();
         List<Manifest.Log> written = Tasks.runAll(
                 ends, Tasks.MAX_TRANSFERS, end -> getLog(end.logId()).writeCommands(end));
         long timeMillis = taken.cut().timeMillis();
-        previousName = repository.writeManifest(new Manifest(
+        var manifest = new Manifest(
                 Manifest.FORMAT_VERSION,
                 clusterId,
                 timeMillis,
                 repository.writeBlob(taken.clusterFile().getBytes(StandardCharsets.UTF_8)),
-                previousName,
-                written));
+                chain.isEmpty() ? "" : chain.lastEntry().getKey(),
+                written);
+        requireFiles(manifest);
+        String name = repository.writeManifest(manifest);
+        requireClaim(); // The volume may have gone since the audit.
+        chain.put(name, manifest);
+        long neededCount = chain.sequencedValues().reversed().stream()
+                .takeWhile(earlier -> !precedesBases(earlier, manifest))
+                .count();
+        while (chain.size() > Math.max(1, neededCount)) {
+            chain.pollFirstEntry();
+        }
         written.forEach(log -> getLog(log.logId()).onWritten(log));
         cluster.recordBackup(timeMillis, isAudited ? null : repository.locateFile(""));
         isAudited = true;
         return Instant.ofEpochMilli(timeMillis);
+    }
+
+    /** An absent volume leaves an empty mount point, which must not receive backups. */
+    private void requireClaim() throws IOException {
+        if (claimName != null && repository.hasFile(claimName)) {
+            return;
+        } else if (claimName != null && repository.findManifestName(null) == null) {
+            throw new IOException(repository.locateFile("")
+                    + " has lost all of its backups; mount its volume again, or restart this command to start anew");
+        }
+        claimName = repository.claimStore(clusterId);
+    }
+
+    /** Throws if the store has lost a file that a restore of {@code manifest} would read, and starts a new chain. */
+    private void requireFiles(Manifest manifest) throws IOException, InterruptedException {
+        Set<String> names = new HashSet<>(chain.keySet());
+        names.add(manifest.clusterFile().getName());
+        manifest.logs().forEach(log -> getLog(log.logId()).listBlobs(log).forEach(blob -> names.add(blob.getName())));
+        String missingName = audit.findMissingFile(names);
+        if (missingName != null) {
+            logs.clear();
+            chain.clear();
+            throw new IOException(repository.locateFile(missingName)
+                    + " is missing, so earlier backups are incomplete; the next one starts at new checkpoints");
+        }
+    }
+
+    private static boolean precedesBases(Manifest earlier, Manifest newest) {
+        return newest.logs().stream().allMatch(log -> {
+            Manifest.Log part = earlier.findLog(log.logId());
+            return part == null || part.end().index() <= log.basePosition().index();
+        });
     }
 
     /** Only a cut tells which logs exist. */
@@ -104,10 +160,6 @@ public final class BackupWriter implements AutoCloseable {
     private void addLogs(int logCount) throws IOException {
         String name = repository.findManifestName(null);
         Manifest newest = name == null ? null : repository.readManifest(name);
-        if (newest != null && !newest.clusterId().equals(clusterId)) {
-            throw new IllegalArgumentException("%s has the backups of cluster %s, not of %s; use another URL"
-                    .formatted(repository.locateFile(""), newest.clusterId(), clusterId));
-        }
         for (int logId = logs.size() + LogIds.METADATA; logs.size() < logCount; logId++) {
             Manifest.Log earlier = newest == null ? null : newest.findLog(logId);
             Base base =

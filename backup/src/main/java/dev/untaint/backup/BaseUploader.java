@@ -19,6 +19,9 @@ import java.util.stream.Collectors;
 final class BaseUploader {
     private static final int CHUNK_BYTES = 16 << 20;
 
+    /** {@code blob} is the {@link Base}, and {@code chunks} are those of its files. */
+    record StoredBase(Blob blob, List<Blob> chunks) {}
+
     private final ClusterExport cluster;
     private final Repository repository;
     private final int logId;
@@ -40,8 +43,8 @@ final class BaseUploader {
         base.files().forEach(file -> chunksByDigest.put(file.digest(), file.chunks()));
     }
 
-    /** Returns the stored {@link Base}, and ends {@code lease}. */
-    synchronized Blob uploadBase(ClusterExport.Lease lease) throws IOException, InterruptedException {
+    /** Ends {@code lease}. */
+    synchronized StoredBase uploadBase(ClusterExport.Lease lease) throws IOException, InterruptedException {
         List<Base.BaseFile> files = new ArrayList<>();
         try {
             for (ExportedFile file : lease.files()) {
@@ -57,7 +60,9 @@ final class BaseUploader {
         }
         presentDigests.retainAll(files.stream().map(Base.BaseFile::digest).collect(Collectors.toSet()));
         chunksByDigest.keySet().retainAll(presentDigests);
-        return repository.writeBase(new Base(lease.position(), files));
+        return new StoredBase(
+                repository.writeBase(new Base(lease.position(), files)),
+                files.stream().flatMap(file -> file.chunks().stream()).toList());
     }
 
     private boolean isPresent(String digest) throws IOException {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,7 @@ final class LogWriter {
     /** Also bounds the manifests that a restore reads. */
     private static final int MAX_TAIL_CUTS = 1_000;
 
-    private record PendingBase(LogPosition position, Future<Blob> upload) {}
+    private record PendingBase(LogPosition position, Future<BaseUploader.StoredBase> upload) {}
 
     private final ClusterExport cluster;
     private final Repository repository;
@@ -35,6 +36,12 @@ final class LogWriter {
 
     /** The log in the last manifest; null if the next one must start at a new base. */
     private Manifest.@Nullable Log written;
+
+    /** The chunks of the base of {@link #written}. */
+    private List<Blob> baseChunks = List.of();
+
+    /** The batches after that base, in all manifests. */
+    private List<Manifest.Batch> tailBatches = List.of();
 
     private @Nullable PendingBase pending;
     private long tailBytes;
@@ -90,15 +97,41 @@ final class LogWriter {
             throw error;
         }
         if (base != null && base.upload.state() == Future.State.SUCCESS) {
-            return new Manifest.Log(logId, base.upload.resultNow(), base.position, batches, end);
+            return new Manifest.Log(logId, base.upload.resultNow().blob(), base.position, batches, end);
         }
         Manifest.Log previous = Objects.requireNonNull(written);
         return new Manifest.Log(logId, previous.base(), previous.basePosition(), batches, end);
     }
 
+    /** Returns the blobs that a restore reads for {@code log}, which is the last result of {@link #writeCommands}. */
+    List<Blob> listBlobs(Manifest.Log log) {
+        List<Blob> blobs = new ArrayList<>(getChunks(log));
+        blobs.add(log.base());
+        listBatches(log).forEach(batch -> blobs.add(batch.blob()));
+        return blobs;
+    }
+
+    private List<Blob> getChunks(Manifest.Log log) {
+        return hasNewBase(log)
+                ? Objects.requireNonNull(pending).upload.resultNow().chunks()
+                : baseChunks;
+    }
+
+    private List<Manifest.Batch> listBatches(Manifest.Log log) {
+        return Stream.concat(tailBatches.stream(), log.batches().stream())
+                .filter(batch -> batch.last().index() > log.basePosition().index())
+                .toList();
+    }
+
+    private boolean hasNewBase(Manifest.Log log) {
+        return pending != null && pending.position.equals(log.basePosition());
+    }
+
     /** Call it once a manifest has the result of {@link #writeCommands}. */
     void onWritten(Manifest.Log log) {
-        if (pending != null && pending.position.equals(log.basePosition())) {
+        baseChunks = getChunks(log);
+        tailBatches = listBatches(log);
+        if (hasNewBase(log)) {
             pending = null;
             tailBytes = 0;
             tailCutCount = 0;
@@ -130,6 +163,7 @@ final class LogWriter {
     private void discardChain() throws IOException, InterruptedException {
         PendingBase base = pending;
         written = null;
+        tailBatches = List.of();
         pending = null;
         if (base != null) {
             Tasks.awaitResult(base.upload);

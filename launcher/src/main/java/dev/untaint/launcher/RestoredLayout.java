@@ -48,13 +48,16 @@ public record RestoredLayout(ClusterDirectory directory, ClusterSpec spec, Clust
         }
         Map<String, String> applicationSettings = new TreeMap<>(original.applicationSettings());
         for (LayoutChange change : changes) {
-            if (change instanceof LayoutChange.AddService service) {
+            // A file that has the service also has its settings, which may have changed since.
+            if (change instanceof LayoutChange.AddService service
+                    && original.getServiceNodes().stream()
+                            .noneMatch(node -> node.service().equals(service.service()))) {
                 service.settings().forEach(setting -> applicationSettings.put(setting.name(), setting.value()));
             }
         }
         Map<Integer, ServiceNodeConfig> originalNodes =
                 original.getServiceNodes().stream().collect(Collectors.toMap(ServiceNodeConfig::shardId, node -> node));
-        for (ShardInfo shard : initial.withChanges(changes).getShards()) {
+        for (ShardInfo shard : listShards(original, initial.withChanges(changes))) {
             ServiceNodeConfig node = originalNodes.get(shard.id());
             nodes.add(
                     node == null
@@ -76,6 +79,20 @@ public record RestoredLayout(ClusterDirectory directory, ClusterSpec spec, Clust
                 nodes,
                 addedNames);
         return new RestoredLayout(new ClusterDirectory(directory), createSpec(file, basePort), file);
+    }
+
+    /** The node of a cancelled split is in no layout, but its shard id stays reserved. */
+    private static List<ShardInfo> listShards(ClusterFile original, Topology topology) {
+        List<ShardInfo> shards = new ArrayList<>(topology.getShards());
+        for (ServiceNodeConfig node : original.getServiceNodes()) {
+            ShardInfo unused = node.toShardInfo();
+            if (shards.stream()
+                    .noneMatch(shard ->
+                            shard.id() == unused.id() || shard.getName().equals(unused.getName()))) {
+                shards.add(unused);
+            }
+        }
+        return shards;
     }
 
     private static ClusterSpec createSpec(ClusterFile file, int basePort) {

@@ -186,14 +186,15 @@ class BackupTest {
     @Test
     void laterBackupIsIncrementalAndEachMissingOrCorruptFileIsNamed() throws Exception {
         writeRandomValues(20);
+        awaitSnapshotFiles();
         createBackup();
-        long firstBytes = store.writtenBytes.getAndSet(0);
+        store.writtenBytes.set(0);
         try (BackupWriter writer = new BackupWriter(original.cluster().getClusterFile(), repository)) {
             writer.createBackup();
             original.runCommand("user", "key", Op.set("field", 1));
             writer.createBackup();
         }
-        assertThat(store.writtenBytes.get()).isLessThan(firstBytes / 10);
+        assertThat(store.writtenBytes.get()).isLessThan(400_000); // A tenth of the compressed records.
         List<String> manifestNames = repository.listManifestNames();
 
         for (File file : FileUtils.listFiles(directory.resolve("backup").toFile(), null, true)) {
@@ -204,8 +205,9 @@ class BackupTest {
             assertThatThrownBy(() -> BackupVerifier.verifyAll(repository))
                     .hasMessageContaining(file + " does not match");
             Files.delete(file.toPath());
-            // Nothing refers to the last manifest of a writer.
-            if (!file.getPath().endsWith(manifestNames.getFirst())
+            // Nothing refers to the last manifest of a writer, or to the claim.
+            if (!file.getPath().contains("/clusters/")
+                    && !file.getPath().endsWith(manifestNames.getFirst())
                     && !file.getPath().endsWith(manifestNames.getLast())) {
                 assertThatThrownBy(() -> BackupVerifier.verifyAll(repository))
                         .hasMessageContaining(file + " is missing");
@@ -307,13 +309,86 @@ class BackupTest {
         }
     }
 
+    @Test
+    void writerNeverReportsABackupThatLacksAFile() throws Exception {
+        Path root = directory.resolve("backup");
+        Random random = new Random(1);
+        try (BackupWriter writer = new BackupWriter(original.cluster().getClusterFile(), repository)) {
+            writer.createBackup();
+            for (int round = 0; round < 12; round++) {
+                original.runCommand("user", "key", Op.add("count", 1));
+                writer.createBackup();
+                List<File> files = FileUtils.listFiles(root.toFile(), null, true).stream()
+                        .sorted()
+                        .toList();
+                // Every third round loses the previous manifest, which the next one refers to.
+                Files.delete(
+                        round % 3 == 0
+                                ? root.resolve(repository.getManifestName(null))
+                                : files.get(random.nextInt(files.size())).toPath());
+                Instant time;
+                try {
+                    time = writer.createBackup();
+                } catch (IOException error) {
+                    assertThat(error).hasMessageContaining("is missing");
+                    time = writer.createBackup();
+                }
+                BackupVerifier.verifyBackup(repository, time);
+            }
+        }
+        assertThatThrownBy(() -> BackupVerifier.verifyAll(repository))
+                .hasMessageContainingAll("is missing", "the newest backup", "is intact");
+    }
+
+    @Test
+    void writerLeavesTheMountPointOfAnAbsentVolumeEmpty() throws Exception {
+        Path root = directory.resolve("backup");
+        try (BackupWriter writer = new BackupWriter(original.cluster().getClusterFile(), repository)) {
+            writer.createBackup();
+            Path volume = Files.move(root, directory.resolve("unmounted"));
+            original.runCommand("user", "key", Op.set("field", 1));
+
+            assertThatThrownBy(writer::createBackup).hasMessageContaining("mount its volume again");
+            assertThat(root).doesNotExist();
+            Files.move(volume, root);
+            writer.createBackup();
+        }
+        assertThat(BackupVerifier.verifyAll(repository).backupCount()).isEqualTo(2);
+    }
+
+    @Test
+    void refusesAUrlToWhichAnotherClusterIsUploadingItsFirstBackup() throws Exception {
+        repository.claimStore("other");
+
+        assertThatThrownBy(this::createBackup).hasMessageContaining("backups of cluster other");
+        assertThat(repository.readClaims()).containsExactly("other");
+    }
+
+    /** Each replica folds its records into a snapshot in the background, whose files the next backup uploads once. */
+    private void awaitSnapshotFiles() throws InterruptedException {
+        for (LogNodeConfig node : original.cluster().getClusterFile().getLogNodes()) {
+            try (AdminClient admin =
+                    AdminClient.createForNode(original.cluster().getClusterFile(), node)) {
+                ProcessCluster.waitUntil(
+                        "a snapshot on " + node.name(),
+                        () -> leaseCheckpoint(admin)
+                                .path("files")
+                                .valueStream()
+                                .anyMatch(file -> file.path("name").asString().matches("history-snapshot-.*\\.sst")));
+            }
+        }
+    }
+
+    private static JsonNode leaseCheckpoint(AdminClient admin) throws InterruptedException {
+        return admin.postUnsequenced("/v1/internal/backup/logs/0/leases?allow_leader=true", Map.of());
+    }
+
     /** A replica that has applied nothing since its last checkpoint writes no further one. */
     private void createCheckpoints(LogNodeConfig node, int count) throws InterruptedException {
         try (AdminClient admin = AdminClient.createForNode(original.cluster().getClusterFile(), node)) {
             for (Set<JsonNode> positions = new HashSet<>(); positions.size() < count; ) {
                 original.runCommand("user", "other", Op.add("count", 1));
-                positions.add(admin.postUnsequenced("/v1/internal/backup/logs/0/leases?allow_leader=true", Map.of())
-                        .path("position"));
+                positions.add(leaseCheckpoint(admin).path("position"));
             }
         }
     }

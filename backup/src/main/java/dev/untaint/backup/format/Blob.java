@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 
 /** A file of a backup, which is named after the hexadecimal SHA-256 of its content. */
 public record Blob(String digest, int sizeBytes) {
-    private static final Pattern DIGEST = Pattern.compile("[0-9a-f]{64}");
+    static final Pattern DIGEST = Pattern.compile("[0-9a-f]{64}");
 
     public Blob {
         if (!DIGEST.matcher(digest).matches()) {
@@ -27,7 +27,7 @@ public record Blob(String digest, int sizeBytes) {
         return new Blob(HexFormat.of().formatHex(createDigest().digest(content)), content.length);
     }
 
-    String getName() {
+    public String getName() {
         return "data/" + digest.substring(0, 2) + "/" + digest;
     }
 }

@@ -28,11 +28,13 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * <pre>
  * cuts/2027-01-07/10-00-00.123-DIGEST.json    a {@link Manifest}, named after its cut's time in UTC
+ * clusters/DIGEST                             the id of a cluster that has claimed the store
  * data/DI/DIGEST                              a {@link Blob}
  * </pre>
  */
 public final class Repository implements AutoCloseable {
     private static final String CUTS_DIRECTORY = "cuts";
+    private static final String CLUSTERS_DIRECTORY = "clusters";
     private static final DateTimeFormatter NAME_FORMAT = DateTimeFormatter.ofPattern(
                     "'" + CUTS_DIRECTORY + "/'uuuu-MM-dd/HH-mm-ss.SSS", Locale.ROOT)
             .withZone(ZoneOffset.UTC);
@@ -50,6 +52,47 @@ public final class Repository implements AutoCloseable {
     /** Returns the path or URL of the file {@code name}. */
     public String locateFile(String name) {
         return store.locateFile(name);
+    }
+
+    public boolean hasFile(String name) throws IOException {
+        return store.findSize(name).isPresent();
+    }
+
+    /**
+     * Reserves the store for the backups of {@code clusterId}, and returns the name of the claim's file. Throws {@link
+     * IllegalArgumentException} if it is another cluster's. Of two concurrent claims, at most one succeeds.
+     */
+    public String claimStore(String clusterId) throws IOException {
+        byte[] content = clusterId.getBytes(StandardCharsets.UTF_8);
+        String name = CLUSTERS_DIRECTORY + "/" + Blob.of(content).digest();
+        requireOwner(clusterId);
+        store.createFile(name, content);
+        requireOwner(clusterId);
+        return name;
+    }
+
+    /** Once there is a backup, the claim of a cluster that was refused does not count. */
+    private void requireOwner(String clusterId) throws IOException {
+        String newestName = findManifestName(null);
+        for (String ownerId : newestName == null
+                ? readClaims()
+                : List.of(readManifest(newestName).clusterId())) {
+            if (!ownerId.equals(clusterId)) {
+                throw new IllegalArgumentException("%s has the backups of cluster %s, not of %s; use another URL"
+                        .formatted(locateFile(""), ownerId, clusterId));
+            }
+        }
+    }
+
+    /** Returns the ids of the clusters that have claimed the store. */
+    public List<String> readClaims() throws IOException {
+        List<String> clusterIds = new ArrayList<>();
+        for (String digest : store.listChildren(CLUSTERS_DIRECTORY)) {
+            if (Blob.DIGEST.matcher(digest).matches()) {
+                clusterIds.add(new String(readFile(CLUSTERS_DIRECTORY + "/" + digest, digest), StandardCharsets.UTF_8));
+            }
+        }
+        return clusterIds;
     }
 
     /** Stores {@code content}, unless the store has it. */

@@ -18,9 +18,9 @@ public interface BackupStore extends AutoCloseable {
             return S3Store.openFromEnvironment(url);
         } else if (url.startsWith("file:")) {
             return new DirectoryStore(Path.of(URI.create(url)));
-        } else if (url.isEmpty() || url.contains("://")) {
-            throw new IllegalArgumentException(
-                    "a backup's URL must be a directory or s3://BUCKET/PREFIX, but is '" + url + "'");
+        } else if (url.isEmpty() || url.contains("://") || url.matches("(?s)[^/]*:.*")) {
+            throw new IllegalArgumentException("a backup's URL must be a directory or s3://BUCKET/PREFIX, but is '"
+                    + url + "'; start a relative path that has a colon with ./");
         }
         return new DirectoryStore(Path.of(url));
     }

@@ -9,10 +9,13 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.retries.api.BackoffStrategy;
+import software.amazon.awssdk.retries.api.RetryStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
@@ -27,6 +30,11 @@ public final class S3Store implements BackupStore {
 
     private static final Pattern URL = Pattern.compile(SCHEME + "([^/]+)/*(.*?)/*");
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration FIRST_BACKOFF = Duration.ofMillis(100);
+    private static final Duration MAX_BACKOFF = Duration.ofSeconds(10);
+
+    /** With these backoffs, a call outlasts an outage of at least 30 s. */
+    private static final int MAX_ATTEMPTS = 13;
 
     private final S3Client client;
     private final String bucket;
@@ -34,6 +42,10 @@ public final class S3Store implements BackupStore {
 
     /** {@code builder} has the credentials, the region and the endpoint, or else the AWS SDK looks them up. */
     public S3Store(String url, S3ClientBuilder builder) {
+        this(url, builder, ATTEMPT_TIMEOUT, MAX_ATTEMPTS);
+    }
+
+    S3Store(String url, S3ClientBuilder builder, Duration attemptTimeout, int maxAttempts) {
         Matcher matcher = URL.matcher(url);
         if (!matcher.matches()) {
             throw new IllegalArgumentException("the URL must be s3://BUCKET/PREFIX, but is '" + url + "'");
@@ -41,14 +53,32 @@ public final class S3Store implements BackupStore {
         bucket = matcher.group(1);
         prefix = matcher.group(2).isEmpty() ? "" : matcher.group(2) + "/";
         try {
-            client = builder.httpClientBuilder(UrlConnectionHttpClient.builder())
+            // The JDK's HttpURLConnection cannot abort a TLS connection while a write is blocked.
+            client = builder.httpClientBuilder(Apache5HttpClient.builder())
                     // Not every S3-compatible server takes the SDK's trailing checksums. Each upload has an MD5.
                     .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-                    .overrideConfiguration(config -> config.apiCallAttemptTimeout(ATTEMPT_TIMEOUT))
+                    .overrideConfiguration(config -> config.apiCallAttemptTimeout(attemptTimeout)
+                            .retryStrategy(createRetryStrategy(maxAttempts)))
                     .build();
         } catch (SdkException error) {
             throw new IllegalArgumentException("cannot open " + url + ": " + error.getMessage(), error);
         }
+    }
+
+    /** S3 responds with 409 to a conditional write that overlaps another one of the same key. */
+    private static RetryStrategy createRetryStrategy(int maxAttempts) {
+        BackoffStrategy backoff = BackoffStrategy.exponentialDelayHalfJitter(FIRST_BACKOFF, MAX_BACKOFF);
+        return AwsRetryStrategy.standardRetryStrategy().toBuilder()
+                .maxAttempts(maxAttempts)
+                .backoffStrategy(backoff)
+                .throttlingBackoffStrategy(backoff)
+                .circuitBreakerEnabled(false)
+                .retryOnException(error -> hasStatus(error, HttpURLConnection.HTTP_CONFLICT))
+                .build();
+    }
+
+    private static boolean hasStatus(Throwable error, int status) {
+        return error instanceof S3Exception refusal && refusal.statusCode() == status;
     }
 
     /** A server other than Amazon's seldom has a host name for each bucket. */
@@ -98,8 +128,7 @@ public final class S3Store implements BackupStore {
                             .contentMD5(Md5Utils.md5AsBase64(content)),
                     RequestBody.fromBytes(content));
         } catch (SdkException error) {
-            if (!(error instanceof S3Exception refusal
-                    && refusal.statusCode() == HttpURLConnection.HTTP_PRECON_FAILED)) {
+            if (!hasStatus(error, HttpURLConnection.HTTP_PRECON_FAILED)) {
                 throw describeError("write", name, error);
             }
         }

@@ -1,11 +1,15 @@
 package dev.untaint.backup.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.sun.net.httpserver.HttpServer;
 import dev.untaint.launcher.Ports;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +19,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -53,7 +60,15 @@ class BackupStoreTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "https://127.0.0.1/backup", "s3://", "file://host/backup"})
+    @ValueSource(
+            strings = {
+                "",
+                "https://127.0.0.1/backup",
+                "s3://",
+                "s3:bucket/shop",
+                "s3:/bucket/shop",
+                "file://host/backup"
+            })
     void refusesOtherUrls(String url) {
         assertThatThrownBy(() -> BackupStore.open(url)).isInstanceOf(IllegalArgumentException.class);
     }
@@ -65,7 +80,8 @@ class BackupStoreTest {
         int port = Ports.findFreeRange(8);
         Process server = startServer(port);
         try (S3Client admin = createBuilder(port, SECRET_KEY).build();
-                BackupStore store = new S3Store("s3://bucket/a prefix/", createBuilder(port, SECRET_KEY));
+                BackupStore store = new S3Store(
+                        "s3://bucket/a prefix/", createBuilder(port, SECRET_KEY), Duration.ofMinutes(2), 3);
                 BackupStore unauthorized = new S3Store("s3://bucket", createBuilder(port, "wrong-secret"));
                 BackupStore withoutBucket = new S3Store("s3://absent", createBuilder(port, SECRET_KEY))) {
             await().atMost(Duration.ofMinutes(1))
@@ -88,6 +104,38 @@ class BackupStoreTest {
         } finally {
             server.destroyForcibly().waitFor();
         }
+    }
+
+    @Test
+    void s3RepeatsAnUploadAfterAConflictAnOutageAndAStall() throws Exception {
+        System.setProperty(SdkSystemSetting.AWS_EC2_METADATA_DISABLED.property(), "true");
+        int stall = 0;
+        Queue<Integer> statuses = new ConcurrentLinkedQueue<>(List.of(409, 503, 500, stall, 200));
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", exchange -> {
+            int status = Objects.requireNonNullElse(statuses.poll(), 200);
+            if (status != stall) {
+                exchange.getRequestBody().readAllBytes();
+                exchange.sendResponseHeaders(status, -1);
+                exchange.close();
+            }
+        });
+        server.start();
+        try (BackupStore store = new S3Store(
+                "s3://bucket", createBuilder(server.getAddress().getPort(), SECRET_KEY), Duration.ofSeconds(2), 13)) {
+            store.createFile("data/ab/large", new byte[16 << 20]);
+        } finally {
+            server.stop(0);
+        }
+        assertThat(statuses).isEmpty();
+    }
+
+    /** The SDK's credential sources for roles, web identities and single sign-on load these by name. */
+    @ParameterizedTest
+    @ValueSource(strings = {"sts.StsClient", "sso.SsoClient", "ssooidc.SsoOidcClient"})
+    void hasTheClientsOfTheDefaultCredentialSources(String name) {
+        assertThatCode(() -> Class.forName("software.amazon.awssdk.services." + name))
+                .doesNotThrowAnyException();
     }
 
     private static void verifyContract(BackupStore store) throws IOException {

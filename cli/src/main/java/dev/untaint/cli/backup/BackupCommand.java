@@ -128,14 +128,14 @@ public final class BackupCommand {
             throws InterruptedException {
         runAction(source.url, repository -> {
             Backup backup = new Backup(repository, repository.getManifestName(timeOption.findTime()));
+            String description = "the backup of " + backup.getTime() + " of cluster " + backup.getClusterId();
             if (isConfigOnly) {
                 ClusterRestorer.restoreConfig(backup, directory.path, basePort);
-                printLine("Wrote the configuration for the backup of " + backup.getTime() + " to " + directory.path
-                        + ".");
+                printLine("Wrote the configuration for " + description + " to " + directory.path + ".");
                 return;
             }
             ClusterRestorer.restoreCluster(backup, directory.path, basePort);
-            printLine("Restored the backup of " + backup.getTime() + ".");
+            printLine("Restored " + description + ".");
             LocalCluster cluster = directory.openCluster();
             cluster.up();
             printLine(cluster.getClusterFile().nodes().size() + " nodes are serving.");
