@@ -22,16 +22,18 @@ class StoredReplaysTest {
     /** With the prefix {@code data/log-}, the shards rebuild their stores from the log. */
     @ParameterizedTest
     @CsvSource({
-        "ea9fb750-log, data/log-",
-        "ea9fb750-checkpoint, data",
-        "b885a990-log, data/log-",
-        "b885a990-checkpoint, data"
+        "ea9fb750-log, data/log-, 2027-01-10T08:00:00Z",
+        "ea9fb750-checkpoint, data, 2027-01-10T08:00:00Z",
+        "b885a990-log, data/log-, 2027-01-10T08:00:00Z",
+        "b885a990-checkpoint, data, 2027-01-10T08:00:00Z",
+        "76ec455c-log, data/log-, 2027-01-10T13:00:00Z",
+        "76ec455c-checkpoint, data, 2027-01-10T13:00:00Z"
     })
     @Timeout(240)
-    void continuesTheReplaysOfARelease(String archive, String extractedPrefix, @TempDir Path directory)
-            throws Exception {
+    void continuesTheReplaysOfARelease(
+            String archive, String extractedPrefix, Instant openingTime, @TempDir Path directory) throws Exception {
         extractArchive(archive, extractedPrefix, directory);
-        try (var _ = WallClockOverride.setTime(Instant.parse("2027-01-10T08:00:00Z"));
+        try (var _ = WallClockOverride.setTime(openingTime);
                 StoredRequests cluster = new StoredRequests(directory)) {
             StoredReplays replays = new StoredReplays(cluster);
             finishRequests(cluster);
