@@ -60,6 +60,9 @@ final class EngineState {
     private long targetOffset = -1;
     private boolean mayRepeatBooking;
 
+    /** It rotates while the first partitions fill the output, so that none starves. */
+    private int firstPartitionIndex;
+
     /** No round has run since the calls without a caller were evaluated. */
     private boolean orphansChecked = true;
 
@@ -92,11 +95,11 @@ final class EngineState {
             partitions.all.forEach(partition -> partition.calls.onCutMoved());
         }
         input.batches()
-                .forEach(batch ->
-                        PeerLinks.splitBatch(batch, partitions, message -> onBroadcast(batch.group(), message)));
+                .forEach(batch -> peers.splitBatch(batch, partitions, message -> onBroadcast(batch.group(), message)));
         input.markedIds().forEach(id -> broadcast(new EngineMessage.Join(id, Removal.MARKED)));
-        input.results().forEach(tasks::onResult);
-        for (long work = 0; work < limits.roundWork() && isRunnable(); ) {
+        input.results().forEach(result -> tasks.onResult(result, context.memory));
+        context.memory.resetOutput();
+        for (long work = 0; work < limits.roundWork() && !context.memory.isOutputFull() && isRunnable(); ) {
             work += runPhase() + partitions.all.size();
             checkLimits();
         }
@@ -153,7 +156,8 @@ final class EngineState {
 
     private long estimateRoundWork() {
         long maxTimestamp = getFoldLimit();
-        return partitions.sum(partition -> partition.estimateWork(maxTimestamp));
+        boolean evaluates = !isBackedUp();
+        return partitions.sum(partition -> partition.estimateWork(maxTimestamp, evaluates));
     }
 
     /** Folds find new work, so they wait for the executors, and until all known removals have been applied. */
@@ -162,8 +166,13 @@ final class EngineState {
     }
 
     private boolean isSaturated() {
-        return countOutstandingItems() >= limits.maxOutstandingItems()
-                || tasks.getByteCount() >= Math.max(1, limits.cacheBytes() / 2)
+        return countOutstandingItems() >= limits.maxOutstandingItems() || isBackedUp();
+    }
+
+    /** Evaluations produce messages, items and revisions of any size, so they wait too while those of earlier ones fill the cache. */
+    private boolean isBackedUp() {
+        long taskBytes = tasks.getByteCount() + tasks.getItemCount() * context.memory.getExpectedResultBytes();
+        return Math.max(taskBytes, peers.countUntakenBytes()) >= context.memory.getMaxOutputBytes()
                 || isRevisionQueueFull();
     }
 
@@ -197,7 +206,9 @@ final class EngineState {
 
     /** Requires that no phase but the last has work. */
     private boolean isQuiescent() {
-        return findFirstTimestamp() == Long.MAX_VALUE && countOutstandingItems() == 0;
+        return findFirstTimestamp() == Long.MAX_VALUE
+                && countOutstandingItems() == 0
+                && partitions.sum(partition -> partition.estimateWork(-1, true)) == 0;
     }
 
     private long runRound() {
@@ -206,18 +217,21 @@ final class EngineState {
         deliverMessages();
         partitions.preloadLargestInbox();
         long maxTimestamp = getFoldLimit();
-        // The budget is checked only between rounds, so one round may use just a small part of it.
-        long partitionWork =
-                Math.clamp(memory.getMaxBytes() / BUDGET_BYTES_PER_WORK / partitions.all.size(), 1, limits.roundWork());
+        // Pages spill only from the next round on, so one round may use just a small part of the budget.
+        long partitionWork = isBackedUp()
+                ? 0
+                : Math.clamp(
+                        memory.getMaxBytes() / BUDGET_BYTES_PER_WORK / partitions.all.size(), 1, limits.roundWork());
         long work = changedIds.length
                 + partitions.runAll(
                         estimateRoundWork() + changedIds.length,
                         index -> partitions
                                 .all
-                                .get(index)
+                                .get((index + firstPartitionIndex) % partitions.all.size())
                                 .run(changedIds, maxTimestamp, window, partitionWork, limits.maxOutstandingItems()));
         deliverMessages();
         orphansChecked = false;
+        firstPartitionIndex = (firstPartitionIndex + (context.memory.isOutputFull() ? 1 : 0)) % partitions.all.size();
         window.addWork(work, partitions.sum(partition -> partition.calls.drainSuspectCount()), findFirstTimestamp());
         window.adaptLead(getExecutionCount(), partitions.sum(partition -> partition.calls.getRepetitionCount()));
         return work;
@@ -273,10 +287,11 @@ final class EngineState {
     }
 
     long getAllocatedBytes() {
-        return partitions.sum(Partition::getAllocatedBytes)
-                + requests.getAllocatedBytes()
-                + context.getAllocatedBytes()
-                + 2 * tasks.getByteCount();
+        return partitions.sum(Partition::getAllocatedBytes) + getSharedBytes();
+    }
+
+    private long getSharedBytes() {
+        return requests.getAllocatedBytes() + context.getAllocatedBytes() + 2 * tasks.getByteCount();
     }
 
     long getExecutionCount() {
@@ -284,7 +299,7 @@ final class EngineState {
     }
 
     private void checkLimits() {
-        long byteCount = getAllocatedBytes();
+        long byteCount = partitions.sum(partition -> partition.scope.fields.account.reset()) + getSharedBytes();
         memory.resize(byteCount);
         long otherBytes = memory.getOtherBytes();
         context.allocator.setHeapAllowance(memory.getMaxBytes() / SPILL_THRESHOLD_DIVISOR - byteCount - otherBytes);
@@ -309,6 +324,7 @@ final class EngineState {
 
     private ReplayOutput createOutput(List<Integer> readyShards) {
         List<ExecutorPayload> newTasks = tasks.createTasks(partitions);
+        partitions.all.forEach(Partition::resetOutput);
         if (context.job.trace().scope() != null) {
             // A containment needs only the members.
             partitions.all.forEach(partition -> partition.queue.discardEntries());

@@ -2,6 +2,7 @@ package dev.untaint.analysis.replay;
 
 import dev.untaint.analysis.replay.call.CallScope;
 import dev.untaint.analysis.replay.job.ExecutorPayload;
+import dev.untaint.analysis.replay.read.EngineMemory;
 import dev.untaint.model.codec.MalformedDataException;
 import dev.untaint.protocol.task.TaskItem;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -25,6 +26,9 @@ final class ExecutorTasks {
 
     /** A shard with this many tasks gets another only if that is full, since few can be in transit at once. */
     private static final int MAX_PARTIAL_TASKS = 8;
+
+    /** The results for a skipped item and for the check of a handler say nothing about the size of others. */
+    private static final int MAX_STATUS_BYTES = 2;
 
     private record Item(Partition partition, CallScope.PendingItem pending) {}
 
@@ -119,7 +123,7 @@ final class ExecutorTasks {
     }
 
     /** Ignores a second result of a task. */
-    void onResult(ExecutorPayload payload) {
+    void onResult(ExecutorPayload payload, EngineMemory memory) {
         Task task = outstanding.remove(payload.taskId());
         if (task == null) {
             return;
@@ -129,12 +133,18 @@ final class ExecutorTasks {
             throw new MalformedDataException("shard " + payload.shardId() + " returned " + results.size()
                     + " results, expected " + task.items.size());
         }
+        long runCount = results.stream()
+                .filter(result -> result.length > MAX_STATUS_BYTES)
+                .count();
+        if (runCount > 0) {
+            memory.recordResultBytes(payload.content().length / runCount);
+        }
         outstandingCounts.addTo(task.shardId, -1);
         itemCount -= task.items.size();
         byteCount -= task.byteCount;
         for (int index = 0; index < results.size(); index++) {
             Item item = task.items.get(index);
-            item.partition.responses.add(new Partition.ItemResponse(item.pending, results.get(index)));
+            item.partition.addResponse(new Partition.ItemResponse(item.pending, results.get(index)));
         }
     }
 }

@@ -11,6 +11,7 @@ import dev.untaint.analysis.replay.read.LoadedRecord;
 import dev.untaint.analysis.replay.read.ReplayContext;
 import dev.untaint.analysis.replay.request.RequestTable;
 import dev.untaint.analysis.replay.result.RevisionQueue;
+import dev.untaint.analysis.replay.state.ContentSizes;
 import dev.untaint.analysis.replay.state.KeyState;
 import dev.untaint.model.replay.CallAddress;
 import dev.untaint.protocol.task.ItemResult;
@@ -57,12 +58,24 @@ final class Partition {
 
     private final FieldScope fields;
 
+    /** Of {@link #encodedInbox} and {@link #responses}. */
+    private long inputBytes;
+
+    /** Of the messages and items since {@link #resetOutput}. */
+    private long outputBytes;
+
+    private int countedMessageCount;
+    private int countedItemCount;
+    private long countedQueueBytes;
+
     Partition(ReplayContext context, RequestTable requests, long maxExpandedBytes) {
         scope = new CallScope(context, requests, maxExpandedBytes);
         fields = scope.fields;
         queue = new RevisionQueue(!context.job.setup().kind().hasTarget());
         calls = new Calls(scope, queue);
         fieldRevisions = new FieldRevisions(fields);
+        fields.account.setAllocatedBytes(this::getAllocatedBytes);
+        fields.records.setCacheBytes(maxExpandedBytes);
     }
 
     /** Engines may have different numbers of partitions, each of which has some slots. */
@@ -75,25 +88,26 @@ final class Partition {
         var message = (EngineMessage.Addressed) EngineMessage.CODEC.decode(encoded);
         if (message instanceof EngineMessage.Bind bind) {
             fields.records.getIndex(bind.to().requestId());
+            fields.records.trimCache();
         }
         return message;
     }
 
     /** Returns about the work that waits, if folds may proceed up to {@code maxTimestamp}. */
-    long estimateWork(long maxTimestamp) {
+    long estimateWork(long maxTimestamp, boolean evaluates) {
         long firstTimestamp = fields.getFirstTimestamp();
         return 8L
                         * (inbox.size()
                                 + encodedInbox.size()
                                 + responses.size()
-                                + fields.suspects.size()
-                                + scope.getQueuedCount())
+                                + (evaluates ? fields.suspects.size() : 0)
+                                + (evaluates ? scope.getQueuedCount() : 0))
                 + tailOffsets.size()
                 + (firstTimestamp <= maxTimestamp && firstTimestamp != Long.MAX_VALUE ? 32 : 0);
     }
 
     /**
-     * Takes all input, and then does about {@code maxWork}. Folds wait once {@code maxItems} need an executor. Returns
+     * Takes all input, and then does about {@code maxWork}, which may be 0, unless the engine's output is full. Folds wait once {@code maxItems} need an executor. Returns
      * the work done.
      */
     long run(long[] changedRequestIds, long maxTimestamp, TimeWindow window, long maxWork, long maxItems) {
@@ -101,6 +115,7 @@ final class Partition {
         fields.maxSpeculatedTimestamp = window.getLeadEnd();
         scope.generation = window.getGeneration();
         fields.workCount = 1;
+        startOutput();
         for (int index = 0; index < tailOffsets.size(); index++) {
             addTailRecord(fields.records.getRecord(tailOffsets.getLong(index)));
         }
@@ -109,20 +124,70 @@ final class Partition {
         }
         inbox.forEach(calls::onMessage);
         encodedInbox.forEach(encoded -> calls.onMessage((EngineMessage.Addressed) EngineMessage.CODEC.decode(encoded)));
-        responses.forEach(response -> response.item.onResult().accept(ItemResult.CODEC.decode(response.content)));
+        for (ItemResponse response : responses) {
+            response.item.onResult().accept(ItemResult.CODEC.decode(response.content));
+            calls.packOldCalls(null);
+        }
         tailOffsets.clear();
         inbox.clear();
         encodedInbox.clear();
         responses.clear();
-        for (long endWork = fields.workCount + maxWork; fields.workCount < endWork || scope.hasSpeculativeCall(); ) {
+        inputBytes = 0;
+        for (long endWork = fields.workCount + maxWork;
+                (fields.workCount < endWork || (maxWork > 0 && scope.hasSpeculativeCall())) && hasOutputCapacity(); ) {
             if (!calls.evaluateNext()
                     && (calls.countPendingItems() >= maxItems || !fields.advanceFirst(maxTimestamp))) {
                 break;
             }
         }
+        return finishRun();
+    }
+
+    private void startOutput() {
+        countedMessageCount = scope.outbox.size();
+        countedItemCount = scope.items.size();
+        countedQueueBytes = queue.getQueuedBytes();
+    }
+
+    /** Counts the output since the last call, and returns whether the engine can take more. */
+    private boolean hasOutputCapacity() {
+        long byteCount = 0;
+        while (countedMessageCount < scope.outbox.size()) {
+            byteCount += ContentSizes.countBytes(scope.outbox.get(countedMessageCount++));
+        }
+        long resultBytes = (scope.items.size() - countedItemCount) * scope.context.memory.getExpectedResultBytes();
+        while (countedItemCount < scope.items.size()) {
+            byteCount += scope.items.get(countedItemCount++).content().length;
+        }
+        outputBytes += byteCount;
+        fields.account.addOutput(byteCount + resultBytes + queue.getQueuedBytes() - countedQueueBytes);
+        countedQueueBytes = queue.getQueuedBytes();
+        return !scope.context.memory.isOutputFull();
+    }
+
+    /** Frees what only a running partition may keep. Returns the work done. */
+    private long finishRun() {
         requestOperations();
+        fields.records.trimCache();
+        calls.packOldCalls(null);
+        hasOutputCapacity();
         routeOutbox();
         return fields.workCount;
+    }
+
+    void addMessage(byte[] encoded) {
+        encodedInbox.add(encoded);
+        inputBytes += encoded.length;
+    }
+
+    void addResponse(ItemResponse response) {
+        responses.add(response);
+        inputBytes += response.content.length;
+    }
+
+    /** The engine's caller has taken the output. */
+    void resetOutput() {
+        outputBytes = 0;
     }
 
     private void addTailRecord(LoadedRecord record) {
@@ -172,10 +237,9 @@ final class Partition {
     /** Returns the work done. */
     long evaluateOrphans() {
         fields.workCount = 0;
+        startOutput();
         calls.evaluateOrphans();
-        requestOperations();
-        routeOutbox();
-        return fields.workCount;
+        return finishRun();
     }
 
     long getUnpublishedCount() {
@@ -186,7 +250,8 @@ final class Partition {
     long publishRevisions(long maxWork) {
         fields.workCount = 1;
         fields.records.clearLargeRecords();
-        while (fields.workCount <= maxWork && getUnpublishedCount() > 0) {
+        startOutput();
+        while (fields.workCount <= maxWork && getUnpublishedCount() > 0 && hasOutputCapacity()) {
             if (!calls.publishNext()) {
                 FieldState field = fields.changedFields.remove();
                 byte[] encoded = fieldRevisions.updateRevision(field);
@@ -194,7 +259,10 @@ final class Partition {
                     queue.addField(field.getKeyName(), encoded);
                 }
             }
+            fields.account.reserve(0);
         }
+        fields.records.trimCache();
+        hasOutputCapacity();
         return fields.workCount;
     }
 
@@ -202,6 +270,8 @@ final class Partition {
         long messageCount = (long) inbox.size() + encodedInbox.size() + responses.size();
         return fields.byteCount
                 + MESSAGE_BYTES * messageCount
+                + inputBytes
+                + outputBytes
                 + queue.getQueuedBytes()
                 + fields.records.getCachedBytes();
     }

@@ -14,17 +14,30 @@ import java.util.function.Consumer;
  *
  * <pre>
  * for each message: the slot of its key or of broadcasts (1 byte), length, {@link EngineMessage}
+ * for a receipt: RECEIPT_SLOT, the bytes of the receiver's batches that the sender has taken since its last receipt
  * </pre>
  */
 final class PeerLinks {
     private static final int FULL_BATCH_BYTES = 512 << 10;
 
+    private static final int RECEIPT_SLOT = Partition.BROADCAST_SLOT + 1;
+
+    /** An engine sends a receipt for this much, so that small batches need none. */
+    private static final int RECEIPT_BYTES = 64 << 10;
+
     private final int ownGroup;
     private final ByteWriter[] writers;
+
+    /** By group: what has been sent to it, and what has been taken from it, without a receipt. */
+    private final long[] sentBytes;
+
+    private final long[] takenBytes;
     private List<PeerBatch> batches = new ArrayList<>();
 
     PeerLinks(int ownGroup, int groupCount) {
         this.ownGroup = ownGroup;
+        sentBytes = new long[groupCount];
+        takenBytes = new long[groupCount];
         writers = new ByteWriter[groupCount];
         Arrays.setAll(writers, _ -> new ByteWriter());
     }
@@ -54,7 +67,17 @@ final class PeerLinks {
         }
     }
 
+    /** Returns about the size of the batches that other engines have yet to take. It is 0 once they have taken all. */
+    long countUntakenBytes() {
+        long byteCount = 0;
+        for (long bytes : sentBytes) {
+            byteCount += Math.max(0, bytes - RECEIPT_BYTES);
+        }
+        return byteCount;
+    }
+
     private void closeBatch(int group) {
+        sentBytes[group] += writers[group].size();
         batches.add(new PeerBatch(group, writers[group].toByteArray()));
         writers[group] = new ByteWriter();
     }
@@ -71,13 +94,22 @@ final class PeerLinks {
     }
 
     /** Leaves the decoding of all but the broadcasts to the partitions. */
-    static void splitBatch(PeerBatch batch, Partitions partitions, Consumer<EngineMessage.Broadcast> onBroadcast) {
+    void splitBatch(PeerBatch batch, Partitions partitions, Consumer<EngineMessage.Broadcast> onBroadcast) {
+        int group = batch.group();
+        takenBytes[group] += batch.content().length;
+        if (takenBytes[group] >= RECEIPT_BYTES) {
+            writers[group].writeByte(RECEIPT_SLOT);
+            writers[group].writeUnsigned(takenBytes[group]);
+            takenBytes[group] = 0;
+        }
         for (ByteReader reader = new ByteReader(batch.content()); reader.hasRemaining(); ) {
             int slot = reader.readByte();
-            if (slot == Partition.BROADCAST_SLOT) {
+            if (slot == RECEIPT_SLOT) {
+                sentBytes[group] -= reader.readUnsigned();
+            } else if (slot == Partition.BROADCAST_SLOT) {
                 onBroadcast.accept((EngineMessage.Broadcast) EngineMessage.CODEC.decode(reader.readBytes()));
             } else {
-                partitions.getBySlot(slot).encodedInbox.add(reader.readBytes());
+                partitions.getBySlot(slot).addMessage(reader.readBytes());
             }
         }
     }

@@ -4,6 +4,7 @@ import dev.untaint.analysis.history.History;
 import dev.untaint.analysis.replay.job.ReplayInput;
 import dev.untaint.analysis.replay.job.ReplayJob;
 import dev.untaint.analysis.replay.job.ReplayOutput;
+import dev.untaint.analysis.replay.read.EngineMemory;
 import dev.untaint.analysis.replay.read.ReplayContext;
 import dev.untaint.analysis.replay.read.ReplayRefusedException;
 import dev.untaint.analysis.trace.closure.Workers;
@@ -46,7 +47,7 @@ public final class ReplayEngine {
             EngineLimits limits) {
         this.memory = memory;
         factory = () -> new EngineState(
-                new ReplayContext(job, history, topology, memory.getBudget(), limits.cacheBytes()),
+                new ReplayContext(job, history, topology, new EngineMemory(memory, limits.cacheBytes())),
                 workers,
                 limits,
                 memory);

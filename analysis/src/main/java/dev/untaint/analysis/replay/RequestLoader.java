@@ -220,6 +220,7 @@ final class RequestLoader {
             for (int index = task; index < callerSearches.size(); index += taskCount) {
                 partition.calls.findCaller(callerSearches.get(index));
             }
+            partition.scope.fields.records.trimCache();
             partition.routeOutbox();
             return 0;
         });

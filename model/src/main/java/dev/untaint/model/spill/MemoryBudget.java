@@ -3,14 +3,15 @@ package dev.untaint.model.spill;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The heap that all tracers of one log node share, so that concurrent plans cannot exhaust it. Thread-safe. */
+/** The heap that all tracers, reports and large admin calls of one log node share. Thread-safe. */
 public final class MemoryBudget {
     /** A part of the refusal of a tracer that the budget could hold if it had no other reservation. */
     public static final String CONTENTION_TEXT = "other plans, containments and reports use ";
 
     private final long maxBytes;
     private final @Nullable Supplier<SpillFile> spillFiles;
-    private long reservedBytes;
+    private final long regionBytes;
+    private volatile long reservedBytes;
 
     /** Creates a budget without disk space, beyond which work is refused. */
     public MemoryBudget(long maxBytes) {
@@ -19,6 +20,12 @@ public final class MemoryBudget {
 
     /** {@code spillFiles} creates the files for what the heap cannot hold. It must not block. */
     public MemoryBudget(long maxBytes, @Nullable Supplier<SpillFile> spillFiles) {
+        this(maxBytes, spillFiles, 0);
+    }
+
+    /** {@code regionBytes} is the size of the garbage collector's regions, or 0 if it has none. */
+    public MemoryBudget(long maxBytes, @Nullable Supplier<SpillFile> spillFiles, long regionBytes) {
+        this.regionBytes = regionBytes;
         this.maxBytes = maxBytes;
         this.spillFiles = spillFiles;
     }
@@ -30,6 +37,20 @@ public final class MemoryBudget {
 
     public long getMaxBytes() {
         return maxBytes;
+    }
+
+    public long getReservedBytes() {
+        return reservedBytes;
+    }
+
+    /** Returns the heap that an array of {@code byteCount} takes, with its share of a region's unusable rest. */
+    public long countHeapBytes(long byteCount) {
+        if (regionBytes == 0 || byteCount <= regionBytes >> 4) {
+            return byteCount;
+        }
+        return byteCount < regionBytes
+                ? regionBytes / (regionBytes / byteCount)
+                : Math.ceilDiv(byteCount, regionBytes) * regionBytes;
     }
 
     /** Returns an empty reservation, which the caller must close. */
@@ -56,6 +77,21 @@ public final class MemoryBudget {
         public long getOtherBytes() {
             synchronized (MemoryBudget.this) {
                 return reservedBytes - byteCount;
+            }
+        }
+
+        public long getByteCount() {
+            synchronized (MemoryBudget.this) {
+                return byteCount;
+            }
+        }
+
+        /** Adds {@code deltaBytes}, unless that is positive and would exceed the budget. Returns whether it has. */
+        public boolean tryAdd(long deltaBytes) {
+            synchronized (MemoryBudget.this) {
+                boolean fits = deltaBytes <= 0 || deltaBytes <= maxBytes - reservedBytes;
+                resize(fits ? byteCount + deltaBytes : byteCount);
+                return fits;
             }
         }
 

@@ -1,5 +1,6 @@
 package dev.untaint.server.replica;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.tls.Authority;
@@ -35,6 +36,7 @@ import dev.untaint.transport.JoinExchange;
 import dev.untaint.transport.NodeHost;
 import dev.untaint.transport.TransportListener;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -497,6 +499,9 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
                         heapBytes - RESERVED_HEAP_BYTES,
                         heapBytes / 100 * MIN_TRACER_HEAP_PERCENT,
                         heapBytes / 100 * TRACER_HEAP_PERCENT),
-                () -> new MappedSpillFile(spillDirectory));
+                () -> new MappedSpillFile(spillDirectory),
+                Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                        .getVMOption("G1HeapRegionSize")
+                        .getValue()));
     }
 }

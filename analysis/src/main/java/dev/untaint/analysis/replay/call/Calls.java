@@ -64,6 +64,8 @@ public final class Calls {
         if (!awaitsOthers) {
             scope.schedule(call);
         }
+        scope.store.onMessage(data, message);
+        packOldCalls(call);
     }
 
     private @Nullable CallState loadCaller(CallAddress address) {
@@ -155,6 +157,7 @@ public final class Calls {
         } else if (scope.requests.isKnown(record.getStep().request().id())) {
             scope.schedule(scope.store.loadCall(record));
         }
+        packOldCalls(call);
     }
 
     public void onRequestChanged(long requestId) {
@@ -189,6 +192,7 @@ public final class Calls {
                 suspectCount++;
             }
             scope.schedule(call);
+            packOldCalls(call);
         }
     }
 
@@ -203,16 +207,19 @@ public final class Calls {
             data.revisionOutdated = data.settled;
             var _ = data.settled ? unpublished.add(data) : unpublished.remove(data);
         }
-        packOldCalls();
+        packOldCalls(null);
     }
 
-    /** Frees memory. A call that has not changed for a while is likely to be final, so its revision is published. */
-    private void packOldCalls() {
-        scope.store.packOldest(data -> {
-            if (data.revisionOutdated && unpublished.remove(data)) {
+    /**
+     * Frees memory, but keeps {@code kept} decoded. A call that has not changed for a while is likely to be final, so its revision is published.
+     */
+    public void packOldCalls(@Nullable CallState kept) {
+        scope.store.packOldest(kept, data -> {
+            if (data.revisionOutdated && unpublished.remove(data) && !data.call.queued) {
                 publishRevision(data);
             }
         });
+        scope.fields.account.reserve(0);
     }
 
     /** Returns the number of the steps that have seen a difference since the last call. */

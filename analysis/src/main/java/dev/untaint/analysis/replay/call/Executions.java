@@ -178,6 +178,7 @@ final class Executions {
             data.rerun = run.execution() == null ? data.rerun : run.execution();
             data.missCount++;
         }
+        scope.store.onChange(data);
     }
 
     /** Without a run of its handler, any step with a record may have read the time. */

@@ -80,6 +80,18 @@ final class FieldNode {
         return left.compareTo(right.order, right.serial);
     }
 
+    /** Returns the heap that the record's values take, and shares the value before it with the previous node. */
+    long countRecordedBytes(FieldScope scope) {
+        long byteCount = recorded == null ? scope.countHeapBytes(recordedAfter) : scope.countHeapBytes(recorded);
+        if (recordedBefore instanceof Value.Bytes
+                && previous != null
+                && recordedBefore.equals(previous.recordedAfter)) {
+            recordedBefore = previous.recordedAfter;
+            return byteCount;
+        }
+        return byteCount + scope.countHeapBytes(recordedBefore);
+    }
+
     /** Returns the size of the byte strings that {@code access} holds. */
     static long countContentBytes(@Nullable Access access) {
         long byteCount = 0;

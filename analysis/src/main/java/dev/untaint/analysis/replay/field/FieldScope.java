@@ -1,11 +1,14 @@
 package dev.untaint.analysis.replay.field;
 
+import dev.untaint.analysis.replay.access.Access;
+import dev.untaint.analysis.replay.read.EngineMemory;
 import dev.untaint.analysis.replay.read.KeyName;
 import dev.untaint.analysis.replay.read.RecordReader;
 import dev.untaint.analysis.replay.read.RecordedValues;
 import dev.untaint.analysis.replay.read.ReplayContext;
 import dev.untaint.model.codec.ByteWriter;
 import dev.untaint.model.codec.Codec;
+import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.LegacyOperationFields;
 import dev.untaint.model.repair.ReplayProgress;
 import java.util.ArrayDeque;
@@ -34,6 +37,7 @@ public final class FieldScope {
     private static final int MAX_KEPT_BUFFER_BYTES = 64 << 10;
 
     public final ReplayContext context;
+    public final EngineMemory.Account account;
     public final RecordReader records;
     public final RecordedValues values;
     public final LegacyOperationFields legacyOperationFields = new LegacyOperationFields();
@@ -73,7 +77,8 @@ public final class FieldScope {
     public FieldScope(ReplayContext context, LongPredicate isRemoved) {
         this.context = context;
         this.isRemoved = isRemoved;
-        records = new RecordReader(context);
+        account = context.memory.new Account();
+        records = new RecordReader(context, account);
         values = new RecordedValues(context, records);
     }
 
@@ -98,6 +103,16 @@ public final class FieldScope {
         workCount++;
         task.advance(maxTimestamp);
         return true;
+    }
+
+    /** Returns the heap that the byte strings of {@code access} take. */
+    long countHeapBytes(@Nullable Access access) {
+        return context.memory.budget.countHeapBytes(FieldNode.countContentBytes(access));
+    }
+
+    /** Returns the heap that {@code value} takes, if it is a byte string. */
+    long countHeapBytes(@Nullable Value value) {
+        return value instanceof Value.Bytes ? context.memory.budget.countHeapBytes(FieldNode.countBytes(value)) : 0;
     }
 
     void addChangedLink(FieldState field, long timestamp) {

@@ -122,7 +122,7 @@ public final class FieldState extends FoldTask {
         FieldNode node = getNode(site);
         node.base = access;
         node.access = access;
-        scope.byteCount += FieldNode.countContentBytes(access);
+        scope.byteCount += scope.countHeapBytes(access);
         markPending(node);
     }
 
@@ -184,9 +184,9 @@ public final class FieldState extends FoldTask {
 
     @SuppressWarnings("ReferenceEquality")
     private void replaceAccess(FieldNode node, @Nullable Access access) {
-        scope.byteCount -= node.access == node.base ? 0 : FieldNode.countContentBytes(node.access);
+        scope.byteCount -= node.access == node.base ? 0 : scope.countHeapBytes(node.access);
         node.access = Objects.equals(access, node.base) ? node.base : access;
-        scope.byteCount += node.access == node.base ? 0 : FieldNode.countContentBytes(access);
+        scope.byteCount += node.access == node.base ? 0 : scope.countHeapBytes(access);
         // The call has checked the new access, so a result for the previous one must not schedule it again.
         node.undecided = false;
         changedNodeCount -= node.changesWrites ? 1 : 0;
@@ -324,7 +324,8 @@ public final class FieldState extends FoldTask {
         }
         // Until its fold, the node passes on what its successor has seen.
         node.exit = node.previous == null ? null : node.previous.exit;
-        scope.byteCount += FieldNode.BYTES + node.order.getTieBytes() + FieldNode.countContentBytes(node.recorded);
+        scope.byteCount += FieldNode.BYTES + node.order.getTieBytes() + node.countRecordedBytes(scope);
+        scope.account.reserve(0);
         markPending(node);
     }
 
@@ -423,7 +424,7 @@ public final class FieldState extends FoldTask {
         while (true) {
             if (pending != null && !pending.isEmpty() && pending.peek().compareTo(order, serial) < 0) {
                 fold(pending.remove());
-                scope.records.checkSize(scope.byteCount, "the changed steps");
+
             } else if (deferredLink != null && deferredLink.compareTo(order, serial) < 0) {
                 resumeLink(deferredLink);
             } else {
@@ -448,6 +449,7 @@ public final class FieldState extends FoldTask {
             node.recordedBefore = scope.values
                     .getFieldBefore(key.name, name, node.offset + (node.serial == 0 ? 0 : 1))
                     .value();
+            scope.byteCount += scope.countHeapBytes(node.recordedBefore);
         }
         return node.recordedBefore;
     }

@@ -284,10 +284,10 @@ public final class KeyFields {
 
     /** Returns a new map of what the store had before {@code site}. It may have absent values. */
     public Map<String, Value> getRecordedValues(StepSite site) {
-        long previousBytes = versions == null ? 0 : versions.getAllocatedBytes();
+
         versions = versions == null ? new KeyVersions(scope.context, scope.records, name) : versions;
         versions.loadWrites(scope.records, scope.context.endOffset);
-        scope.byteCount += versions.getAllocatedBytes() - previousBytes;
+        scope.byteCount += versions.drainAllocatedBytes();
         Map<String, Value> values = versions.getValuesBefore(getOffset(site));
         scope.workCount += values.size() / 16;
         return values;

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The results of a service's operations on one field, for values that no step has applied them to. Not thread-safe. */
 final class OperationResults {
-    private static final int ENTRY_BYTES = 100;
+    private static final int ENTRY_BYTES = 200;
     private static final int MAX_WRITES_PER_ITEM = 4_096;
     private static final int MAX_ITEM_BYTES = 1 << 20;
 
@@ -120,9 +120,9 @@ final class OperationResults {
                     errors.put(input, evaluated.error());
                 } else if (results.put(input, known.after()) == null) {
                     field.scope.byteCount += ENTRY_BYTES
-                            + FieldNode.countBytes(known.before())
+                            + field.scope.countHeapBytes(known.before())
                             + FieldNode.countBytes(known.call().argument())
-                            + FieldNode.countBytes(known.after());
+                            + field.scope.countHeapBytes(known.after());
                 }
             }
         } else if (result instanceof ItemResult.NotReplayable) {

@@ -3,6 +3,7 @@ package dev.untaint.analysis.replay.read;
 import dev.untaint.analysis.history.Index;
 import dev.untaint.analysis.replay.access.StepAccesses;
 import dev.untaint.model.record.Value;
+import dev.untaint.model.spill.MemoryBudget;
 import dev.untaint.model.step.Limits;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -25,12 +26,17 @@ public final class KeyVersions {
     }
 
     private final KeyName key;
+    private final MemoryBudget budget;
     private final Map<String, Versions> versionsByField = new HashMap<>();
     private long loadedOffset;
     private long byteCount;
 
+    /** What the partition has counted of {@link #byteCount}. */
+    private long countedBytes;
+
     public KeyVersions(ReplayContext context, RecordReader records, KeyName key) {
         this.key = key;
+        budget = context.memory.budget;
         // The snapshot is read first, so that any write that it has is found afterwards.
         Map<String, Value> latest = context.expiredFields.listFields(key);
         loadWrites(records, context.history.getEndOffset());
@@ -49,10 +55,10 @@ public final class KeyVersions {
                     Versions versions = getVersions(field, access.recordedBefore());
                     versions.offsets.add(offset);
                     versions.values.add(access.recordedAfter());
-                    byteCount += VERSION_BYTES + Limits.getValueBytes(access.recordedAfter());
+                    byteCount += budget.countHeapBytes(VERSION_BYTES + Limits.getValueBytes(access.recordedAfter()));
                 }
             });
-            records.checkSize(byteCount, "the versions of a key that a get_all reads");
+            records.reserveMemory(byteCount - countedBytes);
             return true;
         });
         loadedOffset = endOffset;
@@ -60,13 +66,16 @@ public final class KeyVersions {
 
     private Versions getVersions(String field, Value firstValue) {
         return versionsByField.computeIfAbsent(field, _ -> {
-            byteCount += FIELD_BYTES + Limits.getValueBytes(firstValue);
+            byteCount += budget.countHeapBytes(FIELD_BYTES + Limits.getValueBytes(firstValue));
             return new Versions(new LongArrayList(1), new ArrayList<>(List.of(firstValue)));
         });
     }
 
-    public long getAllocatedBytes() {
-        return byteCount;
+    /** Returns the growth since the last call. */
+    public long drainAllocatedBytes() {
+        long growthBytes = byteCount - countedBytes;
+        countedBytes = byteCount;
+        return growthBytes;
     }
 
     /** Returns a new map, which also has the absent fields that are written at some time. */

@@ -28,14 +28,28 @@ public final class RecordReader {
     private final ReplayContext context;
     private final LinkedHashMap<Long, LoadedRecord> largeRecords = new LinkedHashMap<>();
     private final LongArrayList offsets = new LongArrayList();
+    private final EngineMemory.@Nullable Account account;
+    private long maxLargeBytes;
     private long largeBytes;
     private @Nullable Search lastSearch;
     private Location lastLocation = new Location(-1, 0);
 
+    /** Creates a reader for the engine's thread, which keeps only its last records. */
     public RecordReader(ReplayContext context) {
+        this(context, null);
+    }
+
+    /** Creates the reader of a partition, whose {@code account} must include {@link #getCachedBytes}. */
+    public RecordReader(ReplayContext context, EngineMemory.@Nullable Account account) {
+        this.account = account;
+
         this.context = context;
         reader = context.history.createReader();
         reader.useExtentCache(context.extents);
+    }
+
+    public void setCacheBytes(long byteCount) {
+        maxLargeBytes = Math.min(MAX_LARGE_BYTES, byteCount);
     }
 
     /** Returns null if the record has expired, is hidden, or is neither a step nor a compensation record. */
@@ -68,6 +82,9 @@ public final class RecordReader {
         if (view == null || shard == null || !(view.isStep() || view.isCompensated())) {
             return null;
         }
+        if (view.getLength() > RecordCache.MAX_RECORD_BYTES) {
+            reserveMemory(view.getLength());
+        }
         var record = new LoadedRecord(offset, reader.getPosition(), shard, view.decode(), view.getLength());
         if (record.byteCount <= RecordCache.MAX_RECORD_BYTES) {
             context.cache.addRecord(record);
@@ -76,10 +93,21 @@ public final class RecordReader {
         reader.clearCache();
         largeRecords.put(offset, record);
         largeBytes += record.byteCount;
-        while (largeBytes > MAX_LARGE_BYTES && largeRecords.size() > MIN_LARGE_COUNT) {
+        trimLargeRecords(MIN_LARGE_COUNT);
+        return record;
+    }
+
+    /** Frees what a reader may keep only while its partition runs. */
+    public void trimCache() {
+        trimLargeRecords(0);
+        reserveMemory(0);
+    }
+
+    /** Drops the oldest large records that exceed the cache, but keeps {@code minCount}. */
+    private void trimLargeRecords(int minCount) {
+        while (largeBytes > maxLargeBytes && largeRecords.size() > minCount) {
             largeBytes -= largeRecords.pollFirstEntry().getValue().byteCount;
         }
-        return record;
     }
 
     public long getCachedBytes() {
@@ -121,11 +149,10 @@ public final class RecordReader {
         return index;
     }
 
-    /** Throws if {@code byteCount} alone exceeds the memory budget, so that no long loop can exhaust the heap. */
-    public void checkSize(long byteCount, String subject) {
-        if (byteCount > context.budgetBytes) {
-            throw new ReplayRefusedException(subject + " exceed the tracer's memory budget of "
-                    + (context.budgetBytes >> 20) + " MiB; give the log nodes more heap, or narrow the selector");
+    /** See {@link EngineMemory.Account#reserve}. */
+    void reserveMemory(long extraBytes) {
+        if (account != null) {
+            account.reserve(extraBytes);
         }
     }
 

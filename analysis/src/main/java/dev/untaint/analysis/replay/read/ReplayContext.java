@@ -10,7 +10,6 @@ import dev.untaint.model.repair.Pin;
 import dev.untaint.model.selector.Match;
 import dev.untaint.model.selector.RequestOrigin;
 import dev.untaint.model.selector.Selector;
-import dev.untaint.model.spill.MemoryBudget;
 import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.model.topology.Topology;
 import java.util.List;
@@ -38,7 +37,8 @@ public final class ReplayContext {
     /** The new children that are due before this timestamp run in the pass. It never decreases. */
     public long cutTimestamp;
 
-    final long budgetBytes;
+    public final EngineMemory memory;
+
     final RecordCache cache;
     final ExtentCache extents;
     final ExpiredFields expiredFields;
@@ -46,16 +46,17 @@ public final class ReplayContext {
     private final Set<Pin> pins;
     private final List<Selector> standingSelectors;
 
-    public ReplayContext(ReplayJob job, History history, Topology topology, MemoryBudget budget, long cacheBytes) {
-        budgetBytes = budget.getMaxBytes();
-        allocator = new PageAllocator(budget.createSpillFile());
+    public ReplayContext(ReplayJob job, History history, Topology topology, EngineMemory memory) {
+        this.memory = memory;
+        allocator = new PageAllocator(memory.budget.createSpillFile());
         this.job = job;
         this.history = history;
         this.topology = topology;
         earlier = new EarlierRepairs(job.trace().earlierClosures());
         replays = job.setup().kind().replays();
-        cache = new RecordCache(cacheBytes);
-        extents = history.createReader().createExtentCache(Math.min(budgetBytes / 8, MAX_EXTENT_CACHE_BYTES));
+        cache = new RecordCache(memory.cacheBytes);
+        extents = history.createReader()
+                .createExtentCache(Math.min(memory.budget.getMaxBytes() / 8, MAX_EXTENT_CACHE_BYTES));
         expiredFields = new ExpiredFields(history);
         pins = Set.copyOf(job.pins());
         // Only a closure keeps all ids of its selector.

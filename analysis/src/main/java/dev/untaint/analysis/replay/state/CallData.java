@@ -56,9 +56,27 @@ public final class CallData {
             List<StepOrder> orders,
             @Nullable ExecutedStep watch,
             @Nullable Difference difference,
-            @Nullable PublishedRevision published) {
+            @Nullable PublishedRevision published,
+            @Nullable Unsettled unsettled) {
         static final Codec<Packed> CODEC = Codecs.get(Packed.class);
     }
+
+    /**
+     * The state of a call that awaits an evaluation, whose placed steps need not follow from one execution.
+     *
+     * @param chosen present if it is neither the base nor the rerun
+     */
+    public record Unsettled(
+            boolean invalid,
+            boolean speculative,
+            int missCount,
+            int awaitedCount,
+            int committedCount,
+            @Nullable CallExecution chosen,
+            List<PackedStep> placed) {}
+
+    /** See {@link PlacedStep#step}. */
+    public record PackedStep(@Nullable ExecutedStep step) {}
 
     public final CallState call;
     public final KeyFields fields;
@@ -338,16 +356,17 @@ public final class CallData {
         }
     }
 
-    /** Returns whether {@link #pack} loses nothing. */
-    @SuppressWarnings("ReferenceEquality")
-    boolean canPack() {
-        return !invalid
-                && !executing
-                && !speculative
-                && !call.queued
-                && (chosen == null || chosen == rerun || chosen == findBaseExecution());
+    /** Returns whether the call is sure to be evaluated again, so that it is encoded only if memory is short. */
+    boolean isUnsettled() {
+        return invalid || executing || speculative || call.queued || awaitedCount > 0 || hasOutdatedChoice();
     }
 
+    @SuppressWarnings("ReferenceEquality")
+    private boolean hasOutdatedChoice() {
+        return chosen != null && chosen != rerun && chosen != findBaseExecution();
+    }
+
+    /** The call must not be {@link #executing}. */
     @SuppressWarnings("ReferenceEquality")
     Packed pack() {
         long[] offsets = new long[original.records.size()];
@@ -369,7 +388,19 @@ public final class CallData {
                 orders,
                 placed.size() > committedCount ? placed.getLast().step() : null,
                 difference,
-                published.hash() == 0 ? null : published);
+                published.hash() == 0 ? null : published,
+                isUnsettled()
+                        ? new Unsettled(
+                                invalid,
+                                speculative,
+                                missCount,
+                                awaitedCount,
+                                committedCount,
+                                hasOutdatedChoice() ? chosen : null,
+                                placed.stream()
+                                        .map(step -> new PackedStep(step.step()))
+                                        .toList())
+                        : null);
     }
 
     void unpack(Packed packed) {
@@ -385,11 +416,27 @@ public final class CallData {
         committedCount = packed.orders.size() - (packed.watch == null ? 0 : 1);
         difference = packed.difference;
         published = Objects.requireNonNullElse(packed.published, PublishedRevision.NONE);
+        if (packed.unsettled != null) {
+            unpackUnsettled(packed.unsettled, packed.orders);
+            return;
+        }
         for (int index = 0; index < committedCount; index++) {
             placed.add(createPlacement(index < sharedCount ? null : chosen, index, packed.orders.get(index)));
         }
         if (packed.watch != null) {
             placed.add(PlacedStep.create(getSite(committedCount, packed.orders.getLast()), packed.watch));
+        }
+    }
+
+    private void unpackUnsettled(Unsettled packed, List<StepOrder> orders) {
+        invalid = packed.invalid;
+        speculative = packed.speculative;
+        missCount = packed.missCount;
+        awaitedCount = packed.awaitedCount;
+        committedCount = packed.committedCount;
+        chosen = packed.chosen == null ? chosen : packed.chosen;
+        for (int index = 0; index < orders.size(); index++) {
+            placed.add(PlacedStep.create(getSite(index, orders.get(index)), packed.placed.get(index).step));
         }
     }
 }

@@ -6,6 +6,7 @@ import dev.untaint.analysis.replay.field.KeyFields;
 import dev.untaint.analysis.replay.field.PlacedStep;
 import dev.untaint.analysis.replay.field.StepSite;
 import dev.untaint.analysis.replay.message.CallOrigin;
+import dev.untaint.analysis.replay.message.EngineMessage;
 import dev.untaint.analysis.replay.read.KeyName;
 import dev.untaint.analysis.replay.read.LoadedRecord;
 import dev.untaint.analysis.replay.read.ReplayContext;
@@ -53,6 +54,8 @@ public final class CallStore {
 
     private static final int MAX_PACKED_BYTES = 32 << 20;
 
+    private static final int REVISION_BYTES = 110;
+
     private record KeyId(String service, String key) {}
 
     private final FieldScope scope;
@@ -67,6 +70,9 @@ public final class CallStore {
 
     /** The calls that have settled last. Some may have been evaluated again, or encoded. */
     private final ArrayDeque<CallData> settled = new ArrayDeque<>();
+
+    /** The other calls that may be encoded: those that are loaded or changed, and not evaluated since. */
+    private final LinkedHashSet<CallData> unevaluated = new LinkedHashSet<>();
 
     private final ByteArena arena;
     private long expandedBytes;
@@ -167,8 +173,8 @@ public final class CallStore {
             return false;
         }
         KeyName name = key.fields.name;
-        Map<CallId, byte[]> revisions = new LinkedHashMap<>();
-        Map<Integer, Map<CallId, byte[]>> revisionsByEpoch = new TreeMap<>();
+        Map<CallId, Long> revisions = new LinkedHashMap<>();
+        Map<Integer, Map<CallId, Long>> revisionsByEpoch = new TreeMap<>();
 
         RevisionLog.visitKey(
                 scope.records.reader,
@@ -188,6 +194,8 @@ public final class CallStore {
                     }
                 });
         revisionsByEpoch.values().forEach(revisions::putAll);
+        scope.byteCount -= REVISION_BYTES
+                * (revisionsByEpoch.values().stream().mapToLong(Map::size).sum() - revisions.size());
         if (!lostEpochs.isEmpty()) {
             key.revisionEpochs = new HashMap<>();
             revisionsByEpoch.forEach(
@@ -199,35 +207,38 @@ public final class CallStore {
             if (!context.earlier.isRemoved(id.requestId())) {
                 CallAddress address = new CallAddress(name.service(), name.key(), id.requestId(), id.callPath());
                 pack(getData(Objects.requireNonNull(loadCall(address, epoch, null))));
-                scope.records.checkSize(scope.byteCount, "the revisions of earlier replays");
+                scope.account.reserve(0);
             }
         }
         return true;
     }
 
-    private void addRevision(KeyState key, StreamRecord.Revised revised, Map<CallId, byte[]> revisions) {
+    private void addRevision(KeyState key, StreamRecord.Revised revised, Map<CallId, Long> revisions) {
         KeyRevision revision = KeyRevision.decode(revised.revision());
         revision.fields().forEach(field -> key.fields.addEarlierRevision(revised.epoch(), field));
         for (CallRevision call : revision.calls()) {
             CallId id = new CallId(call.request().id(), call.path());
             if (call.kind() == CallRevision.Kind.UNCHANGED) {
-                revisions.remove(id);
+                scope.byteCount -= revisions.remove(id) == null ? 0 : REVISION_BYTES;
                 continue;
             }
-            byte[] encoded = CallRevision.CODEC.encode(new CallRevision(
-                    call.request(),
-                    call.path(),
-                    call.handler(),
-                    call.kind(),
-                    call.execution(),
-                    call.outline(),
-                    call.orders(),
-                    call.binding(),
-                    call.keyedRun(),
-                    CallChanges.createBase(call.changes().newChild())));
-            scope.byteCount += revisions.put(id, encoded) == null ? CallState.BYTES + encoded.length : 0;
+            ByteWriter encoded = scope.encodeTemporarily(
+                    CallRevision.CODEC,
+                    new CallRevision(
+                            call.request(),
+                            call.path(),
+                            call.handler(),
+                            call.kind(),
+                            call.execution(),
+                            call.outline(),
+                            call.orders(),
+                            call.binding(),
+                            call.keyedRun(),
+                            CallChanges.createBase(call.changes().newChild())));
+            long address = storeBytes(ByteArena.NONE, encoded);
+            scope.byteCount += revisions.put(id, address) == null ? REVISION_BYTES : 0;
         }
-        scope.records.checkSize(scope.byteCount, "the revisions of earlier replays");
+        scope.account.reserve(0);
     }
 
     private @Nullable CallState createCall(
@@ -262,6 +273,7 @@ public final class CallStore {
                         || context.earlier.isInClosure(requestId, lostEpochs))) {
             reopenCall(data);
         }
+        onChange(data);
         return call;
     }
 
@@ -315,9 +327,9 @@ public final class CallStore {
         }
     }
 
-    private static @Nullable CallRevision findRevision(KeyState key, long requestId, String path) {
-        byte[] encoded = key.revisions == null ? null : key.revisions.get(new CallId(requestId, path));
-        return encoded == null ? null : CallRevision.CODEC.decode(encoded);
+    private @Nullable CallRevision findRevision(KeyState key, long requestId, String path) {
+        Long address = key.revisions == null ? null : key.revisions.get(new CallId(requestId, path));
+        return address == null ? null : CallRevision.CODEC.decode(arena.getBytes(address));
     }
 
     private CallData createData(
@@ -348,6 +360,7 @@ public final class CallStore {
                 findRevision(call.key, call.requestId, call.path),
                 packed.origin());
         data.unpack(packed);
+        onChange(data);
         return data;
     }
 
@@ -372,21 +385,44 @@ public final class CallStore {
         data.verified = false;
         data.furtherReads = List.of();
         data.executorObstacle = null;
+        onChange(data);
     }
 
-    /** Must follow each evaluation. */
-    public void onUse(CallData data) {
-        long byteCount =
-                EXPANDED_CALL_BYTES + (long) EXPANDED_STEP_BYTES * (data.placed.size() + data.links.callees.size());
+    /** Must follow a result of an executor. */
+    public void onChange(CallData data) {
+        updateAccountedBytes(data);
+        unevaluated.addLast(data);
+    }
+
+    /** Must follow a message. It takes constant time, since a call may get thousands between two evaluations. */
+    public void onMessage(CallData data, EngineMessage message) {
+        long byteCount = ContentSizes.countBytes(message);
+        if (byteCount > 0) {
+            setAccountedBytes(data, data.accountedBytes + byteCount);
+            unevaluated.addLast(data);
+        }
+    }
+
+    private void updateAccountedBytes(CallData data) {
+        long byteCount = ContentSizes.countBytes(data)
+                + EXPANDED_CALL_BYTES
+                + (long) EXPANDED_STEP_BYTES * (data.placed.size() + data.links.callees.size());
         // The bindings and each step have a copy of the tie path.
         byteCount += (2L + data.placed.size())
                 * (data.links.sendBinding == null
                         ? (long) Long.BYTES * data.position.length
                         : data.links.sendBinding.binding().getDueOrder().getTieBytes());
         for (LoadedRecord record : data.original.records) {
-            byteCount += data.rerun == null ? record.byteCount : 2 * record.byteCount;
+            byteCount += record.byteCount;
         }
         setAccountedBytes(data, byteCount);
+    }
+
+    /** Must follow each evaluation. */
+    public void onUse(CallData data) {
+        updateAccountedBytes(data);
+        unevaluated.remove(data);
+
         boolean waits = !data.settled || (data.active && data.hasCaller() && data.links.binding == null);
         if (waits) {
             waiting.addLast(data);
@@ -408,14 +444,30 @@ public final class CallStore {
         return waiting.isEmpty() || waiting.getFirst().settled ? Long.MAX_VALUE : waiting.getFirst().call.timestamp;
     }
 
-    /** Encodes the calls that are not likely to be used soon. {@code beforePacking} gets each of them. */
+    /**
+     * Encodes the calls that are not likely to be used soon, and if memory is short all that are not executing, other than {@code kept}. {@code beforePacking} gets each of them.
+     */
     @SuppressWarnings("ReferenceEquality")
-    public void packOldest(Consumer<CallData> beforePacking) {
+    public void packOldest(@Nullable CallState kept, Consumer<CallData> beforePacking) {
         while (settled.size() > MAX_SETTLED_CALLS
                 || (expandedBytes > maxExpandedBytes && settled.size() + waiting.size() > 0)) {
             CallData data = settled.isEmpty() ? waiting.removeFirst() : settled.remove();
-            if (data.call.data == data && data.canPack()) {
-                waiting.remove(data);
+            if (data.call.data == data && (data.isUnsettled() || data.call == kept)) {
+                unevaluated.add(data);
+            } else if (data.call.data == data) {
+                beforePacking.accept(data);
+                pack(data);
+            }
+        }
+        // A hot key's partition may use the shares of the others, since these calls are needed again.
+        while (!unevaluated.isEmpty()
+                && expandedBytes > maxExpandedBytes
+                && (expandedBytes > 2 * context.memory.cacheBytes || context.memory.isScarce())
+                && (unevaluated.size() > 1 || unevaluated.getFirst().call != kept)) {
+            CallData data = unevaluated.removeFirst();
+            if (data.call == kept) {
+                unevaluated.addLast(data);
+            } else if (!data.executing) {
                 beforePacking.accept(data);
                 pack(data);
             }
@@ -423,15 +475,23 @@ public final class CallStore {
     }
 
     private void pack(CallData data) {
+        waiting.remove(data);
+        unevaluated.remove(data);
         ByteWriter encoded = scope.encodeTemporarily(CallData.Packed.CODEC, data.pack());
         if (encoded.size() > MAX_PACKED_BYTES) {
             return;
         }
         setAccountedBytes(data, 0);
-        scope.byteCount -= arena.getAllocatedBytes();
-        data.call.packed = arena.replace(data.call.packed, encoded.getArray(), encoded.size());
-        scope.byteCount += arena.getAllocatedBytes();
+        data.call.packed = storeBytes(data.call.packed, encoded);
         data.call.data = null;
+    }
+
+    /** See {@link ByteArena#replace}. */
+    private long storeBytes(long address, ByteWriter encoded) {
+        scope.byteCount -= arena.getAllocatedBytes();
+        long newAddress = arena.replace(address, encoded.getArray(), encoded.size());
+        scope.byteCount += arena.getAllocatedBytes();
+        return newAddress;
     }
 
     private void setAccountedBytes(CallData data, long byteCount) {

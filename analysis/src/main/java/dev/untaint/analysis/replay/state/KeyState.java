@@ -13,8 +13,10 @@ public final class KeyState {
 
     public final KeyFields fields;
 
-    /** The latest encoded revision of each call. It is null until a step from before an engine's repair needs it. */
-    @Nullable Map<CallId, byte[]> revisions;
+    /**
+     * The latest encoded revision of each call, as an address in the arena of the {@link CallStore}. It is null until a step from before an engine's repair needs it.
+     */
+    @Nullable Map<CallId, Long> revisions;
 
     /** The epoch of each of {@link #revisions}. It is filled only in a run that computes a lost repair again. */
     Map<CallId, Integer> revisionEpochs = Map.of();

@@ -1,0 +1,97 @@
+package dev.untaint.analysis.replay;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.untaint.model.record.Value;
+import dev.untaint.model.repair.RepairKind;
+import dev.untaint.model.replay.StepOrder;
+import dev.untaint.model.spill.MemoryBudget;
+import dev.untaint.model.spill.SpillFile;
+import dev.untaint.model.step.CallTarget;
+import dev.untaint.model.step.StepResult;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Replays whose inputs, outputs or values are several times the memory budget. */
+class ReplayMemoryTest extends ReplayEngineTestBase {
+    private static final int BUDGET_BYTES = 8 << 20;
+    private static final int REQUEST_COUNT = 500;
+    private static final int CONTENT_BYTES = 50_000;
+
+    @BeforeEach
+    void createBudget() {
+        budget = new MemoryBudget(BUDGET_BYTES, () -> new SpillFile() {
+            @Override
+            public ByteBuffer allocate(int byteCount) {
+                return ByteBuffer.allocate(byteCount);
+            }
+
+            @Override
+            public void delete() {}
+        });
+    }
+
+    @Test
+    void spillsCallsThatAwaitTheirCallees() {
+        define("credit", step -> {
+            step.add("count", 1);
+            return DONE;
+        });
+        define(
+                "settle",
+                step -> {
+                    addRate(step);
+                    byte[] input = new byte[CONTENT_BYTES];
+                    input[0] = (byte) getNumber(step, "rate");
+                    return new StepResult.Call(List.of(new CallTarget("s1", "ledger", "credit", false, input)));
+                },
+                _ -> DONE);
+        IntStream.range(0, REQUEST_COUNT).forEach(_ -> run("ada", "settle"));
+
+        replay();
+
+        assertEquals(new Value.Int(80L * REQUEST_COUNT), getValue("balance"));
+    }
+
+    @Test
+    void spillsTheRevisionsOfEarlierReplays() {
+        define("echo", step -> {
+            addRate(step);
+            byte[] output = new byte[CONTENT_BYTES];
+            output[0] = (byte) getNumber(step, "rate");
+            return new StepResult.Return(output);
+        });
+        IntStream.range(0, REQUEST_COUNT).forEach(_ -> run("ada", "echo"));
+        replay().close();
+
+        createRepair(cluster, RepairKind.REVERT).commit();
+
+        assertEquals(new Value.Int(99L * REQUEST_COUNT), getValue("balance"));
+    }
+
+    @Test
+    void reservesTheValuesThatChangedStepsHaveReplaced() {
+        int[] fieldCount = {0};
+        cluster.code.handlers.put("fill", _ -> step -> {
+            step.put("page" + fieldCount[0]++, new Value.Bytes(new byte[CONTENT_BYTES]));
+            return DONE;
+        });
+        define("clear", step -> {
+            long index = getNumber(step, "index");
+            step.put("index", new Value.Int(index + 1));
+            step.put("page" + index, new Value.Int(getNumber(step, "rate")));
+            return DONE;
+        });
+        IntStream.range(0, REQUEST_COUNT).forEach(_ -> run("ada", "fill"));
+        IntStream.range(0, REQUEST_COUNT).forEach(_ -> run("ada", "clear"));
+        TestRepair repair = createRepair(cluster, RepairKind.REPLAY);
+
+        repair.runRound(StepOrder.MAX);
+
+        assertTrue(repair.refusal.contains("memory budget of 8 MiB"), repair.refusal);
+    }
+}
