@@ -5,6 +5,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
@@ -74,6 +75,21 @@ public final class Spool implements Closeable {
         } catch (IOException error) {
             throw new UncheckedIOException(error);
         }
+    }
+
+    /** Returns a stream that appends. */
+    public OutputStream openOutput() {
+        return new OutputStream() {
+            @Override
+            public void write(int value) {
+                append(new byte[] {(byte) value}, 0, 1);
+            }
+
+            @Override
+            public void write(byte[] bytes, int offset, int length) {
+                append(bytes, offset, length);
+            }
+        };
     }
 
     /** Returns all bytes, and may be called again. Nothing may be appended afterwards. */

@@ -23,12 +23,20 @@ public record AdminServices(
         LeaderClient leaders,
         Routing routing,
         GroupCalls groups,
+        CallMemory callMemory,
         Supplier<ClusterFile> cluster) {
     public static AdminServices create(NodeReplicas replicas, Supplier<ClusterFile> cluster) {
         LocalReplicas local = new LocalReplicas(replicas);
         LeaderClient leaders = new LeaderClient(cluster, replicas.getNodeName());
         Routing routing = new Routing(replicas.getContext(), local, leaders);
-        return new AdminServices(replicas, local, leaders, routing, new GroupCalls(routing, leaders), cluster);
+        return new AdminServices(
+                replicas,
+                local,
+                leaders,
+                routing,
+                new GroupCalls(routing, leaders),
+                new CallMemory(Runtime.getRuntime().maxMemory()),
+                cluster);
     }
 
     public ReportMemory createReportMemory() {

@@ -49,12 +49,20 @@ public final class ImportEndpoint {
         routes.post(ScanEndpoint.PATH, this::importLines, QueryCheck.accept("first_line"));
     }
 
-    private void importLines(Context context) throws IOException {
+    private void importLines(Context context) throws IOException, InterruptedException {
         String service = context.pathParam("service");
         services.checkService(service);
         long firstLine =
                 Parameters.parseCount("first_line", Objects.requireNonNullElse(context.queryParam("first_line"), "1"));
-        Collection<Line> lines = StateLines.parseLines(context.bodyAsBytes(), firstLine);
+        var input = new StateLines(
+                context.bodyAsBytes(), services.cluster().get().settings().maxValueBytes(), services.callMemory());
+        try (var _ = input.reserveMemory()) {
+            applyLines(context, service, input.parseLines(firstLine), firstLine);
+        }
+    }
+
+    private void applyLines(Context context, String service, Collection<Line> lines, long firstLine)
+            throws IOException {
         AuditEndpoints.recordAction(
                 services.leaders(),
                 context,
