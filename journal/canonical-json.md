@@ -62,8 +62,7 @@ A record with n members grows by 8(n + 2) bytes, and by 8 for each member of its
 
 ## What is left
 
-- Classes under one member name share their entries, so two that exchange the types of a member go unnoticed. So does a changed type in a subtype that is renamed with it.
-- An operation whose value and argument are both scalars has no schema.
+- Records up to 0.3.0 lack [three kinds of type entry](bugs/changed-types-without-entries.md). An operation without a JSON value or argument has no schema.
 - The operations of a failed step have no schema, so repeating an earlier release's needs no confirmation.
 - A forged write of an equal value over an earlier release's bytes taints its readers.
 - A replay does not reproduce an earlier release's request whose passed value is now refused, or whose embedded output is now canonical.

@@ -10,6 +10,7 @@ import dev.untaint.model.record.JsonMarker;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -72,19 +73,54 @@ public final class CanonicalJson {
     }
 
     private static Decoded decode(byte[] json, Class<?> type, @Nullable Map<Object, Source> sources) {
-        if (!JsonMarker.isMarked(json)) {
-            // An unknown member has the accessors' mapping, so canonical JSON cannot keep it.
-            boolean isScalar = StoredKind.classifyClass(type) == StoredKind.SCALAR;
-            return new Decoded(
-                    JsonCodec.decode(json, type),
-                    List.of(),
-                    () -> isScalar ? Set.of() : LegacyJson.listDroppedNames(json, type));
+        return JsonMarker.isMarked(json) ? decodeFields(json, type, sources) : decodeUnmarked(json, type, sources);
+    }
+
+    /**
+     * An earlier release's JSON has the accessors' mapping. An import's may have either, so it is read by its fields if
+     * that keeps more of its members.
+     */
+    private static Decoded decodeUnmarked(byte[] json, Class<?> type, @Nullable Map<Object, Source> sources) {
+        if (StoredKind.classifyClass(type) == StoredKind.SCALAR) {
+            return new Decoded(JsonCodec.decode(json, type), List.of(), Set::of);
         }
+        Decoded byAccessors;
+        try {
+            // An unknown member has the accessors' mapping, so canonical JSON cannot keep it.
+            byAccessors =
+                    new Decoded(JsonCodec.decode(json, type), List.of(), () -> LegacyJson.listDroppedNames(json, type));
+        } catch (JacksonException failure) {
+            return decodeFieldsIfBetter(json, type, sources, 1).orElseThrow(() -> failure);
+        }
+        int droppedCount = StoredSchema.hasPlainClass(type)
+                ? byAccessors.listUnknownNames().size()
+                : 0;
+        return decodeFieldsIfBetter(json, type, sources, droppedCount).orElse(byAccessors);
+    }
+
+    /** Returns nothing unless {@code type}'s fields lack fewer than {@code unknownCount} of the members. */
+    private static Optional<Decoded> decodeFieldsIfBetter(
+            byte[] json, Class<?> type, @Nullable Map<Object, Source> sources, int unknownCount) {
+        if (unknownCount == 0) {
+            return Optional.empty();
+        }
+        try {
+            return Optional.of(decodeFields(json, type, sources == null ? new IdentityHashMap<>() : sources))
+                    .filter(decoded -> decoded.listUnknownNames().size() < unknownCount);
+        } catch (JacksonException | UnstorableValueException _) {
+            return Optional.empty();
+        }
+    }
+
+    private static Decoded decodeFields(byte[] json, Class<?> type, @Nullable Map<Object, Source> sources) {
         String text = JsonCodec.decodeText(json);
         try (JsonParser parser = JsonCodec.MAPPER.createParser(text.toCharArray())) {
             parser.nextToken();
             var reader = new CanonicalReader(sources, text, parser);
             Object value = reader.readValue(StoredType.describeRoot(type));
+            if (parser.nextToken() != null) {
+                throw new UnstorableValueException("text follows its JSON");
+            }
             Set<String> droppedNames = reader.droppedNames;
             return new Decoded(value, reader.partialSources, () -> droppedNames);
         }

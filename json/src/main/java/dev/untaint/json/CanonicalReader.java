@@ -104,16 +104,24 @@ final class CanonicalReader {
         };
     }
 
+    static Collection<@Nullable Object> createCollection(StoredType type) {
+        if (type.kind == StoredKind.ARRAY || type.rawClass.isAssignableFrom(ArrayList.class)) {
+            return new ArrayList<>();
+        }
+        return type.rawClass.isAssignableFrom(LinkedHashSet.class)
+                ? new LinkedHashSet<>()
+                : JsonCodec.MAPPER.readValue("[]", type.javaType);
+    }
+
+    static Map<Object, @Nullable Object> createMap(StoredType type) {
+        return type.rawClass.isAssignableFrom(LinkedHashMap.class)
+                ? new LinkedHashMap<>()
+                : JsonCodec.MAPPER.readValue("{}", type.javaType);
+    }
+
     private Collection<@Nullable Object> readElements(StoredType type) {
         requireToken(JsonToken.START_ARRAY, type);
-        Collection<@Nullable Object> elements;
-        if (type.kind == StoredKind.ARRAY || type.rawClass.isAssignableFrom(ArrayList.class)) {
-            elements = new ArrayList<>();
-        } else if (type.rawClass.isAssignableFrom(LinkedHashSet.class)) {
-            elements = new LinkedHashSet<>();
-        } else {
-            elements = JsonCodec.MAPPER.readValue("[]", type.javaType);
-        }
+        Collection<@Nullable Object> elements = createCollection(type);
         int firstSourceIndex = partialSources.size();
         boolean hasDuplicates = false;
         while (parser.nextToken() != JsonToken.END_ARRAY) {
@@ -129,9 +137,7 @@ final class CanonicalReader {
 
     private Map<Object, @Nullable Object> readMap(StoredType type) {
         requireToken(JsonToken.START_OBJECT, type);
-        Map<Object, @Nullable Object> map = type.rawClass.isAssignableFrom(LinkedHashMap.class)
-                ? new LinkedHashMap<>()
-                : JsonCodec.MAPPER.readValue("{}", type.javaType);
+        Map<Object, @Nullable Object> map = createMap(type);
         for (String name = parser.nextName(); name != null; name = parser.nextName()) {
             parser.nextToken();
             map.put(StoredScalars.parseKey(name, type.javaType.getKeyType()), readValue(type.getContentType()));

@@ -84,6 +84,11 @@ public final class JsonCodec {
         READERS.get(type);
     }
 
+    /** Returns whether {@link PlainJson} maps {@code type}. */
+    static boolean isPlain(Class<?> type) {
+        return PLAIN_TYPES.get(type) != null;
+    }
+
     /** Jackson writes an unpaired surrogate in a map key as an escape, but reads it only as a character. */
     static String decodeText(byte[] json) {
         String text = new String(json, StandardCharsets.UTF_8);

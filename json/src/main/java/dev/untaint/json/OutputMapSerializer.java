@@ -13,6 +13,7 @@ import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.BeanProperty;
 import tools.jackson.databind.JacksonModule;
+import tools.jackson.databind.JavaType;
 import tools.jackson.databind.SerializationConfig;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
@@ -21,13 +22,14 @@ import tools.jackson.databind.jsontype.TypeSerializer;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.ser.ValueSerializerModifier;
 import tools.jackson.databind.ser.jdk.MapSerializer;
+import tools.jackson.databind.ser.std.StdContainerSerializer;
 import tools.jackson.databind.type.MapType;
 
 /**
  * Orders a map in a handler's output. Jackson's own sorting merges keys that only compare as equal, and ignores a
  * declared insertion order, but it writes a {@link SortedMap} as it is. Immutable.
  */
-final class OutputMapSerializer extends ValueSerializer<Map<?, ?>> {
+final class OutputMapSerializer extends StdContainerSerializer<Map<?, ?>> {
     private static final class Modifier extends ValueSerializerModifier {
         private static final long serialVersionUID = 1;
 
@@ -37,11 +39,7 @@ final class OutputMapSerializer extends ValueSerializer<Map<?, ?>> {
                 MapType type,
                 BeanDescription.Supplier bean,
                 ValueSerializer<?> serializer) {
-            // Jackson passes a member's @JsonTypeInfo only to its own serializer.
-            return serializer instanceof MapSerializer standard
-                            && type.getContentType().getTypeHandler() == null
-                    ? new OutputMapSerializer(standard, false)
-                    : serializer;
+            return serializer instanceof MapSerializer standard ? new OutputMapSerializer(standard, false) : serializer;
         }
     }
 
@@ -49,6 +47,7 @@ final class OutputMapSerializer extends ValueSerializer<Map<?, ?>> {
     private final boolean keepsInsertionOrder;
 
     private OutputMapSerializer(MapSerializer delegate, boolean keepsInsertionOrder) {
+        super(Map.class);
         this.delegate = delegate;
         this.keepsInsertionOrder = keepsInsertionOrder;
     }
@@ -75,6 +74,27 @@ final class OutputMapSerializer extends ValueSerializer<Map<?, ?>> {
         Boolean isSorted =
                 property.findPropertyFormat(config, Map.class).getFeature(JsonFormat.Feature.WRITE_SORTED_MAP_ENTRIES);
         return Boolean.TRUE.equals(isAlphabetic) || Boolean.TRUE.equals(isSorted);
+    }
+
+    /** Jackson passes a member's {@code @JsonTypeInfo} this way. */
+    @Override
+    protected StdContainerSerializer<?> _withValueTypeSerializer(TypeSerializer types) {
+        return new OutputMapSerializer((MapSerializer) delegate.withValueTypeSerializer(types), keepsInsertionOrder);
+    }
+
+    @Override
+    public JavaType getContentType() {
+        return delegate.getContentType();
+    }
+
+    @Override
+    public @Nullable ValueSerializer<?> getContentSerializer() {
+        return delegate.getContentSerializer();
+    }
+
+    @Override
+    public boolean hasSingleElement(Map<?, ?> map) {
+        return map.size() == 1;
     }
 
     @Override

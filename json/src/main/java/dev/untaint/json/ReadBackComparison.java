@@ -66,13 +66,61 @@ final class ReadBackComparison {
 
     /** Returns the member or class in which {@code copy} differs, or null if it has the same state. */
     static @Nullable String findLostState(Object value, @Nullable Object copy, Class<?> declaredType) {
-        return Objects.deepEquals(value, copy)
+        return isSameValue(value, copy)
                 ? null
                 : new ReadBackComparison().findLostState(value, copy, JsonCodec.MAPPER.constructType(declaredType));
     }
 
+    /** Like {@link #findLostState}, but only for the {@link ContainerState} of two containers with equal elements. */
+    static @Nullable String findLostContainerState(Object value, Object copy, JavaType declaredType) {
+        return new ReadBackComparison().compareContainerState(value, copy, declaredType);
+    }
+
+    /** Like {@link Objects#deepEquals}, which ignores the {@link ContainerState} of a value and of those in it. */
+    static boolean isSameValue(@Nullable Object value, @Nullable Object copy) {
+        return Objects.deepEquals(value, copy) && !hasContainerState(value);
+    }
+
+    /** A plain class with {@code equals} defines its state itself. */
+    private static boolean hasContainerState(@Nullable Object value) {
+        return switch (value) {
+            case null -> false;
+            case Collection<?> collection ->
+                ContainerState.hasOwnState(value)
+                        || collection.stream().anyMatch(ReadBackComparison::hasContainerState);
+            case Map<?, ?> map ->
+                ContainerState.hasOwnState(value)
+                        || map.values().stream().anyMatch(ReadBackComparison::hasContainerState);
+            case Object[] array -> hasContainerState(Arrays.asList(array));
+            case Optional<?> optional -> hasContainerState(optional.orElse(null));
+            case Record record ->
+                !JsonCodec.isPlain(record.getClass())
+                        && STATE_FIELDS.get(record.getClass()).stream()
+                                .anyMatch(state -> hasContainerState(state.field.getValue(record)));
+            default -> false;
+        };
+    }
+
+    private @Nullable String compareContainerState(Object value, Object copy, JavaType declaredType) {
+        Class<?> type = value.getClass();
+        if (!ContainerState.hasOwnState(value)) {
+            return null;
+        } else if (ContainerState.losesComparator(value, copy, declaredType)) {
+            return "the comparator of a " + type.getSimpleName();
+        } else if (StoredKind.isJdkClass(type)) {
+            return null;
+        } else if (type == copy.getClass()) {
+            return visitedObjects.add(value) ? findLostField(value, copy) : null;
+        }
+        // The fields of any other class, such as a library's immutable list, hold its elements.
+        return ContainerState.extendsJdkContainer(type)
+                        && !STATE_FIELDS.get(type).isEmpty()
+                ? "the fields of " + type.getSimpleName()
+                : null;
+    }
+
     private @Nullable String findLostState(@Nullable Object value, @Nullable Object copy, JavaType declaredType) {
-        if (copy instanceof JsonNode || Objects.deepEquals(value, copy)) {
+        if (copy instanceof JsonNode || isSameValue(value, copy)) {
             return null;
         } else if (value == null || copy == null) {
             Object present = value == null ? Objects.requireNonNull(copy) : value;
@@ -86,9 +134,10 @@ final class ReadBackComparison {
         List<?> elements = listElements(value, isUnordered);
         List<?> copiedElements = listElements(copy, isUnordered);
         if (elements != null && copiedElements != null) {
-            return elements.size() == copiedElements.size()
+            String lostState = elements.size() == copiedElements.size()
                     ? findLostElement(elements, copiedElements, StoredKind.getContentType(declaredType))
                     : type.getSimpleName();
+            return lostState != null ? lostState : compareContainerState(value, copy, declaredType);
         } else if (type != copy.getClass()) {
             return isUntyped(copy) ? null : type.getSimpleName();
         } else if (StoredKind.classifyClass(type) != StoredKind.OBJECT) {
@@ -209,6 +258,7 @@ final class ReadBackComparison {
         List<StateField> fields = new ArrayList<>();
         for (AnnotatedField field : bean.getClassInfo().fields()) {
             if (!Modifier.isTransient(field.getModifiers())
+                    && !StoredKind.isJdkClass(field.getDeclaringClass())
                     && !omittedNames.contains(field.getName())
                     && !hasAnnotation(field, List.of(JsonIgnore.class, JsonBackReference.class))
                     && field.getAnnotated().trySetAccessible()) {

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.untaint.api.HandlerFailedException;
 import java.math.BigDecimal;
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -86,7 +85,7 @@ public final class StoredJson {
     /** Returns the part of {@code value} that reads back differently from {@code json}, or null. */
     static @Nullable String findLostState(Object value, byte[] json, Class<?> type) {
         Object copy = JsonCodec.decode(json, type);
-        if (Objects.deepEquals(value, copy)) {
+        if (ReadBackComparison.isSameValue(value, copy)) {
             return null;
         }
         String lostState = ReadBackComparison.findLostState(value, copy, type);
@@ -107,7 +106,7 @@ public final class StoredJson {
         }
         try {
             Object copy = JsonCodec.decode(json, type);
-            if (Objects.deepEquals(value, copy)) {
+            if (ReadBackComparison.isSameValue(value, copy)) {
                 return;
             }
             refuseLostState(type, ReadBackComparison.findLostState(value, copy, type));

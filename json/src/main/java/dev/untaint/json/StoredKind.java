@@ -29,8 +29,7 @@ enum StoredKind {
             } else if (Map.class.isAssignableFrom(type)) {
                 return MAP;
             }
-            boolean isJdkClass = String.valueOf(type.getModule().getName()).startsWith("java.");
-            return isJdkClass || Enum.class.isAssignableFrom(type) || JsonNode.class.isAssignableFrom(type)
+            return isJdkClass(type) || Enum.class.isAssignableFrom(type) || JsonNode.class.isAssignableFrom(type)
                     ? SCALAR
                     : OBJECT;
         }
@@ -42,6 +41,10 @@ enum StoredKind {
 
     static StoredKind classifyClass(Class<?> type) {
         return KINDS.get(type);
+    }
+
+    static boolean isJdkClass(Class<?> type) {
+        return String.valueOf(type.getModule().getName()).startsWith("java.");
     }
 
     /** Returns the type of a container's elements, or of a map's values. */

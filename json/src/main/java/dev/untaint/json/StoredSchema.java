@@ -2,8 +2,10 @@ package dev.untaint.json;
 
 import dev.untaint.json.StoredClass.Member;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.SortedMap;
@@ -34,15 +36,33 @@ public final class StoredSchema {
 
     private final SortedMap<String, SortedSet<String>> typesByPath = new TreeMap<>();
     private final List<Long> entryList;
+    private boolean hasPlainClass;
+
+    /** By the path of {@link #typesByPath}, and then by the names of all members that lead there. */
+    private final Map<String, Map<String, StoredType>> typesByRoute = new HashMap<>();
 
     private StoredSchema(Class<?> type) {
         JavaType root = JsonCodec.MAPPER.constructType(type);
         addType("", StoredType.describeRoot(type));
         if (StoredKind.classifyType(root) != StoredKind.SCALAR) {
             entries.add(computeEntry("", ""));
-            addEntries(root, null, new HashSet<>());
+            addEntries(root, null, "", new HashSet<>());
         }
+        typesByRoute.forEach((path, routes) -> {
+            if (typesByPath.getOrDefault(path, Collections.emptySortedSet()).size() > 1) {
+                routes.forEach(this::addType);
+            }
+        });
         entryList = List.copyOf(entries);
+    }
+
+    /** Returns whether {@code type} has a class other than a record, whose accessors may not reach all its fields. */
+    static boolean hasPlainClass(Class<?> type) {
+        try {
+            return SCHEMAS.get(type).hasPlainClass;
+        } catch (UnstorableValueException _) {
+            return false; // Only the accessors can read it.
+        }
     }
 
     /** Returns the sorted entries of {@code type}. Only a scalar type has none. */
@@ -52,8 +72,9 @@ public final class StoredSchema {
 
     /**
      * Returns the declared types of the root and of each member. A path has the member that holds an object, the
-     * object's subtype and its member's name. Classes under members of one name share their paths. The hashes of these
-     * texts are part of the stored format.
+     * object's subtype and its member's name. Classes under members of one name share their paths, and if their
+     * types differ, each also has one with all members that lead to it. A subtype has a path with its class's name, and
+     * one with its id. The hashes of these texts are part of the stored format.
      */
     public static SortedMap<String, SortedSet<String>> getTypesByPath(Class<?> type) {
         return Collections.unmodifiableSortedMap(SCHEMAS.get(type).typesByPath);
@@ -78,10 +99,10 @@ public final class StoredSchema {
         return ((long) parentName.hashCode() << Integer.SIZE) | Integer.toUnsignedLong(name.hashCode());
     }
 
-    private void addEntries(JavaType type, @Nullable Member parent, Set<Position> visited) {
+    private void addEntries(JavaType type, @Nullable Member parent, String route, Set<Position> visited) {
         StoredKind kind = StoredKind.classifyType(type);
         if (kind != StoredKind.OBJECT && kind != StoredKind.SCALAR) {
-            addEntries(StoredKind.getContentType(type), parent, visited);
+            addEntries(StoredKind.getContentType(type), parent, route, visited);
             return;
         }
         String parentName = parent == null ? "" : parent.name();
@@ -94,10 +115,18 @@ public final class StoredSchema {
                 String subtypeName = subtype.hasRawClass(type.getRawClass())
                         ? ""
                         : subtype.getRawClass().getSimpleName();
+                String typeId = subtypeName.isEmpty()
+                        ? ""
+                        : Subtypes.getTypeId(type, parent == null ? null : parent.field(), subtype.getRawClass());
+                hasPlainClass |= !storedClass.isRecord;
                 for (Member member : storedClass.members) {
                     entries.add(computeEntry(parentName, member.name()));
+                    String path = parentName + "/" + typeId + "/" + member.name();
+                    String memberRoute = route + "//" + typeId + "/" + member.name();
                     addType(parentName + "/" + subtypeName + "/" + member.name(), member.type());
-                    addEntries(member.type().javaType, member, visited);
+                    addType(path, member.type());
+                    typesByRoute.computeIfAbsent(path, _ -> new HashMap<>()).put("/" + memberRoute, member.type());
+                    addEntries(member.type().javaType, member, memberRoute, visited);
                 }
             }
         }

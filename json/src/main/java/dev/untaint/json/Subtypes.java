@@ -11,6 +11,8 @@ import tools.jackson.databind.introspect.AnnotatedField;
 import tools.jackson.databind.jsontype.TypeDeserializer;
 import tools.jackson.databind.jsontype.TypeIdResolver;
 import tools.jackson.databind.jsontype.TypeSerializer;
+import tools.jackson.databind.jsontype.impl.SimpleNameIdResolver;
+import tools.jackson.databind.jsontype.impl.TypeNameIdResolver;
 
 /**
  * Resolves the type ids that {@link JsonTypeInfo} declares on a type, or on the field that holds it. Canonical JSON has
@@ -40,6 +42,15 @@ final class Subtypes {
         TypeSerializer serializer =
                 field == null ? context.findTypeSerializer(type) : context.findPropertyTypeSerializer(type, field);
         return serializer == null ? null : serializer.getTypeIdResolver();
+    }
+
+    /** Like {@link StoredType#getTypeId}, for a class instead of its instance. */
+    static String getTypeId(JavaType type, @Nullable AnnotatedField field, Class<?> subclass) {
+        TypeIdResolver resolver = findTypeIdResolver(type, field);
+        String typeId = resolver instanceof TypeNameIdResolver || resolver instanceof SimpleNameIdResolver
+                ? resolver.idFromValueAndType(JsonCodec.MAPPER._serializationContext(), null, subclass)
+                : null;
+        return typeId == null ? subclass.getSimpleName() : typeId;
     }
 
     static JavaType resolveTypeId(String typeId, JavaType type, @Nullable AnnotatedField field) {

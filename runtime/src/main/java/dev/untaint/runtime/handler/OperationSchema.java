@@ -40,7 +40,7 @@ final class OperationSchema {
         addTypes(Op.Apply.VALUE_PATH, operation.valueType());
         addTypes("argument/", operation.argumentType());
         List<Long> all = new ArrayList<>(listNameEntries(operation.valueType()));
-        if (!all.isEmpty() || !listNameEntries(operation.argumentType()).isEmpty()) {
+        if (isJson(operation.valueType()) || isJson(operation.argumentType())) {
             typesByPathHash.values().stream()
                     .map(MemberType::computeEntry)
                     .sorted()
@@ -49,7 +49,7 @@ final class OperationSchema {
         entries = List.copyOf(all);
     }
 
-    /** Returns no entries if the value and the argument are scalars. */
+    /** Returns no entries if neither the value nor the argument is JSON. */
     List<Long> getEntries() {
         return entries;
     }
@@ -65,12 +65,16 @@ final class OperationSchema {
         }
     }
 
+    private static boolean isJson(ValueType<?> type) {
+        return type.encoding() == ValueType.Encoding.JSON;
+    }
+
     private static List<Long> listNameEntries(ValueType<?> type) {
-        return type.encoding() == ValueType.Encoding.JSON ? StoredSchema.listEntries(type.javaType()) : List.of();
+        return isJson(type) ? StoredSchema.listEntries(type.javaType()) : List.of();
     }
 
     private void addTypes(String rootPath, ValueType<?> type) {
-        Map<String, ? extends Set<String>> typesByPath = type.encoding() == ValueType.Encoding.JSON
+        Map<String, ? extends Set<String>> typesByPath = isJson(type)
                 ? StoredSchema.getTypesByPath(type.javaType())
                 : Map.of("", Set.of(type.encoding().name()));
         typesByPath.forEach((path, types) -> {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.argumentSet;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import dev.untaint.api.Operation;
 import dev.untaint.api.Service;
 import dev.untaint.api.ValueType;
@@ -14,6 +15,7 @@ import dev.untaint.model.record.Op;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.step.LaterVersionException;
 import dev.untaint.transport.NodeEventLoop;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -75,6 +77,32 @@ class ChangedMemberTypeTest {
 
     record ChangedOrder(ChangedPayment payment) {}
 
+    record PrimitiveHolder(Primitive line) {}
+
+    record BoxedHolder(Boxed line) {}
+
+    record Pair(PrimitiveHolder left, BoxedHolder right) {}
+
+    record ExchangedPair(BoxedHolder left, PrimitiveHolder right) {}
+
+    @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
+    sealed interface RenamedPayment {
+        @JsonTypeName("Card")
+        record CreditCard(long id) implements RenamedPayment {}
+    }
+
+    record RenamedOrder(RenamedPayment payment) {}
+
+    @Test
+    void changedScalarTypeBlocks() {
+        List<Long> schema = getSchema(createOperation(ValueType.json(BigDecimal.class), ValueType.INT64));
+        var operation = createOperation(ValueType.json(Double.class), ValueType.INT64);
+
+        assertThatThrownBy(() ->
+                        repeatOperation(operation, new Value.Bytes("0.1".getBytes(UTF_8)), new Value.Int(1), schema))
+                .isInstanceOf(LaterVersionException.class);
+    }
+
     static List<Arguments> listChangedTypes() {
         return List.of(
                 argumentSet("boxed", Primitive.class, Boxed.class, "amount has the type Long"),
@@ -83,6 +111,8 @@ class ChangedMemberTypeTest {
                 argumentSet("element", Listed.class, ListedText.class, "amount has the type List<String>"),
                 argumentSet("map key", ByNumber.class, ByText.class, "amount has the type Map<String,Long>"),
                 argumentSet("nested", Nested.class, NestedBoxed.class, "lines.amount has the type Long"),
+                argumentSet("exchanged", Pair.class, ExchangedPair.class, "line.amount has the type"),
+                argumentSet("renamed subtype", Order.class, RenamedOrder.class, "Card.id has the type long"),
                 argumentSet("subtype", ExtendedOrder.class, ChangedOrder.class, ".id has the type"));
     }
 

@@ -50,6 +50,16 @@ class HandlerOutputTest {
 
     record Item(long id) {}
 
+    record TypedPrices(
+            @JsonTypeInfo(use = JsonTypeInfo.Id.NAME) Map<BigDecimal, Item> items) {}
+
+    @Test
+    void responseKeepsSuchKeysInAMemberWithTypeIds() {
+        var items = Map.of(new BigDecimal("20"), new Item(1), new BigDecimal("20.0"), new Item(2));
+
+        assertThat(encodeOutput(new TypedPrices(items), "")).contains("\"20\":{\"@type\"", "\"20.0\":{\"@type\"");
+    }
+
     record AnnotatedMaps(
             @JsonTypeInfo(use = JsonTypeInfo.Id.NAME) Map<String, Item> typedValues,
 
