@@ -1040,6 +1040,46 @@ paths:
             application/json: {schema: {type: object}}
         default: {$ref: '#/components/responses/Error'}
 
+  /v1/duplicate-effects:
+    get:
+      tags: [Cluster]
+      description: 'The held effects of a restored cluster that the original may have executed under other ids. It fails if a shard does not answer. See backup.md.'
+      parameters:
+        - $ref: '#/components/parameters/format'
+      responses:
+        '200':
+          description: One row per line
+          content:
+            application/jsonl: {schema: {$ref: '#/components/schemas/DuplicateEffect'}}
+            text/csv: {}
+        default: {$ref: '#/components/responses/Error'}
+
+  /v1/duplicate-effects/resolutions:
+    post:
+      tags: [Cluster]
+      description: Executes or discards effects of that list. After a 503, some may be resolved.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [effect_ids, action]
+              properties:
+                effect_ids: {type: array, items: {type: string}, description: 'At most 1,000.'}
+                action: {enum: [execute, discard]}
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [effect_ids]
+                properties:
+                  effect_ids: {type: array, items: {type: string}, description: Those that this call has resolved.}
+        default: {$ref: '#/components/responses/Error'}
+
   /v1/checkpoints:
     post:
       tags: [Cluster]
@@ -2098,6 +2138,19 @@ components:
         parent_request_id: {type: [string, 'null']}
         due_at: {type: [string, 'null'], format: date-time}
         sender: {type: string}
+
+    DuplicateEffect:
+      type: object
+      required: [effect_id, type, service, key, request_id, principal, due_at, payload]
+      properties:
+        effect_id: {type: string}
+        type: {type: string}
+        service: {type: string}
+        key: {type: string}
+        request_id: {type: string}
+        principal: {type: string}
+        due_at: {type: string}
+        payload: {}
 
     DismissRequest:
       type: object

@@ -53,10 +53,10 @@ Commands alone would make a restore replay the whole retention.
 ## Restore
 
 It applies the commands offline, and writes a first checkpoint at the cut's term, since stamps contain terms. It then changes the state: no processes, assignments, spares' replacements or tokens;
-closed streams whose ids start after the restore; and a policy that holds effects, which every group gets too, so no shard can start without it.
+closed streams whose ids start after the backup's; and a policy that holds effects, which every group gets too, so no shard can start without it.
 
 Treating a restore as an accepted loss was the first idea. It would make every repair of an earlier attack ask for `--allow-history-gaps`, although a cut has no gap.
-Only one consequence of a loss is true: the original may have attempted a due effect, so a repair reports it as `unknown`.
+What a restore does share with a loss is in [A restore is a fork](restore-is-a-fork.md).
 
 ## Measurements
 
@@ -92,5 +92,5 @@ in parallel, would remove the serial part. Neither was tried.
 
 - A restore misses its goal, as measured above.
 - Backups pause from the moment a new group is in the cluster file until it serves: 18 s in one run on two shared cores. Leaving it out needs the restore to drop the metadata group's receipts of it.
-- No test restores a cluster with joined processes, a replacement by a spare, an added service, expired history, a containment or a replay. The simulator could restore if its invariants could forget what follows the cut.
+- No test restores a cluster with a replacement by a spare. The simulator could restore if its invariants could forget what follows the cut.
 - A compensator that waits for the release shows only its shard in `blocked_on`.

@@ -5,12 +5,15 @@ import dev.untaint.config.ClusterFile;
 import dev.untaint.config.ConfigJson;
 import dev.untaint.config.InvalidConfigException;
 import dev.untaint.config.LogNodeConfig;
+import dev.untaint.config.RestoreSource;
 import dev.untaint.control.lineage.LogIds;
 import dev.untaint.launcher.RestoredLayout;
+import dev.untaint.model.id.Timestamps;
 import dev.untaint.server.replica.LogRestorer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.apache.commons.io.FileUtils;
@@ -21,7 +24,7 @@ public final class ClusterRestorer {
     private static final String PLAN_FILE_NAME = "restore.json";
     private static final int MAX_CONCURRENT_GROUPS = 4;
 
-    /** What all hosts must agree on, so that their replicas are equal. */
+    /** What all hosts must agree on, so that their replicas are equal. Only the audit log gets {@code restoreMillis}. */
     record Plan(String manifest, long restoreMillis) {}
 
     private ClusterRestorer() {}
@@ -56,11 +59,14 @@ public final class ClusterRestorer {
             LogRestorer.requireUnused(node);
             node.createDataDirectory();
         }
-        restoreGroups(
-                backup,
-                cluster,
-                nodes,
-                readMetadata(backup, original, plan, nodes.getFirst().dataDirectory()));
+        LogRestorer.Metadata metadata =
+                readMetadata(backup, original, plan, nodes.getFirst().dataDirectory());
+        List<RestoreSource> sources = listSources(backup, original, metadata);
+        if (!cluster.restoredFrom().equals(sources)) {
+            throw new InvalidConfigException(directory.resolve(ClusterFile.FILE_NAME)
+                    + " must keep the restored_from that `backup restore --config-only` of this release writes");
+        }
+        restoreGroups(backup, cluster, nodes, metadata);
     }
 
     private static void createCluster(Backup backup, Path directory, int basePort, boolean hasData)
@@ -69,13 +75,12 @@ public final class ClusterRestorer {
             throw new InvalidConfigException(directory + " is not empty; a restore needs a new directory");
         }
         ClusterFile original = backup.readClusterFile();
-        Plan plan = new Plan(
-                backup.getName(),
-                Math.max(System.currentTimeMillis(), backup.getTime().toEpochMilli()));
+        Plan plan = new Plan(backup.getName(), System.currentTimeMillis());
         Path root = Files.createDirectories(directory).toRealPath();
         try {
             LogRestorer.Metadata metadata = readMetadata(backup, original, plan, root);
-            RestoredLayout layout = RestoredLayout.create(original, metadata.layout(), root, basePort);
+            RestoredLayout layout = RestoredLayout.create(
+                    original, metadata.layout(), listSources(backup, original, metadata), root, basePort);
             if (hasData) {
                 layout.requireFreePorts();
                 restoreGroups(backup, layout.clusterFile(), layout.clusterFile().getLogNodes(), metadata);
@@ -88,11 +93,23 @@ public final class ClusterRestorer {
         }
     }
 
+    /** A shard's clock may be ahead of the coordinator's, which gave the backup its time. */
+    private static long getIdLimitMillis(Backup backup) {
+        return backup.getTime().toEpochMilli() + Timestamps.MAX_SKEW_MILLIS;
+    }
+
+    private static List<RestoreSource> listSources(Backup backup, ClusterFile original, LogRestorer.Metadata metadata) {
+        List<RestoreSource> sources = new ArrayList<>(original.restoredFrom());
+        sources.add(new RestoreSource(original.clusterId(), getIdLimitMillis(backup), metadata.epoch()));
+        return sources;
+    }
+
     private static LogRestorer.Metadata readMetadata(Backup backup, ClusterFile original, Plan plan, Path scratch)
             throws IOException {
         return LogRestorer.readMetadata(
                 backup.openLog(LogIds.METADATA),
                 original.toTopology(),
+                getIdLimitMillis(backup),
                 plan.restoreMillis,
                 "cluster " + original.clusterId() + " at " + backup.getTime(),
                 scratch);

@@ -31,6 +31,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param addedNodes the names of the nodes that are not part of the initial layout. The replicated logs decide whether
  *     and how they are used.
  * @param hostZones the zone of each host; empty in a cluster without zones
+ * @param restoredFrom the backups that have led to this cluster, the oldest first
  */
 public record ClusterFile(
         String clusterId,
@@ -40,17 +41,20 @@ public record ClusterFile(
         Path adminTokenFile,
         List<NodeConfig> nodes,
         List<String> addedNodes,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> hostZones) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> hostZones,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<RestoreSource> restoredFrom) {
     public static final String FILE_NAME = "cluster.json";
     public static final int FORMAT_VERSION = 1;
 
     private static final String HOST_ZONES = "host_zones";
+    private static final String RESTORED_FROM = "restored_from";
 
     public ClusterFile {
         applicationSettings = Collections.unmodifiableMap(new TreeMap<>(applicationSettings));
         nodes = List.copyOf(nodes);
         require(!clusterId.isBlank(), "cluster_id must not be blank");
         addedNodes = List.copyOf(addedNodes);
+        restoredFrom = List.copyOf(restoredFrom);
         hostZones = Collections.unmodifiableMap(new TreeMap<>(hostZones));
         hostZones.forEach(NodeValidator::validateZoneName);
         NodeValidator.validate(nodes, settings);
@@ -59,7 +63,7 @@ public record ClusterFile(
         }
     }
 
-    /** Creates a file without zones. */
+    /** Creates a file without zones, of a cluster that is not restored. */
     public ClusterFile(
             String clusterId,
             String application,
@@ -68,7 +72,16 @@ public record ClusterFile(
             Path adminTokenFile,
             List<NodeConfig> nodes,
             List<String> addedNodes) {
-        this(clusterId, application, applicationSettings, settings, adminTokenFile, nodes, addedNodes, Map.of());
+        this(
+                clusterId,
+                application,
+                applicationSettings,
+                settings,
+                adminTokenFile,
+                nodes,
+                addedNodes,
+                Map.of(),
+                List.of());
     }
 
     /** Returns this file with {@code zones} for the hosts that have none. */
@@ -76,7 +89,15 @@ public record ClusterFile(
         Map<String, String> merged = new TreeMap<>(zones);
         merged.putAll(hostZones);
         return new ClusterFile(
-                clusterId, application, applicationSettings, settings, adminTokenFile, nodes, addedNodes, merged);
+                clusterId,
+                application,
+                applicationSettings,
+                settings,
+                adminTokenFile,
+                nodes,
+                addedNodes,
+                merged,
+                restoredFrom);
     }
 
     /** Returns this file with further nodes, which are listed as added. */
@@ -91,7 +112,8 @@ public record ClusterFile(
     public ClusterFile withApplicationSettings(Map<String, String> overrides) {
         Map<String, String> merged = new TreeMap<>(applicationSettings);
         merged.putAll(overrides);
-        return new ClusterFile(clusterId, application, merged, settings, adminTokenFile, nodes, addedNodes, hostZones);
+        return new ClusterFile(
+                clusterId, application, merged, settings, adminTokenFile, nodes, addedNodes, hostZones, restoredFrom);
     }
 
     ClusterFile withNodes(List<NodeConfig> newNodes, List<String> newAddedNodes) {
@@ -103,7 +125,8 @@ public record ClusterFile(
                 adminTokenFile,
                 newNodes,
                 newAddedNodes,
-                hostZones);
+                hostZones,
+                restoredFrom);
     }
 
     /** Reads and validates {@code file}, or throws {@link InvalidConfigException}. */
@@ -120,7 +143,7 @@ public record ClusterFile(
                     object.putIfAbsent("incarnation", root.stringNode(""));
                 }
             }
-            root.putIfAbsent(HOST_ZONES, root.objectNode());
+            addEmptyMembers(root);
             ClusterFile cluster = ConfigJson.convert(Settings.addDefaults(root), ClusterFile.class);
             cluster.validateZones();
             return cluster;
@@ -145,8 +168,13 @@ public record ClusterFile(
     public static ClusterFile fromJson(String json, Map<String, String> settingOverrides) {
         ObjectNode root = Settings.addDefaults(ConfigJson.MAPPER.readValue(json, ObjectNode.class));
         settingOverrides.forEach(root.withObjectProperty("settings")::put);
-        root.putIfAbsent(HOST_ZONES, root.objectNode());
+        addEmptyMembers(root);
         return ConfigJson.convert(root, ClusterFile.class);
+    }
+
+    private static void addEmptyMembers(ObjectNode root) {
+        root.putIfAbsent(HOST_ZONES, root.objectNode());
+        root.putIfAbsent(RESTORED_FROM, root.arrayNode());
     }
 
     /**

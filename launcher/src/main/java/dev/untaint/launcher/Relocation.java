@@ -64,7 +64,8 @@ record Relocation(Path origin, Path directory) {
                 relocatePath(file.adminTokenFile()),
                 nodes,
                 file.addedNodes(),
-                file.hostZones());
+                file.hostZones(),
+                file.restoredFrom());
     }
 
     private Path relocatePath(Path path) {

@@ -4,6 +4,7 @@ import dev.untaint.config.ClusterFile;
 import dev.untaint.config.ConfigJson;
 import dev.untaint.config.LogNodeConfig;
 import dev.untaint.config.NodeConfig;
+import dev.untaint.config.RestoreSource;
 import dev.untaint.config.ServiceNodeConfig;
 import dev.untaint.config.Settings;
 import dev.untaint.model.topology.LayoutChange;
@@ -28,7 +29,8 @@ public record RestoredLayout(ClusterDirectory directory, ClusterSpec spec, Clust
     private static final String HOST = "127.0.0.1";
 
     /** {@code layout} may have services that {@code original} lacks. {@code directory} is a real path. */
-    public static RestoredLayout create(ClusterFile original, LayoutState layout, Path directory, int basePort) {
+    public static RestoredLayout create(
+            ClusterFile original, LayoutState layout, List<RestoreSource> sources, Path directory, int basePort) {
         Settings settings = original.settings()
                 .withOverrides(Map.of("tls_directory", Settings.DEFAULTS.tlsDirectory(), "bind_host", ""));
         var allocator = new NodeAllocator(
@@ -77,7 +79,9 @@ public record RestoredLayout(ClusterDirectory directory, ClusterSpec spec, Clust
                 settings,
                 directory.resolve("admin.token"),
                 nodes,
-                addedNames);
+                addedNames,
+                Map.of(),
+                sources);
         return new RestoredLayout(new ClusterDirectory(directory), createSpec(file, basePort), file);
     }
 

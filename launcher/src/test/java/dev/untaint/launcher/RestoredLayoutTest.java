@@ -51,6 +51,7 @@ class RestoredLayoutTest {
     }
 
     private static ClusterFile restoreFile(ClusterFile file, LayoutState layout) {
-        return RestoredLayout.create(file, layout, Path.of("/restored"), 7_000).clusterFile();
+        return RestoredLayout.create(file, layout, List.of(), Path.of("/restored"), 7_000)
+                .clusterFile();
     }
 }

@@ -223,6 +223,8 @@ final class Session extends SessionScope {
                 outbox.interruptedChildren.onListChildren(senderNodeId, request);
             case InspectionMessage.DismissChildren request ->
                 outbox.interruptedChildren.onDismissChildren(senderNodeId, request);
+            case InspectionMessage.ListDuplicates request -> effects.duplicates.onList(senderNodeId, request);
+            case InspectionMessage.ResolveDuplicates request -> effects.duplicates.onResolve(senderNodeId, request);
             case InspectionMessage.AbortCommand request -> calls.aborts.onAbortCommand(senderNodeId, request);
             case InspectionMessage.ScanKeys request -> scanner.onScan(senderNodeId, request);
             case InspectionMessage.ImportKeys request -> new KeyImport(calls, senderNodeId, request).start();

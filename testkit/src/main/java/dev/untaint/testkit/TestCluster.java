@@ -159,7 +159,7 @@ public final class TestCluster implements AutoCloseable {
         }
     }
 
-    private record FixedApplication(String name, List<Service> definitions) implements Application {
+    record FixedApplication(String name, List<Service> definitions) implements Application {
         @Override
         public List<Service> services(Map<String, String> settings) {
             return definitions;

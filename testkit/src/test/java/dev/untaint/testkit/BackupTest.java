@@ -17,7 +17,6 @@ import dev.untaint.config.LogNodeConfig;
 import dev.untaint.examples.script.ScriptApplication;
 import dev.untaint.launcher.ClusterDirectory;
 import dev.untaint.launcher.ClusterSpec;
-import dev.untaint.launcher.InProcessCluster;
 import dev.untaint.launcher.Ports;
 import java.io.File;
 import java.io.IOException;
@@ -158,7 +157,8 @@ class BackupTest {
             assertThat(sink.compensatedIds).hasSize(1);
             assertThat(restored.getList(repair, "effects"))
                     .extracting(effect -> effect.path("status").asString())
-                    .containsExactlyInAnyOrder("compensated", "cancelled");
+                    .as("at the repair, the original could still have run until the delayed email was due")
+                    .containsExactlyInAnyOrder("compensated", "unknown");
         }
     }
 
@@ -302,7 +302,7 @@ class BackupTest {
                 .hasMessageContaining("is not empty");
         assertThatThrownBy(() -> repository.getManifestName(Instant.EPOCH))
                 .hasMessageContaining("has no complete backup");
-        try (ScriptCluster restored = startCluster(target);
+        try (ScriptCluster restored = startCluster(ClusterDirectory.open(target));
                 BackupWriter writer = new BackupWriter(restored.cluster().getClusterFile(), repository)) {
             assertThat(restored.getFields("s0", "key")).containsOnlyKeys("field");
             assertThatThrownBy(writer::createBackup).hasMessageContaining("use another URL");
@@ -413,21 +413,15 @@ class BackupTest {
     }
 
     private Instant createBackup() throws Exception {
-        try (BackupWriter writer = new BackupWriter(original.cluster().getClusterFile(), repository)) {
-            return writer.createBackup();
-        }
+        return new Backups(repository).createBackup(original.cluster());
     }
 
     private ScriptCluster restoreCluster(@Nullable Instant time) throws Exception {
-        Path target = directory.resolve("restored");
-        ClusterRestorer.restoreCluster(
-                new Backup(repository, repository.getManifestName(time)), target, Ports.findFreeRange(30));
-        return startCluster(target);
+        return startCluster(new Backups(repository).restoreFiles(time, directory.resolve("restored")));
     }
 
-    private static ScriptCluster startCluster(Path target) throws InterruptedException {
-        return new ScriptCluster(
-                new TestCluster(InProcessCluster.start(ClusterDirectory.open(target), new ScriptApplication())));
+    private static ScriptCluster startCluster(ClusterDirectory target) throws InterruptedException {
+        return new ScriptCluster(Backups.startCluster(target, new ScriptApplication()));
     }
 
     /** Returns the value of {@code untaint_backup_lag_seconds} of each log node that serves that metric. */

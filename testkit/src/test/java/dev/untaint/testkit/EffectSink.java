@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,6 +18,9 @@ import tools.jackson.databind.json.JsonMapper;
 final class EffectSink implements AutoCloseable {
     final Set<String> executedIds = ConcurrentHashMap.newKeySet();
     final Set<String> compensatedIds = ConcurrentHashMap.newKeySet();
+
+    /** By effect id. */
+    final Map<String, String> causes = new ConcurrentHashMap<>();
 
     private final HttpServer server;
     private volatile CompletableFuture<Void> compensationGate = CompletableFuture.completedFuture(null);
@@ -52,6 +56,10 @@ final class EffectSink implements AutoCloseable {
             boolean isExecution = effect.path("action").asString().equals("execute");
             if (!isExecution) {
                 compensationGate.join();
+            } else {
+                causes.put(
+                        effect.path("effect_id").asString(),
+                        effect.path("cause").asString());
             }
             (isExecution ? executedIds : compensatedIds)
                     .add(effect.path("effect_id").asString());

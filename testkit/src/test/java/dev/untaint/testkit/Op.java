@@ -39,6 +39,10 @@ record Op(Map<String, Object> members) {
         return new Op(Map.of("op", "send", "service", "s1", "key", key, "ops", toJson(ops)));
     }
 
+    static Op sendDelayed(String key, long delayMillis, Op... ops) {
+        return new Op(Map.of("op", "send", "service", "s1", "key", key, "ops", toJson(ops), "delay_ms", delayMillis));
+    }
+
     static Op emit(String type, long delayMillis) {
         return new Op(Map.of("op", "emit", "type", type, "payload", "payload", "delay_ms", delayMillis));
     }

@@ -99,6 +99,12 @@ final class StoredRequests implements AutoCloseable {
     }
 
     void joinProcess() throws InterruptedException {
+        joined = startJoinedProcess(script, directory.resolve("data").resolve(JOINED_NAME));
+        await().atMost(TIMEOUT)
+                .until(() -> admin.getPlacement().shards().getFirst().standbyCurrent());
+    }
+
+    static EmbeddedShard startJoinedProcess(ScriptCluster script, Path dataDirectory) throws InterruptedException {
         int port = Ports.findFreeRange(2);
         Path file = ClusterJoin.registerProcess(new JoinOptions(
                 List.of(script.cluster().getClusterFile().getNode("log-0-0").getAddress()),
@@ -107,11 +113,9 @@ final class StoredRequests implements AutoCloseable {
                 "127.0.0.1",
                 port,
                 port + 1,
-                directory.resolve("data").resolve(JOINED_NAME),
+                dataDirectory,
                 null));
-        joined = EmbeddedShard.start(file, JOINED_NAME, new ScriptApplication());
-        await().atMost(TIMEOUT)
-                .until(() -> admin.getPlacement().shards().getFirst().standbyCurrent());
+        return EmbeddedShard.start(file, JOINED_NAME, new ScriptApplication());
     }
 
     /** Returns the status. The key is also the Idempotency-Key. */

@@ -23,13 +23,18 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import tools.jackson.databind.JsonNode;
 
 /** {@code untaint backup}. */
 @Command(name = "backup", description = "Backs up a running cluster, and restores a backup as a new cluster.")
@@ -158,7 +163,53 @@ public final class BackupCommand {
         try (AdminClient admin = options.createAdminClient()) {
             admin.post("/v1/release-effects", Map.of());
         }
-        printLine("The effects are released.");
+        printLine("The effects are released, except those that the original may have executed under other ids.");
+        printLine("List them with: untaint backup duplicates --dir " + options.directory.path);
+    }
+
+    /** The options that decide on listed effects. */
+    static final class ResolutionOptions {
+        @Option(
+                names = "--execute",
+                split = ",",
+                paramLabel = "EFFECT_ID",
+                description = "The original has not executed these.")
+        @Nullable List<String> executedIds;
+
+        @Option(
+                names = "--discard",
+                split = ",",
+                paramLabel = "EFFECT_ID",
+                description = "The original has executed these.")
+        @Nullable List<String> discardedIds;
+    }
+
+    @Command(
+            name = "duplicates",
+            description =
+                    "Prints the held effects that the original may have executed, as JSON Lines, or decides on some.")
+    void resolveDuplicates(@Mixin AdminOptions options, @ArgGroup @Nullable ResolutionOptions resolution)
+            throws InterruptedException {
+        try (AdminClient admin = options.createAdminClient()) {
+            if (resolution == null) {
+                admin.getList("/v1/duplicate-effects").forEach(row -> printLine(row.toString()));
+                return;
+            }
+            boolean executes = resolution.executedIds != null;
+            Set<String> ids =
+                    new TreeSet<>(Objects.requireNonNull(executes ? resolution.executedIds : resolution.discardedIds));
+            JsonNode resolvedIds = admin.post(
+                            "/v1/duplicate-effects/resolutions",
+                            Map.of("effect_ids", ids, "action", executes ? "execute" : "discard"))
+                    .path("effect_ids");
+            printLine((executes ? "Released effects: " : "Discarded effects: ") + resolvedIds.size());
+            resolvedIds.forEach(id -> ids.remove(id.asString()));
+            if (!ids.isEmpty()) {
+                throw new IllegalArgumentException(
+                        "these effects are not listed, or a repair or a split has them at present: "
+                                + String.join(", ", ids));
+            }
+        }
     }
 
     private static void runAction(String url, Action action) throws InterruptedException {

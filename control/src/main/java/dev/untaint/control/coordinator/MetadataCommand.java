@@ -188,7 +188,7 @@ public sealed interface MetadataCommand {
 
     /** Ends the hold with which a restored cluster starts. */
     @Tag(105)
-    record ReleaseEffects() implements PolicyCommand {}
+    record ReleaseEffects(@Since(12) long timeMillis) implements PolicyCommand {}
 
     /** Gives the containments that an earlier release has created the retention that they lack. */
     @Tag(45)

@@ -21,6 +21,10 @@ public final class MetadataRestorer {
         return state.getLayout().getState();
     }
 
+    public int getEpoch() {
+        return state.getEpoch();
+    }
+
     public Policy getPolicy() {
         return state.getPolicies().getPolicy();
     }
@@ -29,15 +33,17 @@ public final class MetadataRestorer {
      * Holds all effects, and revokes the named tokens, since a revocation may have followed the backup. The result has
      * no address of the original cluster: it lacks the processes, their assignments and the replacements by spares.
      *
+     * @param idLimitMillis no id in the backup is later
+     * @param restoreMillis only for the audit log, since the clock of the restoring machine may be wrong
      * @param backupName describes the backup in the audit log
      */
-    public MetadataSnapshot finishRestore(long restoreMillis, String backupName) {
+    public MetadataSnapshot finishRestore(long idLimitMillis, long restoreMillis, String backupName) {
         AdminRecords records = state.getAdminRecords();
         records.listTokens().forEach(token -> records.revokeToken(token.name()));
         records.appendAuditEntry(
                 new AuditEntry.Action(restoreMillis, "root", "backup.restore", "cluster", backupName),
                 new CommandResult.Accepted(0));
-        state.getPolicies().holdEffects(restoreMillis);
+        state.getPolicies().holdEffects(idLimitMillis);
         state.forgetNodesAndBackup();
         return state.createSnapshot();
     }

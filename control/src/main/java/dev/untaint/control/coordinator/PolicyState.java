@@ -5,11 +5,13 @@ import dev.untaint.control.coordinator.CommandResult.Conflict;
 import dev.untaint.model.codec.Since;
 import dev.untaint.model.record.ResubmissionProgress;
 import dev.untaint.model.repair.Containment;
+import dev.untaint.model.repair.Fork;
 import dev.untaint.model.repair.Policy;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated containments and resubmissions. It is a part of {@link MetadataState}, with the same rules. */
@@ -23,14 +25,16 @@ public final class PolicyState {
             List<Containment> containments,
             List<Resubmission> resubmissions,
             @Since(10) long restoreMillis,
-            @Since(10) boolean holdsEffects) {
-        static final Snapshot EMPTY = new Snapshot(0, List.of(), List.of(), 0, false);
+            @Since(10) boolean holdsEffects,
+            @Since(12) List<Fork> forks) {
+        static final Snapshot EMPTY = new Snapshot(0, List.of(), List.of(), 0, false, List.of());
     }
 
     private final Map<String, Containment> containments = new TreeMap<>();
     private final Map<Long, Resubmission> resubmissions = new TreeMap<>();
     private long restoreMillis;
     private boolean holdsEffects;
+    private List<Fork> forks;
     private Policy policy;
 
     PolicyState(Snapshot snapshot, LongFunction<@Nullable Repair> findRepair, long lossMillis) {
@@ -41,6 +45,7 @@ public final class PolicyState {
         }
         restoreMillis = snapshot.restoreMillis;
         holdsEffects = snapshot.holdsEffects;
+        forks = snapshot.forks;
         policy = createPolicy(snapshot.version);
     }
 
@@ -64,14 +69,26 @@ public final class PolicyState {
                 policy.containments(),
                 List.copyOf(resubmissions.values()),
                 restoreMillis,
-                holdsEffects);
+                holdsEffects,
+                policy.forks());
     }
 
-    /** Marks the state as restored from a backup at {@code timeMillis}. */
+    /** Marks the state as restored from a backup whose ids end at {@code timeMillis}. */
     void holdEffects(long timeMillis) {
         restoreMillis = timeMillis;
         holdsEffects = true;
+        forks = Stream.concat(policy.forks().stream(), Stream.of(new Fork(timeMillis, Fork.UNRELEASED)))
+                .toList();
         policy = createPolicy(policy.version() + 1);
+    }
+
+    private void releaseEffects(long timeMillis) {
+        holdsEffects = false;
+        forks = policy.forks().stream()
+                .map(fork -> fork.releaseMillis() == Fork.UNRELEASED
+                        ? new Fork(fork.restoreMillis(), Math.max(restoreMillis, timeMillis))
+                        : fork)
+                .toList();
     }
 
     /** Takes over the containments of a log group's copy of the policy, if this log has lost it. None is lifted. */
@@ -80,6 +97,7 @@ public final class PolicyState {
             copy.containments().forEach(containment -> containments.put(containment.principal(), containment));
             restoreMillis = copy.restoreMillis();
             holdsEffects = copy.holdsEffects();
+            forks = copy.forks();
             policy = createPolicy(copy.version() + 1);
         }
     }
@@ -108,7 +126,7 @@ public final class PolicyState {
         CommandResult result = new Accepted(0);
         switch (command) {
             case MetadataCommand.Contain contain -> result = addContainment(contain);
-            case MetadataCommand.ReleaseEffects _ -> holdsEffects = false;
+            case MetadataCommand.ReleaseEffects(long timeMillis) -> releaseEffects(timeMillis);
             case MetadataCommand.Lift(String principal) -> containments.remove(principal);
             case MetadataCommand.RecordRetention(long retentionMillis) ->
                 containments.replaceAll((_, current) -> current.withDefaultRetention(retentionMillis));
@@ -233,7 +251,8 @@ public final class PolicyState {
                                 listRetryRepairIds(),
                                 running.firstStartMillis()),
                 restoreMillis,
-                holdsEffects);
+                holdsEffects,
+                forks);
     }
 
     private List<Long> listRetryRepairIds() {

@@ -9,6 +9,8 @@ import java.util.HexFormat;
  *  62                         23 22        10    9     8        0
  * | milliseconds since 2026     | shard id   | query | sequence |
  * </pre>
+ *
+ * <p>An effect's id has the query bit only from a restore until shortly after its release.
  */
 public final class Ids {
     public static final long NONE = 0;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.untaint.model.codec.ByteReader;
 import dev.untaint.model.codec.ByteWriter;
+import dev.untaint.model.id.Ids;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -13,18 +14,23 @@ import java.util.zip.CRC32C;
  * The root handlers of a request and of its ancestors, by which a selector decides on its pending work after their
  * records have expired. Each handler occurs once, with its earliest request, so a recurring job does not grow it.
  *
- * @param entries the root's is first
+ * @param entries the root's is first. In a restored cluster, one may hold {@link #getOriginalMillis} and no handler.
  */
 public record Ancestry(List<Entry> entries) {
     /** Not recorded: by an earlier release, by a replay, or in a step that needs none. */
     public static final Ancestry NONE = new Ancestry(List.of());
 
     private static final int MAX_KNOWN_HANDLERS = 64;
+    private static final long ORIGINAL_TIME_HASH = -1;
 
     /** {@code handlerHash} has the hashes of the service and of the name in its high and low half, or is 0. */
     public record Entry(long requestId, long handlerHash) {
         public boolean isKnown() {
             return handlerHash != 0;
+        }
+
+        public boolean isOriginalTime() {
+            return handlerHash == ORIGINAL_TIME_HASH;
         }
 
         public boolean hasService(String service) {
@@ -69,6 +75,23 @@ public record Ancestry(List<Entry> entries) {
 
     public boolean isKnown() {
         return !entries.isEmpty() && !hasHash(0);
+    }
+
+    /** Returns the earliest time at which the cluster of a backup could have started this request, or else 0. */
+    public long getOriginalMillis() {
+        for (Entry entry : entries) {
+            if (entry.isOriginalTime()) {
+                return Ids.getTimeMillis(entry.requestId);
+            }
+        }
+        return 0;
+    }
+
+    public Ancestry withOriginalMillis(long timeMillis) {
+        return new Ancestry(Stream.concat(
+                        entries.stream().filter(entry -> !entry.isOriginalTime()),
+                        Stream.of(new Entry(Ids.create(timeMillis, 0, false, 0), ORIGINAL_TIME_HASH)))
+                .toList());
     }
 
     /** Writes the ids relative to {@code requestId}, which is that of the last entry or later. */

@@ -10,17 +10,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version increases with each change
  * @param resubmission the one that is running
- * @param restoreMillis when the cluster was restored from a backup, or 0. Until then, the original cluster may have
- *     executed any effect that was due.
+ * @param restoreMillis that of the last of {@code forks}, or 0
  * @param holdsEffects no effect or compensator runs, from a restore until an operator's release
+ * @param forks all restores that have led to this cluster, the oldest first
  */
 public record Policy(
         long version,
         List<Containment> containments,
         @Nullable ResubmissionOrder resubmission,
         @Since(10) long restoreMillis,
-        @Since(10) boolean holdsEffects) {
-    public static final Policy EMPTY = new Policy(0, List.of(), null, 0, false);
+        @Since(10) boolean holdsEffects,
+        @Since(12) List<Fork> forks) {
+    public static final Policy EMPTY = new Policy(0, List.of(), null, 0, false, List.of());
+
+    /** Schema version 11 has no {@code forks}, and no time of the release. */
+    public Policy {
+        if (forks.isEmpty() && restoreMillis != 0) {
+            forks = List.of(new Fork(restoreMillis, holdsEffects ? Fork.UNRELEASED : restoreMillis));
+        }
+    }
 
     /**
      * Resubmits the repair of {@code epoch}.

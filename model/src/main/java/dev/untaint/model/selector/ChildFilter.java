@@ -22,6 +22,7 @@ public record ChildFilter(RootCallFilter rootCall, List<TraceId> excludedTraceId
     /** Returns whether a request of {@code ancestry} up to {@code toMillis} has the root call. */
     public static Match matchRootCall(RootCallFilter rootCall, Ancestry ancestry, long toMillis) {
         return ancestry.entries().stream()
+                .filter(entry -> !entry.isOriginalTime())
                 .map(entry -> {
                     boolean isInRange = Ids.getTimeMillis(entry.requestId()) <= toMillis;
                     // An unknown entry stands for its request and for all earlier ones.

@@ -5,6 +5,7 @@ import dev.untaint.model.record.ChildSummary;
 import dev.untaint.model.record.EffectPairing;
 import dev.untaint.model.record.HeldChild;
 import dev.untaint.model.record.InterruptedRequest;
+import dev.untaint.model.record.Op;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.FeedItem;
@@ -144,6 +145,24 @@ public sealed interface InspectionMessage extends ShardMessage {
      */
     @Tag(223)
     record KeysImported(long inspectionId, Outcome outcome, int failedIndex, String message) implements Response {}
+
+    /** Asks for the effects after {@code afterId} that the original of a restored cluster may have executed. */
+    @Tag(237)
+    record ListDuplicates(long inspectionId, long afterId) implements InspectionMessage {}
+
+    /** {@code nextAfterId} is 0 in the last page. */
+    @Tag(238)
+    record DuplicatesPage(long inspectionId, List<Duplicate> effects, long nextAfterId) implements Response {}
+
+    record Duplicate(String key, long requestId, String principal, Op.Emit emit) {}
+
+    /** Executes or else discards those of {@code effectIds} that the shard lists. Repeating it is harmless. */
+    @Tag(239)
+    record ResolveDuplicates(long inspectionId, long[] effectIds, boolean executes) implements InspectionMessage {}
+
+    /** The decision on {@code effectIds} is new, and durable. */
+    @Tag(240)
+    record DuplicatesResolved(long inspectionId, long[] effectIds) implements Response {}
 
     /** {@code name} is an effect's type, or without an {@code effectId} a child's handler. */
     record ExpiredWork(RequestOrigin origin, long effectId, String service, String key, String name, long dueMillis) {}

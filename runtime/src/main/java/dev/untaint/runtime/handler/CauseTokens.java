@@ -7,14 +7,17 @@ import dev.untaint.api.InvalidRequestException;
 import dev.untaint.api.UntaintException;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.InvalidConfigException;
+import dev.untaint.config.RestoreSource;
 import dev.untaint.config.tls.ClusterTls;
 import dev.untaint.model.codec.ByteWriter;
+import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.Sha256;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
 import java.util.function.Supplier;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -32,11 +35,13 @@ public final class CauseTokens {
     private static final int SIGNATURE_BYTES = 16;
 
     private final String clusterId;
+    private final List<RestoreSource> sources;
     private final Supplier<byte[]> keyLoader;
     private volatile @Nullable SecretKeySpec key;
 
     /** {@code keyLoader} is called at the first use, and again while it throws {@link InvalidConfigException}. */
-    CauseTokens(String clusterId, Supplier<byte[]> keyLoader) {
+    CauseTokens(String clusterId, List<RestoreSource> sources, Supplier<byte[]> keyLoader) {
+        this.sources = sources;
         this.clusterId = clusterId;
         this.keyLoader = keyLoader;
     }
@@ -45,6 +50,7 @@ public final class CauseTokens {
     public static CauseTokens create(ClusterFile cluster) {
         return new CauseTokens(
                 cluster.clusterId(),
+                cluster.restoredFrom(),
                 () -> ClusterTls.find(cluster).map(ClusterTls::readCauseKey).orElseGet(() -> HEADER.getBytes(UTF_8)));
     }
 
@@ -53,11 +59,11 @@ public final class CauseTokens {
         var token = new ByteWriter();
         token.writeByte(VERSION);
         Cause.CODEC.write(token, cause);
-        token.writeRaw(computeSignature(token.getArray(), token.size()), 0, SIGNATURE_BYTES);
+        token.writeRaw(computeSignature(clusterId, token.getArray(), token.size()), 0, SIGNATURE_BYTES);
         return Base64.getUrlEncoder().withoutPadding().encodeToString(token.toByteArray());
     }
 
-    /** Throws {@link UntaintException} unless a process of this cluster has signed {@code token}. */
+    /** Throws {@link UntaintException} unless this cluster, or one that it was restored from, has signed {@code token}. */
     public Cause verify(String token) {
         byte[] bytes;
         try {
@@ -66,24 +72,53 @@ public final class CauseTokens {
             throw createRefusal();
         }
         int length = bytes.length - SIGNATURE_BYTES;
-        if (length <= 0
-                || bytes[0] != VERSION
-                || !MessageDigest.isEqual(
-                        computeSignature(bytes, length), Arrays.copyOfRange(bytes, length, bytes.length))) {
+        if (length <= 0 || bytes[0] != VERSION) {
             throw createRefusal();
+        } else if (isSignedBy(clusterId, bytes, length)) {
+            return decodeCause(bytes, length);
         }
-        return Cause.CODEC.decode(Arrays.copyOfRange(bytes, 1, length));
+        return sources.stream()
+                .filter(source -> isSignedBy(source.clusterId(), bytes, length))
+                .findFirst()
+                .map(source -> adoptCause(decodeCause(bytes, length), source))
+                .orElseThrow(CauseTokens::createRefusal);
+    }
+
+    private boolean isSignedBy(String signerId, byte[] token, int length) {
+        return MessageDigest.isEqual(
+                computeSignature(signerId, token, length), Arrays.copyOfRange(token, length, token.length));
+    }
+
+    private static Cause decodeCause(byte[] token, int length) {
+        return Cause.CODEC.decode(Arrays.copyOfRange(token, 1, length));
+    }
+
+    /** The original's later epochs name other repairs than this cluster's, all of which may revoke the cause. */
+    private static Cause adoptCause(Cause cause, RestoreSource source) {
+        if (Ids.getTimeMillis(cause.effectId()) > source.idLimitMillis() && cause.kind() != Cause.Kind.RECONCILED) {
+            throw new UntaintException(
+                    ErrorCode.REQUEST_UNDONE,
+                    "the effect in the header " + HEADER
+                            + " was emitted after the backup that this cluster has restored");
+        }
+        return new Cause(
+                cause.requestId(),
+                cause.effectId(),
+                cause.emitId(),
+                Math.min(cause.epoch(), source.epoch()),
+                cause.timestamp(),
+                cause.kind());
     }
 
     private static InvalidRequestException createRefusal() {
         return new InvalidRequestException("the header " + HEADER + " is not the token of an effect of this cluster");
     }
 
-    private byte[] computeSignature(byte[] content, int length) {
+    private byte[] computeSignature(String signerId, byte[] content, int length) {
         try {
             Mac mac = Mac.getInstance(ALGORITHM);
             mac.init(getKey());
-            mac.update(Sha256.computeDigest(clusterId.getBytes(UTF_8)));
+            mac.update(Sha256.computeDigest(signerId.getBytes(UTF_8)));
             mac.update(content, 0, length);
             return Arrays.copyOf(mac.doFinal(), SIGNATURE_BYTES);
         } catch (GeneralSecurityException error) {

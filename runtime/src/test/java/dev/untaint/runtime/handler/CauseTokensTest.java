@@ -8,6 +8,7 @@ import dev.untaint.api.ErrorCode;
 import dev.untaint.api.InvalidRequestException;
 import dev.untaint.api.UntaintException;
 import dev.untaint.config.InvalidConfigException;
+import dev.untaint.config.RestoreSource;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.Cause;
 import java.util.ArrayList;
@@ -52,7 +53,7 @@ class CauseTokensTest {
     @Test
     void missingKeyIsAnOutageThatEndsWhenTheFileAppears() {
         var exists = new AtomicBoolean();
-        var late = new CauseTokens("cluster", () -> {
+        var late = new CauseTokens("cluster", List.of(), () -> {
             InvalidConfigException.require(exists.get(), "no key");
             return "key".getBytes(UTF_8);
         });
@@ -66,7 +67,30 @@ class CauseTokensTest {
         assertThat(late.verify(token)).isEqualTo(CAUSE);
     }
 
+    @Test
+    void restoredClusterAcceptsTheCausesOfItsBackupInItsOwnEpochs() {
+        long effectMillis = Ids.getTimeMillis(CAUSE.effectId());
+        String token = tokens.sign(CAUSE);
+
+        assertThat(createRestoredTokens(effectMillis, 3).verify(token)).isEqualTo(CAUSE);
+        assertThat(createRestoredTokens(effectMillis, 1).verify(token).epoch()).isEqualTo(1);
+        assertThatThrownBy(() -> createRestoredTokens(effectMillis - 1, 3).verify(token))
+                .isInstanceOfSatisfying(
+                        UntaintException.class,
+                        error -> assertThat(error.code()).isEqualTo(ErrorCode.REQUEST_UNDONE));
+        assertThatThrownBy(() ->
+                        tokens.verify(createRestoredTokens(effectMillis, 3).sign(CAUSE)))
+                .isInstanceOf(InvalidRequestException.class);
+    }
+
+    private static CauseTokens createRestoredTokens(long idLimitMillis, int epoch) {
+        return new CauseTokens(
+                "restored",
+                List.of(new RestoreSource("cluster", idLimitMillis, epoch), new RestoreSource("other", 0, 0)),
+                () -> "key".getBytes(UTF_8));
+    }
+
     private static CauseTokens createTokens(String clusterId, String key) {
-        return new CauseTokens(clusterId, () -> key.getBytes(UTF_8));
+        return new CauseTokens(clusterId, List.of(), () -> key.getBytes(UTF_8));
     }
 }

@@ -46,21 +46,27 @@ public final class LogRestorer {
     }
 
     /** The first state of the metadata group, on which that of each log group depends. */
-    public record Metadata(MetadataSnapshot snapshot, LayoutState layout, Policy policy, LogPosition end) {}
+    public record Metadata(MetadataSnapshot snapshot, LayoutState layout, Policy policy, int epoch, LogPosition end) {}
 
     private LogRestorer() {}
 
     /** {@code scratchDirectory} must exist, and gets its earlier content back. */
     public static Metadata readMetadata(
-            Source source, Topology initialTopology, long restoreMillis, String backupName, Path scratchDirectory)
+            Source source,
+            Topology initialTopology,
+            long idLimitMillis,
+            long restoreMillis,
+            String backupName,
+            Path scratchDirectory)
             throws IOException {
         Path directory = Files.createTempDirectory(scratchDirectory, NodeReplicas.METADATA_NAME);
         try {
             source.readCheckpoint(directory);
             var restorer = new MetadataRestorer(initialTopology, MetadataMachine.readSnapshot(directory));
             source.readCommands(restorer::applyCommand);
-            MetadataSnapshot snapshot = restorer.finishRestore(restoreMillis, backupName);
-            return new Metadata(snapshot, restorer.getLayout(), restorer.getPolicy(), source.getEnd());
+            MetadataSnapshot snapshot = restorer.finishRestore(idLimitMillis, restoreMillis, backupName);
+            return new Metadata(
+                    snapshot, restorer.getLayout(), restorer.getPolicy(), restorer.getEpoch(), source.getEnd());
         } finally {
             FileUtils.deleteDirectory(directory.toFile());
         }

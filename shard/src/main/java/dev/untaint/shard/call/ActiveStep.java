@@ -112,6 +112,11 @@ final class ActiveStep implements StepSink {
     }
 
     @Override
+    public long createEffectId(String type) {
+        return context.ids.toEffectId(createId());
+    }
+
+    @Override
     public void checkSend(String service, String childKey, String handler, byte[] input) {
         ShardInfo owner = OutgoingCalls.findOwner(context, service, childKey, handler, input);
         if (mayRepeatLostStep

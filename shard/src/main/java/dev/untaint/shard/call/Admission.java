@@ -2,10 +2,12 @@ package dev.untaint.shard.call;
 
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.Timestamps;
+import dev.untaint.model.record.Ancestry;
 import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.KeyedRun;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RequestInfo;
+import dev.untaint.model.repair.Fork;
 import dev.untaint.model.selector.RequestOrigin;
 import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.shard.key.KeyState;
@@ -332,6 +334,13 @@ public final class Admission {
             call.request = new RequestInfo(id, Ids.NONE, call.request.principal(), call.request.traceId());
             if (call.cause != null) {
                 session.clock.observeTimestamp(call.cause.timestamp());
+                long emitMillis = Ids.getTimeMillis(call.cause.effectId());
+                List<Fork> forks = parts.policy.getPolicy().forks();
+                if (!forks.isEmpty() && forks.getLast().precedesRelease(emitMillis)) {
+                    // The original cluster may have consumed the same message.
+                    call.ancestry = Ancestry.createRoot(id, context.info.service(), call.handler)
+                            .withOriginalMillis(emitMillis);
+                }
             }
             Attempt attempt = call.attempt;
             if (attempt != null) {

@@ -268,7 +268,10 @@ public final class Call {
 
     /** Returns that of the request. {@code service} is this shard's. */
     Ancestry getAncestry(String service) {
-        return !query && isRoot() && request.parentId() == Ids.NONE
+        return !query
+                        && isRoot()
+                        && request.parentId() == Ids.NONE
+                        && ancestry.entries().isEmpty()
                 ? Ancestry.createRoot(request.id(), service, handler)
                 : ancestry;
     }

@@ -5,6 +5,7 @@ import dev.untaint.model.record.CallOwner;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.Rerun;
+import dev.untaint.model.repair.Fork;
 import dev.untaint.model.step.CallOutput;
 import dev.untaint.model.step.HandlerInfo;
 import dev.untaint.protocol.message.CallMessage;
@@ -15,6 +16,7 @@ import dev.untaint.shard.stream.SessionScope;
 import dev.untaint.shard.stream.ShardContext;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.slf4j.Logger;
@@ -151,7 +153,11 @@ public final class Inbox {
                 origin, request, delivery.epoch(), "", delivery.key(), delivery.handler(), delivery.input(), false);
         call.childDueMillis = delivery.dueMillis();
         call.keyedRun = delivery.keyedRun();
-        call.ancestry = delivery.ancestry();
+        List<Fork> forks = parts.policy.getPolicy().forks();
+        call.ancestry = forks.isEmpty()
+                ? delivery.ancestry()
+                : forks.getLast()
+                        .addOriginalMillis(delivery.ancestry(), request.parentId(), request.id(), delivery.dueMillis());
         call.attempt = new Attempt(new CallOwner.Sender());
         call.attempt.repeated = repeated;
         HandlerInfo handler = context.code.findHandler(call.handler);

@@ -49,6 +49,9 @@ public final class PolicyFollower {
     public void onPolicy(Policy next) {
         if (next.version() > policy.version()) {
             policy = next;
+            if (!next.forks().isEmpty()) {
+                context.ids.setFork(next.forks().size(), next.forks().getLast().getOriginalIdLimitMillis());
+            }
             discardVerdicts();
         }
     }

@@ -4,6 +4,7 @@ import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.StreamRecord;
+import dev.untaint.model.repair.Fork;
 import dev.untaint.model.store.Store;
 import dev.untaint.model.store.StoredEffect;
 import dev.untaint.model.store.Table;
@@ -37,6 +38,7 @@ import org.slf4j.LoggerFactory;
  * waiting -> unchecked -> in {@link EffectHolds} -> waiting, or held -> waiting      during a containment
  * in {@link EffectHolds} -> deferred -> in {@link EffectHolds}                       while its request runs
  * waiting -> draining -> waiting                                                    during a split
+ * waiting -> suspended -> waiting                                                   after a restore
  * </pre>
  */
 public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
@@ -59,6 +61,7 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
     }
 
     public final EffectHolds holds;
+    public final DuplicateEffects duplicates;
 
     private final SessionScope session;
     private final ShardContext context;
@@ -81,6 +84,7 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
     private DueQueue<PendingEffect> held;
     private DueQueue<PendingEffect> deferred;
     private DueQueue<PendingEffect> draining;
+    private DueQueue<PendingEffect> suspended;
     private long pendingCount;
     private long excessCount;
     private long checkingBytes;
@@ -99,6 +103,8 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         held = queues.createQueue();
         deferred = queues.createQueue();
         draining = queues.createQueue();
+        suspended = queues.createQueue();
+        duplicates = new DuplicateEffects(session, context, host, this);
     }
 
     public static long getBackoffMillis(int failureCount) {
@@ -207,6 +213,12 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         held = queues.retireQueue(held);
         deferred = queues.retireQueue(deferred);
         unchecked = queues.retireQueue(unchecked);
+        requeueSuspended();
+    }
+
+    /** Makes the effects due again that a restore has held. */
+    void requeueSuspended() {
+        suspended = queues.retireQueue(suspended);
         requeueRetiredEntries();
     }
 
@@ -217,7 +229,8 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
             if (entry == null) {
                 return hasTombstone(effectId) ? State.ATTEMPTED : State.EXECUTED;
             }
-            return entry.state == State.NOT_ATTEMPTED && mayHaveLostAttempt(entry.stored.emit())
+            return entry.state == State.NOT_ATTEMPTED
+                            && (mayHaveLostAttempt(entry.stored.emit()) || duplicates.mayHaveDuplicate(entry.stored))
                     ? State.ATTEMPTED
                     : entry.state;
         } catch (RuntimeException error) {
@@ -228,8 +241,12 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
 
     /** Returns whether an accepted loss or a restore may have dropped the attempt record of {@code emit}. */
     public boolean mayHaveLostAttempt(Op.Emit emit) {
-        return emit.getDueMillis()
-                <= Math.max(context.lossMillis, host.getPolicy().restoreMillis());
+        List<Fork> forks = host.getPolicy().forks();
+        if (emit.getDueMillis() <= context.lossMillis || forks.stream().anyMatch(fork -> fork.mayHaveExecuted(emit))) {
+            return true;
+        }
+        PendingEffect entry = forks.isEmpty() ? null : PendingEffect.read(context.store, emit.effectId());
+        return entry != null && duplicates.mayHaveDuplicate(entry.stored);
     }
 
     /** Returns whether the cluster is restored, and no effect or compensator may run yet. */
@@ -298,7 +315,6 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         if ((waiting.isEmpty() && unchecked.isEmpty() && deferred.isEmpty())
                 || !session.isDispatching(context.getMonotonicMillis())
                 || session.areEffectsPaused()
-                || isHeldAfterRestore()
                 || host.isHoldingCommands()) {
             return;
         }
@@ -352,7 +368,7 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
     }
 
     /** Returns a copy of an entry that is spilled, and null if the effect is not pending. */
-    private @Nullable PendingEffect findEntry(long effectId) {
+    @Nullable PendingEffect findEntry(long effectId) {
         PendingEffect entry = entries.get(effectId);
         return entry == null && queues.hasSpilledEntries() && !removalPositions.containsKey(effectId)
                 ? PendingEffect.read(context.store, effectId)
@@ -393,6 +409,10 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         } else if (holds.needsCheck(entry.clearedPolicyVersion)) {
             waiting.getBacklog(entry).onDeferred();
             unchecked.add(entry);
+        } else if (isHeldAfterRestore()
+                || (entry.state == State.NOT_ATTEMPTED && duplicates.holdsEffect(entry.stored))) {
+            waiting.getBacklog(entry).onDeferred();
+            suspended.add(entry);
         } else if (context.code.hasEffectType(type)) {
             startAttempt(entry);
         } else {

@@ -58,6 +58,12 @@ final class EffectPairer {
     /** Those that wait for capacity in the resolver. */
     private final ArrayDeque<PairingDecision> provisionalDecisions = new ArrayDeque<>();
 
+    /**
+     * The provisional ones with a reconciler. They run no compensator, so they need no capacity, of which compensators
+     * that wait for the release of a restored cluster can take all.
+     */
+    private final ArrayDeque<PairingDecision> provisionalReconciliations = new ArrayDeque<>();
+
     /** The keys for which a call waits. */
     private final LinkedHashSet<String> awaitedKeys = new LinkedHashSet<>();
 
@@ -116,7 +122,7 @@ final class EffectPairer {
     private void moveAwaitedKeysForward() {
         moveForward(unplannedKeys, TakenKey::key);
         moveForward(decisions, decision -> decision.pairing().key());
-        moveForward(provisionalDecisions, decision -> decision.pairing().key());
+        moveForward(provisionalReconciliations, decision -> decision.pairing().key());
     }
 
     private <T> void moveForward(ArrayDeque<T> queue, Function<T, String> getKey) {
@@ -130,6 +136,9 @@ final class EffectPairer {
     void resume() {
         if ((staged.isEmpty() && activeKeys.isEmpty()) || !session.isDispatching(context.getMonotonicMillis())) {
             return;
+        }
+        while (!provisionalReconciliations.isEmpty() && pacer.hasCapacity()) {
+            resolveStatus(provisionalReconciliations.removeFirst().pairing());
         }
         while (!provisionalDecisions.isEmpty() && resolver.hasCapacity() && pacer.hasCapacity()) {
             resolveStatus(provisionalDecisions.removeFirst().pairing());
@@ -158,7 +167,8 @@ final class EffectPairer {
     }
 
     private void planPage() {
-        boolean hasBacklog = decisions.size() + provisionalDecisions.size() >= MAX_RECORD_DECISIONS;
+        boolean hasBacklog = decisions.size() + provisionalDecisions.size() + provisionalReconciliations.size()
+                >= MAX_RECORD_DECISIONS;
         if (!storeCaughtUp || planning || resolver.isBlocked() || (hasBacklog && !hasUrgentKey())) {
             return;
         }
@@ -212,7 +222,12 @@ final class EffectPairer {
             for (PairingDecision decision : plans.get(index)) {
                 active.decisionCount++;
                 active.reconciliationCount += decision.pairing().isReconciliationDue() ? 1 : 0;
-                (decision.isProvisional() ? provisionalDecisions : decisions).add(decision);
+                if (decision.isProvisional()) {
+                    (decision.pairing().isReconciliationDue() ? provisionalReconciliations : provisionalDecisions)
+                            .add(decision);
+                } else {
+                    decisions.add(decision);
+                }
             }
             releaseKey(key, active);
         }

@@ -112,14 +112,15 @@ public final class PairingRecorder {
         return pairing.status() == EffectStatus.HELD || pairing.isReconciliationDue() ? 1 : 0;
     }
 
-    private static EffectPairing assignId(EffectPairing pairing, LongArrayFIFOQueue ids) {
+    private EffectPairing assignId(EffectPairing pairing, LongArrayFIFOQueue ids) {
         EffectPairing.Reconciliation reconciliation = pairing.reconciliation();
         if (reconciliation != null) {
             return pairing.withReconciliation(
                     new EffectPairing.Reconciliation(ids.dequeueLong(), reconciliation.previousPayload()));
         }
         return pairing.status() == EffectStatus.HELD
-                ? pairing.withEmit(Objects.requireNonNull(pairing.emit()).withHeldId(ids.dequeueLong()))
+                ? pairing.withEmit(
+                        Objects.requireNonNull(pairing.emit()).withHeldId(context.ids.toEffectId(ids.dequeueLong())))
                 : pairing;
     }
 
@@ -137,7 +138,7 @@ public final class PairingRecorder {
             releaseEffect(pairing, session.stream::append);
             return;
         }
-        long id = context.ids.createId(context.getClusterMillis(), false);
+        long id = context.ids.toEffectId(context.ids.createId(context.getClusterMillis(), false));
         if (id != Ids.NONE) {
             var source = new EffectPairing.Source(repair.getEpoch(), context.getDueClockMillis(), true);
             var record = new StreamRecord.EffectsPaired(source.epoch(), List.of(pairing.replaceByRelease(source)));

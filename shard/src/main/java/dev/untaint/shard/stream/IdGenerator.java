@@ -17,6 +17,8 @@ public final class IdGenerator {
     private long lastMillis = Ids.START_MILLIS;
     private int nextSequence = Ids.SEQUENCE_COUNT;
     private long limitMillis;
+    private int forkCount;
+    private long forkLimitMillis;
 
     IdGenerator(int shardId) {
         this.shardId = shardId;
@@ -24,6 +26,9 @@ public final class IdGenerator {
 
     /** Returns {@link Ids#NONE} if the reservation is used up. */
     public synchronized long createId(long clusterMillis, boolean query) {
+        if (lastMillis <= forkLimitMillis && nextSequence % 2 != forkCount % 2) {
+            nextSequence++;
+        }
         long millis = Math.max(
                 Math.min(clusterMillis, limitMillis - MARGIN_MILLIS),
                 nextSequence < Ids.SEQUENCE_COUNT ? lastMillis : lastMillis + 1);
@@ -32,9 +37,24 @@ public final class IdGenerator {
         }
         if (millis > lastMillis) {
             lastMillis = millis;
-            nextSequence = 0;
+            nextSequence = millis <= forkLimitMillis ? forkCount % 2 : 0;
         }
         return Ids.create(millis, shardId, query, nextSequence++);
+    }
+
+    /**
+     * Keeps the effect ids up to {@code limitMillis} distinct from those of the cluster that this one was restored
+     * from, which draws from the same clock. They have the query bit, which no other effect id has. If that cluster is
+     * a restored one too, the parity of the sequence differs.
+     */
+    public synchronized void setFork(int count, long limitMillis) {
+        forkCount = count;
+        forkLimitMillis = limitMillis;
+    }
+
+    /** {@code id} is a result of {@link #createId} that is not a query's. */
+    public synchronized long toEffectId(long id) {
+        return id != Ids.NONE && Ids.getTimeMillis(id) <= forkLimitMillis ? id | Ids.SEQUENCE_COUNT : id;
     }
 
     public synchronized boolean hasCapacity() {

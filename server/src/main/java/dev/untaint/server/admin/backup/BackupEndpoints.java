@@ -41,6 +41,7 @@ public final class BackupEndpoints {
         routes.post(PATH + "cuts", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::takeCut));
         routes.post(PATH + "completions", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::recordBackup));
         routes.post("/v1/release-effects", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::releaseEffects));
+        new DuplicateEndpoints(services).register(routes);
         new ExportEndpoints(services.replicas()).register(routes);
     }
 
@@ -76,7 +77,12 @@ public final class BackupEndpoints {
     }
 
     private void releaseEffects(Context context) {
-        local.submit(context, "effects.release", "cluster", "", new MetadataCommand.ReleaseEffects());
+        local.submit(
+                context,
+                "effects.release",
+                "cluster",
+                "",
+                new MetadataCommand.ReleaseEffects(local.getClusterTimeMillis()));
         Json.respond(context, Map.of());
     }
 }

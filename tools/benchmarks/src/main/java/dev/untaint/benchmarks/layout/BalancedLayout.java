@@ -112,7 +112,8 @@ public final class BalancedLayout {
                 file.adminTokenFile(),
                 nodes,
                 List.of(),
-                hostZones);
+                hostZones,
+                List.of());
         balanced.validateZones();
         return balanced;
     }

@@ -1,0 +1,72 @@
+package dev.untaint.model.repair;
+
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.id.Timestamps;
+import dev.untaint.model.record.Ancestry;
+import dev.untaint.model.record.Op;
+import dev.untaint.model.store.StoredEffect;
+
+/**
+ * One restore from a backup. The original cluster may have continued all that was pending in the backup, until the
+ * release. It has executed the backup's effects under their ids, and those of pending requests under other ids.
+ *
+ * @param restoreMillis no id of the backup is later, and each id of the restored cluster is
+ * @param releaseMillis {@link #UNRELEASED} until an operator releases the effects
+ */
+public record Fork(long restoreMillis, long releaseMillis) {
+    public static final long UNRELEASED = Long.MAX_VALUE;
+
+    /** The original's ids can be ahead of this cluster's clock by a reservation and the skew. */
+    private static final long ID_MARGIN_MILLIS = 10_000;
+
+    /** Returns the time after which the original has no id. */
+    public long getOriginalIdLimitMillis() {
+        return releaseMillis == UNRELEASED ? UNRELEASED : releaseMillis + ID_MARGIN_MILLIS;
+    }
+
+    public boolean isInBackup(long id) {
+        return Ids.getTimeMillis(id) <= restoreMillis;
+    }
+
+    /** Returns whether the original may still have run at {@code timeMillis} of its own clock. */
+    public boolean precedesRelease(long timeMillis) {
+        return timeMillis - Timestamps.MAX_SKEW_MILLIS <= releaseMillis;
+    }
+
+    /** Returns whether the original may have executed {@code emit} under the same id. */
+    public boolean mayHaveExecuted(Op.Emit emit) {
+        return isInBackup(emit.effectId()) && precedesRelease(emit.getDueMillis());
+    }
+
+    /** Returns whether the original may have executed {@code effect} under another id. */
+    public boolean mayHaveDuplicate(StoredEffect effect) {
+        Op.Emit emit = effect.emit();
+        long originalMillis = effect.ancestry().getOriginalMillis();
+        if (originalMillis == 0 && isInBackup(effect.requestId())) {
+            // An effect without a timestamp is a repair's, which the original may have applied too.
+            originalMillis =
+                    Ids.getTimeMillis(effect.timestamp() == Timestamps.NONE ? emit.effectId() : effect.requestId());
+        }
+        return !isInBackup(emit.effectId())
+                && originalMillis != 0
+                && precedesRelease(originalMillis + emit.delayMillis());
+    }
+
+    /**
+     * Returns {@code ancestry} with the earliest time at which the original could start the child {@code childId}, if
+     * the backup has that child or a request that it descends from. A recurring job that resumes late stays behind the
+     * original by that delay, so the time follows the delays of the sends, not this cluster's clock.
+     */
+    public Ancestry addOriginalMillis(Ancestry ancestry, long parentId, long childId, long dueMillis) {
+        long delayMillis = dueMillis - Ids.getTimeMillis(childId);
+        if (ancestry.getOriginalMillis() != 0) {
+            return ancestry.withOriginalMillis(ancestry.getOriginalMillis() + delayMillis);
+        } else if (isInBackup(childId)) {
+            return ancestry.withOriginalMillis(dueMillis);
+        } else if (!isInBackup(parentId)) {
+            return ancestry;
+        }
+        // A child without a known ancestry is a repair's.
+        return ancestry.withOriginalMillis(ancestry.isKnown() ? Ids.getTimeMillis(parentId) + delayMillis : dueMillis);
+    }
+}

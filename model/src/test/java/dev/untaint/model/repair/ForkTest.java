@@ -1,0 +1,56 @@
+package dev.untaint.model.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.record.Ancestry;
+import dev.untaint.model.record.Op;
+import dev.untaint.model.record.TraceId;
+import dev.untaint.model.store.StoredEffect;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class ForkTest {
+    private static final long MINUTE_MILLIS = 60_000;
+    private static final long BACKUP_MILLIS = Ids.START_MILLIS + 1_000 * MINUTE_MILLIS;
+
+    /** The original runs each period on time. The restored cluster resumes late, and stays behind. */
+    @Test
+    void recurringJobHasDuplicatesExactlyForThePeriodsThatTheOriginalRan() {
+        for (int seed = 0; seed < 200; seed++) {
+            Random random = new Random(seed);
+            long restoreMillis = BACKUP_MILLIS + random.nextInt(1, 100) * MINUTE_MILLIS;
+            var fork = new Fork(restoreMillis, restoreMillis + random.nextInt(100) * MINUTE_MILLIS);
+            long parentId = createId(BACKUP_MILLIS - 1);
+            Ancestry ancestry = Ancestry.createRoot(parentId, "jobs", "run");
+            long originalMillis = BACKUP_MILLIS;
+            long nowMillis = BACKUP_MILLIS;
+            for (int period = 0; period < 50; period++) {
+                long delayMillis = random.nextInt(10) * MINUTE_MILLIS;
+                long childId = createId(nowMillis);
+                ancestry = fork.addOriginalMillis(ancestry, parentId, childId, nowMillis + delayMillis);
+                originalMillis += delayMillis;
+                nowMillis = Math.max(restoreMillis, nowMillis + delayMillis) + 1;
+                var emit = new Op.Emit(createId(nowMillis), "payout", new byte[0], 0);
+
+                assertThat(fork.mayHaveDuplicate(
+                                new StoredEffect("key", childId, "ada", emit, TraceId.NONE, ancestry, 1, 0)))
+                        .as("seed %d, period %d", seed, period)
+                        .isEqualTo(originalMillis <= fork.releaseMillis());
+                parentId = childId;
+            }
+            assertThat(ancestry.entries()).hasSize(2);
+        }
+    }
+
+    @Test
+    void policyOfAnEarlierReleaseHasItsFork() {
+        assertThat(new Policy(1, List.of(), null, BACKUP_MILLIS, true, List.of()).forks())
+                .containsExactly(new Fork(BACKUP_MILLIS, Fork.UNRELEASED));
+    }
+
+    private static long createId(long timeMillis) {
+        return Ids.create(timeMillis, 0, false, 0);
+    }
+}

@@ -1,0 +1,346 @@
+package dev.untaint.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.untaint.api.CommandRef;
+import dev.untaint.api.EffectType;
+import dev.untaint.api.Field;
+import dev.untaint.api.HandlerOption;
+import dev.untaint.api.QueryRef;
+import dev.untaint.api.Service;
+import dev.untaint.backup.Backup;
+import dev.untaint.backup.ClusterRestorer;
+import dev.untaint.client.AdminClient;
+import dev.untaint.client.ApiException;
+import dev.untaint.client.RepairRequest;
+import dev.untaint.client.Selector;
+import dev.untaint.config.ConfigJson;
+import dev.untaint.examples.script.ScriptApplication;
+import dev.untaint.launcher.ClusterDirectory;
+import dev.untaint.launcher.ClusterSpec;
+import dev.untaint.launcher.Ports;
+import dev.untaint.model.id.Ids;
+import dev.untaint.model.id.Timestamps;
+import dev.untaint.runtime.EmbeddedShard;
+import dev.untaint.transport.WallClockOverride;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The original cluster runs on after its backup, until the restored one is released. */
+@Timeout(300)
+class RestoreForkTest {
+    private static final String DUPLICATES_PATH = "/v1/duplicate-effects";
+    private static final long DAY_MILLIS = 86_400_000;
+
+    @TempDir
+    Path directory;
+
+    private EffectSink sink;
+    private Backups backups;
+
+    @BeforeEach
+    void startSink() throws IOException {
+        sink = new EffectSink();
+        backups = Backups.open(directory.resolve("backup"));
+    }
+
+    @AfterEach
+    void stopSink() {
+        sink.close();
+    }
+
+    @Test
+    void effectsOfPendingChildrenWaitForADecisionAndOthersHaveDistinctIds() throws Exception {
+        try (ScriptCluster original = startOriginal()) {
+            original.cluster().getNodes().stopNode("s1-0");
+            original.runCommand("ada", "order", Op.send("a", Op.emit("email", 0)));
+            original.runCommand("bob", "order", Op.send("b", Op.send("c", Op.emit("reservation", 0))));
+            original.runCommand("ada", "order", Op.send("d", Op.emit("email", DAY_MILLIS)));
+            backups.createBackup(original.cluster());
+        }
+        ClusterDirectory files = backups.restoreFiles(null, directory.resolve("restored"));
+        String executedId;
+        String freshId;
+        try (ScriptCluster restored = startCluster(files)) {
+            AdminClient admin = restored.cluster().getAdminClient();
+            freshId = emitEmail(restored, "carl");
+            assertThat(Ids.isQuery(Ids.parseEffectId(freshId)))
+                    .as("the bit that no id of the original has")
+                    .isTrue();
+            ProcessCluster.waitUntil(
+                    "all children", () -> admin.getList(DUPLICATES_PATH).size() == 3);
+
+            admin.post("/v1/release-effects", Map.of());
+            ProcessCluster.waitUntil(
+                    "the release",
+                    () -> sink.executedIds.contains(freshId)
+                            && admin.getList(DUPLICATES_PATH).size() == 2);
+            Map<String, String> idsByKey = new TreeMap<>();
+            admin.getList(DUPLICATES_PATH)
+                    .forEach(row -> idsByKey.put(
+                            row.path("key").asString(), row.path("effect_id").asString()));
+            assertThat(idsByKey)
+                    .as("those that were due in the original before the release")
+                    .containsOnlyKeys("a", "c");
+            assertThat(sink.executedIds).containsExactly(freshId);
+
+            executedId = Objects.requireNonNull(idsByKey.get("a"));
+            String discardedId = Objects.requireNonNull(idsByKey.get("c"));
+            assertThat(resolveDuplicates(admin, "discard", discardedId, freshId))
+                    .containsExactly(discardedId);
+            assertThat(resolveDuplicates(admin, "execute", executedId, discardedId))
+                    .containsExactly(executedId);
+            ProcessCluster.waitUntil("the effect", () -> sink.executedIds.contains(executedId));
+        }
+        try (ScriptCluster restored = startCluster(files)) {
+            assertThat(repairAndListStatuses(restored, "bob")).containsExactly("unknown");
+            assertThat(restored.cluster().getAdminClient().getList(DUPLICATES_PATH))
+                    .isEmpty();
+            assertThat(sink.executedIds).containsExactlyInAnyOrder(freshId, executedId);
+            assertThat(sink.compensatedIds).isEmpty();
+        }
+    }
+
+    @Test
+    void repairCancelsOnlyWhatTheOriginalCannotHaveExecuted() throws Exception {
+        try (ScriptCluster original = startOriginal()) {
+            original.cluster().getNodes().stopNode("s1-0");
+            original.runCommand("early", "a", Op.emit("email", DAY_MILLIS), Op.send("b", Op.emit("email", 0)));
+            original.runCommand("late", "c", Op.emit("email", DAY_MILLIS));
+            backups.createBackup(original.cluster());
+        }
+        try (ScriptCluster restored = restoreCluster()) {
+            AdminClient admin = restored.cluster().getAdminClient();
+            emitEmail(restored, "fresh");
+            ProcessCluster.waitUntil(
+                    "the child", () -> !admin.getList(DUPLICATES_PATH).isEmpty());
+
+            assertThat(repairAndListStatuses(restored, "early")).containsExactly("unknown", "unknown");
+            assertThat(repairAndListStatuses(restored, "fresh")).containsExactly("cancelled");
+            admin.post("/v1/release-effects", Map.of());
+            String id = emitEmail(restored, "ada");
+            ProcessCluster.waitUntil("the release", () -> sink.executedIds.contains(id));
+            assertThat(repairAndListStatuses(restored, "late")).containsExactly("cancelled");
+        }
+    }
+
+    @Test
+    void messagesOfTheBackupKeepTheirCausesAndLaterOnesAreUndone() throws Exception {
+        String earlyId;
+        String lateId;
+        try (ScriptCluster original = startOriginal()) {
+            earlyId = emitEmail(original, "mallory");
+            backups.createBackup(original.cluster());
+            Thread.sleep(2 * Timestamps.MAX_SKEW_MILLIS);
+            lateId = emitEmail(original, "ada");
+            original.cluster().awaitQuiescence();
+        }
+        try (ScriptCluster restored = restoreCluster()) {
+            assertThat(consumeMessage(restored, lateId)).isEqualTo(409);
+            assertThat(consumeMessage(restored, earlyId)).isEqualTo(200);
+            assertThat(restored.getFields("s0", "ledger")).containsEntry("credit", 1);
+            assertThat(restored.cluster().getAdminClient().getList(DUPLICATES_PATH))
+                    .as("the original may have consumed it too")
+                    .hasSize(1);
+
+            restored.cluster().repair(Selector.ofPrincipal("mallory"));
+            assertThat(restored.getFields("s0", "ledger")).isEmpty();
+        }
+    }
+
+    @Test
+    void containmentCountsItsEffectsBeforeTheRelease() throws Exception {
+        try (ScriptCluster original = startOriginal()) {
+            original.runCommand("mallory", "seller", Op.set("rate", 99));
+            original.cluster().getAdminClient().post("/v1/containments", Map.of("principal", "mallory"));
+            original.runCommand("bob", "seller", Op.get("rate"), Op.emit("email", 0), Op.emit("email", 0));
+            backups.createBackup(original.cluster());
+        }
+        try (ScriptCluster restored = restoreCluster()) {
+            AdminClient admin = restored.cluster().getAdminClient();
+            awaitHeldEffects(admin, 2);
+
+            assertThatThrownBy(() -> admin.post("/v1/containments/lift", Map.of("principal", "mallory", "max_held", 0)))
+                    .isInstanceOfSatisfying(
+                            ApiException.class,
+                            error -> assertThat(error.getStatus()).isEqualTo(409));
+        }
+    }
+
+    @Test
+    void reconcilerRunsWhileCompensatorsWaitForTheRelease() throws Exception {
+        Field<Long> balance = Field.int64("balance");
+        var payout = new EffectType<>("payout", Long.class);
+        var reservation = new EffectType<>("reservation", Long.class);
+        CommandRef<Long, Void> attack = CommandRef.of("sellers", "attack", Long.class);
+        QueryRef<Void, Long> getBalance = QueryRef.of("sellers", "get_balance", Long.class);
+        Service service = Service.named("sellers")
+                .voidCommand(
+                        attack,
+                        (context, count) -> {
+                            IntStream.range(0, count.intValue()).forEach(_ -> context.emit(reservation, 1L));
+                            context.add(balance, -99);
+                            context.emit(payout, 99L, Duration.ofDays(1));
+                        },
+                        HandlerOption.PUBLIC_IN_DEVELOPMENT)
+                .query(getBalance, context -> context.getOrDefault(balance, 0L), HandlerOption.PUBLIC_IN_DEVELOPMENT)
+                .effect(reservation, (_, _) -> {}, (_, _) -> {})
+                .effect(payout, (_, _) -> {})
+                .reconciler(payout, (context, before, _) -> context.add(balance, -Objects.requireNonNull(before)))
+                .build();
+        try (TestCluster original = TestCluster.start(directory.resolve("original"), service)) {
+            original.call("mallory", attack, "seller", 100L);
+            original.getAdminClient()
+                    .pollUntil(
+                            "/v1/status",
+                            status -> status.path("pending_effects").asInt() == 1);
+            backups.createBackup(original);
+        }
+        try (TestCluster restored = Backups.startCluster(
+                backups.restoreFiles(null, directory.resolve("restored")),
+                new TestCluster.FixedApplication("test", List.of(service)))) {
+            AdminClient admin = restored.getAdminClient();
+            admin.awaitRepair(
+                    admin.createRepair(Selector.ofPrincipal("mallory"), true),
+                    status -> status.getState().equals("blocked"));
+
+            assertThat(restored.call("ada", getBalance, "seller", null)).isEqualTo(-99);
+        }
+    }
+
+    @Test
+    void clockOfTheRestoringMachineMovesNoId() throws Exception {
+        try (ScriptCluster original = startOriginal()) {
+            backups.createBackup(original.cluster());
+        }
+        Path target = directory.resolve("restored");
+        String name = backups.repository().getManifestName(null);
+        ClusterRestorer.restoreConfig(new Backup(backups.repository(), name), target, Ports.findFreeRange(30));
+        ConfigJson.write(
+                target.resolve("restore.json"),
+                Map.of("manifest", name, "restore_millis", System.currentTimeMillis() + DAY_MILLIS));
+        ClusterRestorer.restoreNodes(backups.repository(), target, List.of("log-0-0", "log-0-1", "log-0-2"));
+
+        try (ScriptCluster restored = startCluster(ClusterDirectory.open(target))) {
+            emitEmail(restored, "mallory");
+            assertThat(repairAndListStatuses(restored, "mallory")).containsExactly("cancelled");
+        }
+    }
+
+    /** Release {@code 76ec455c} wrote it after a replay, with a containment, a delayed child and a delayed effect. */
+    @Test
+    void restoresABackupOfAnEarlierRelease() throws Exception {
+        StoredRequestsTest.extractArchive("76ec455c-backup", "backup", directory);
+        ClusterDirectory files = backups.restoreFiles(null, directory.resolve("restored"));
+        files.readClusterFile()
+                .withApplicationSettings(Map.of("effect_url", sink.getUrl()))
+                .write(files.getClusterFilePath());
+        Instant dueTime = Instant.parse("2027-01-10T10:55:00Z");
+        try (var _ = WallClockOverride.setTime(dueTime.isAfter(Instant.now()) ? dueTime : Instant.now());
+                ScriptCluster restored = startCluster(files)) {
+            AdminClient admin = restored.cluster().getAdminClient();
+            assertThat(restored.getFields("s0", "seller")).isEqualTo(Map.of("rate", 80, "sales", 1));
+            assertThat(admin.getList("/v1/repairs/1/worklist")).hasSize(1);
+            awaitHeldEffects(admin, 1);
+            assertThat(repairAndListStatuses(restored, "eve")).containsExactly("unknown");
+            restored.cluster().repair(RepairRequest.revert("1"));
+            assertThat(restored.getFields("s0", "seller")).isEqualTo(Map.of("rate", 500, "sales", 1));
+
+            admin.post("/v1/release-effects", Map.of());
+            ProcessCluster.waitUntil(
+                    "the effects",
+                    () -> !sink.executedIds.isEmpty()
+                            && !admin.getList(DUPLICATES_PATH).isEmpty());
+            assertThat(sink.executedIds).containsExactly("e03c430461d000002");
+            assertThat(admin.getList(DUPLICATES_PATH))
+                    .extracting(row -> row.path("payload").asString())
+                    .containsExactly("of child");
+        }
+    }
+
+    private static void awaitHeldEffects(AdminClient admin, int count) {
+        ProcessCluster.waitUntil(
+                count + " held effects",
+                () -> admin.get("/v1/containments").path("held_effects").asInt() == count);
+    }
+
+    private static String emitEmail(ScriptCluster cluster, String principal) throws InterruptedException {
+        return cluster.runCommand(principal, principal, Op.emit("email", 0))
+                .body()
+                .at("/results/0")
+                .asString();
+    }
+
+    private static List<String> resolveDuplicates(AdminClient admin, String action, String... ids)
+            throws InterruptedException {
+        return admin.post(DUPLICATES_PATH + "/resolutions", Map.of("effect_ids", ids, "action", action))
+                .path("effect_ids")
+                .valueStream()
+                .map(JsonNode::asString)
+                .toList();
+    }
+
+    private static List<String> repairAndListStatuses(ScriptCluster cluster, String principal)
+            throws InterruptedException {
+        return cluster.getList(cluster.cluster().repair(Selector.ofPrincipal(principal)), "effects").stream()
+                .map(effect -> effect.path("status").asString())
+                .toList();
+    }
+
+    /** Returns the status of a consequence of {@code effectId}. */
+    private int consumeMessage(ScriptCluster cluster, String effectId) throws IOException, InterruptedException {
+        URI url =
+                cluster.cluster().getClusterFile().getNode("s0-0").getBaseUrl().resolve("/v1/s0/ledger/command");
+        String body = JsonMapper.shared()
+                .writeValueAsString(Map.of("ops", Op.toJson(Op.add("credit", 1), Op.emit("email", 0))));
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            return http.send(
+                            HttpRequest.newBuilder(url)
+                                    .header("Untaint-Principal", "consumer")
+                                    .header(
+                                            EmbeddedShard.CAUSE_HEADER,
+                                            Objects.requireNonNull(sink.causes.get(effectId)))
+                                    .POST(HttpRequest.BodyPublishers.ofString(body))
+                                    .build(),
+                            HttpResponse.BodyHandlers.discarding())
+                    .statusCode();
+        }
+    }
+
+    private ScriptCluster startOriginal() throws InterruptedException {
+        return new ScriptCluster(TestCluster.start(
+                directory.resolve("original"),
+                new ScriptApplication(),
+                ClusterSpec.builder(ScriptApplication.NAME)
+                        .applicationSettings(Map.of("effect_url", sink.getUrl()))
+                        .service("s0", 1)
+                        .service("s1", 1)));
+    }
+
+    private ScriptCluster restoreCluster() throws IOException, InterruptedException {
+        return startCluster(backups.restoreFiles(null, directory.resolve("restored")));
+    }
+
+    private static ScriptCluster startCluster(ClusterDirectory files) throws InterruptedException {
+        return new ScriptCluster(Backups.startCluster(files, new ScriptApplication()));
+    }
+}
