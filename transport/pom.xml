@@ -46,9 +46,5 @@
       <artifactId>slf4j-simple</artifactId>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <groupId>dev.untaint</groupId>
-      <artifactId>untaint-faults</artifactId>
-    </dependency>
   </dependencies>
 </project>

@@ -105,6 +105,30 @@ class ExternalCallTest {
     }
 
     @Test
+    void clientsThatBlockInASystemCallDelayNoOtherClient() throws Exception {
+        int blockedCount = Runtime.getRuntime().availableProcessors() + 2;
+        Queue<Process> processes = new ConcurrentLinkedQueue<>();
+        try {
+            for (int index = 0; index < blockedCount; index++) {
+                faults.add(() -> {
+                    Process process = new ProcessBuilder("cat").start();
+                    processes.add(process);
+                    return (long) process.getInputStream().read();
+                });
+                cluster.call("ada", SEND_SALE, "blocked" + index, null);
+            }
+            await().atMost(Duration.ofSeconds(20)).until(() -> processes.size() == blockedCount);
+
+            cluster.call("bob", SELL, "key", null);
+
+            assertThat(getTax("key")).isEqualTo(10);
+        } finally {
+            faults.clear();
+            processes.forEach(Process::destroy);
+        }
+    }
+
+    @Test
     void childOutlastsAnOutageAndARestartButIsNotReplayed() throws InterruptedException {
         faults.add(() -> {
             throw new ConnectException("refused");

@@ -8,10 +8,14 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoEventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.SingleThreadEventLoop;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.EpollDomainSocketChannel;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerDomainSocketChannel;
@@ -23,11 +27,15 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -46,10 +54,41 @@ public final class NodeEventLoop implements Executor, AutoCloseable {
     /** By default Netty accepts one connection per turn, so new clients of a busy loop would wait for seconds. */
     private static final int MAX_ACCEPTS_PER_TURN = 64;
 
+    private static final long RECOVERY_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final EventLoopGroup group;
     private final SingleThreadEventLoop loop;
+
+    /** The open connections. Only the loop uses it. */
+    private final Set<Channel> channels = new HashSet<>();
+
     private volatile @Nullable PolledInput polledInput;
     private volatile boolean closed;
+
+    /**
+     * Outlasts an {@link OutOfMemoryError} outside its tasks, which an embedding server may have caused. A message may have been half read, so it closes all connections, whose peers then repeat what is missing.
+     */
+    private final class RecoveringLoop extends SingleThreadIoEventLoop {
+        RecoveringLoop(IoEventLoopGroup parent, Executor executor, IoHandlerFactory factory) {
+            super(parent, executor, factory);
+        }
+
+        @Override
+        protected void run() {
+            for (OutOfMemoryError failure = null; ; LockSupport.parkNanos(RECOVERY_PAUSE_NANOS)) {
+                try {
+                    if (failure != null) {
+                        List.copyOf(channels).forEach(Channel::close);
+                        LOG.error("Closed all connections of the event loop", failure);
+                    }
+                    super.run();
+                    return;
+                } catch (OutOfMemoryError error) {
+                    failure = error;
+                }
+            }
+        }
+    }
 
     /** Creates a loop whose thread is named after {@code nodeName}. */
     public NodeEventLoop(String nodeName) {
@@ -70,11 +109,17 @@ public final class NodeEventLoop implements Executor, AutoCloseable {
                 throw new InternalError("the event loop of " + nodeName + " has ended");
             }
         });
-        group = new MultiThreadIoEventLoopGroup(
-                1,
-                threads,
-                executor ->
-                        new PacedIoHandler(EpollIoHandler.newFactory().newHandler(executor), pacer, () -> polledInput));
+        group =
+                new MultiThreadIoEventLoopGroup(
+                        1,
+                        threads,
+                        executor -> new PacedIoHandler(
+                                EpollIoHandler.newFactory().newHandler(executor), pacer, () -> polledInput)) {
+                    @Override
+                    protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... arguments) {
+                        return new RecoveringLoop(this, executor, factory);
+                    }
+                };
         loop = (SingleThreadEventLoop) group.next();
     }
 
@@ -174,10 +219,12 @@ public final class NodeEventLoop implements Executor, AutoCloseable {
         return channel;
     }
 
-    private static ChannelHandler toHandler(Consumer<Channel> initializer) {
+    private ChannelHandler toHandler(Consumer<Channel> initializer) {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
+                channels.add(channel);
+                channel.closeFuture().addListener(_ -> channels.remove(channel));
                 initializer.accept(channel);
             }
         };

@@ -2,7 +2,10 @@ package dev.untaint.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.untaint.faults.ExpectedFailure;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -13,10 +16,18 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class NodeEventLoopTest {
     @Test
-    @ExpectedFailure(message = "a task after the error")
-    void outlastsAnOutOfMemoryErrorOutsideItsTasks() {
-        try (var loop = new NodeEventLoop("test")) {
-            injectError(loop);
+    void outlastsAnOutOfMemoryErrorOutsideItsTasks() throws IOException {
+        try (var loop = new NodeEventLoop("test");
+                var client = new Socket()) {
+            var isAccepted = new CompletableFuture<Boolean>();
+            client.connect(loop.listen(
+                            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), _ -> isAccepted.complete(true))
+                    .localAddress());
+            isAccepted.join();
+
+            injectError(loop, new OutOfMemoryError("injected failure"));
+
+            assertThat(client.getInputStream().read()).isEqualTo(-1);
 
             // A loop that ends still runs its queued tasks, but no scheduled one.
             var hasRun = new CompletableFuture<Boolean>();
@@ -37,7 +48,7 @@ class NodeEventLoopTest {
                 thread = loop.call(Thread::currentThread);
                 thread.setUncaughtExceptionHandler((_, error) -> uncaught.add(error));
                 if (fails) {
-                    injectError(loop);
+                    injectError(loop, new LinkageError("injected failure"));
                     thread.join();
                 }
             }
@@ -46,13 +57,13 @@ class NodeEventLoopTest {
         }
     }
 
-    private static void injectError(NodeEventLoop loop) {
+    private static void injectError(NodeEventLoop loop, Error error) {
         var isThrown = new CompletableFuture<Boolean>();
         loop.run(() -> loop.setPolledInput(new PolledInput() {
             @Override
             public int poll() {
                 if (isThrown.complete(true)) {
-                    throw new OutOfMemoryError("injected failure");
+                    throw error;
                 }
                 return 0;
             }

@@ -78,8 +78,7 @@ final class ExternalCall<I, O> {
 
     private CallOutput awaitResponse(byte[] body) {
         var response = new CompletableFuture<CallOutput>();
-        // It inherits the handler's context class loader.
-        Thread sender = Thread.ofVirtual().unstarted(() -> response.complete(sendRequest(body)));
+        var sender = new ClientThread(() -> response.complete(sendRequest(body)));
         Consumer<Consumer<CallOutput>> start = next -> {
             var _ = response.completeOnTimeout(
                             createFailure(Outcome.UNAVAILABLE, "a timeout"),

@@ -68,7 +68,7 @@ final class HttpExchange<T> {
     private final Executor loop;
     private final Clock clock;
     private final CompletableFuture<T> response = new CompletableFuture<>();
-    private final Thread sender;
+    private final ClientThread sender;
     private final boolean inChildRequest;
     private final boolean resumable;
     private final ArrayDeque<Join> joins = new ArrayDeque<>();
@@ -96,7 +96,7 @@ final class HttpExchange<T> {
         loader = call.getClass().getClassLoader();
         this.loop = loop;
         this.clock = clock;
-        sender = Thread.ofVirtual().unstarted(() -> {
+        sender = new ClientThread(() -> {
             try {
                 T result = call.send(headers);
                 if (!Ids.isQuery(request.id())) {
