@@ -64,6 +64,11 @@ public final class AdminClient implements AutoCloseable {
 
     private record LinesBody(byte[] bytes) {}
 
+    /** Gives the headers of one attempt. */
+    private interface HeaderSource {
+        Map<String, String> createHeaders() throws InterruptedException;
+    }
+
     private final HttpClient http;
     private final AtomicInteger urlIndex = new AtomicInteger();
     private final List<URI> urls;
@@ -314,7 +319,18 @@ public final class AdminClient implements AutoCloseable {
 
     /** Sets the fields of up to 16 MiB of JSON Lines, of which the first has the number {@code firstLine} in errors. */
     public void importState(String service, byte[] lines, long firstLine) throws InterruptedException {
-        call("POST", getServicePath(service) + "/state?first_line=" + firstLine, new LinesBody(lines), LIST_TIMEOUT);
+        String path = getServicePath(service) + "/state?first_line=" + firstLine;
+        // An attempt outdates this call's earlier ones, so each needs a sequence of its own.
+        HeaderSource headers = () -> createSequenceHeader(getAuditSequence());
+        Instant deadline = Instant.now().plus(retryTimeout);
+        while (true) {
+            try {
+                readJson(path, send("POST", path, new LinesBody(lines), LIST_TIMEOUT, headers, () -> {}));
+                return;
+            } catch (ApiException e) {
+                requireRepeatable(e, deadline);
+            }
+        }
     }
 
     /** Returns the page of a service's change feed after {@code cursor}, which may be {@code start} or {@code now}. */
@@ -402,7 +418,7 @@ public final class AdminClient implements AutoCloseable {
 
     /** As {@link #openList}, but also returns a list whose header {@code Untaint-Incomplete} is true. */
     public HttpResponse<InputStream> openListResponse(String path) throws InterruptedException {
-        return send("GET", path, null, LIST_TIMEOUT, Map.of(), () -> {});
+        return send("GET", path, null, LIST_TIMEOUT, Map::of, () -> {});
     }
 
     @Override
@@ -415,14 +431,15 @@ public final class AdminClient implements AutoCloseable {
         long sequence = getAuditSequence();
         long firstSequence = sequence;
         AtomicBoolean mayHaveRun = new AtomicBoolean();
+        Instant deadline = Instant.now().plus(retryTimeout);
         while (true) {
-            Map<String, String> headers = Map.of("Untaint-Audit-Sequence", Long.toString(sequence));
+            Map<String, String> headers = createSequenceHeader(sequence);
             try {
-                return readJson(path, send(method, path, body, CALL_TIMEOUT, headers, () -> mayHaveRun.set(true)));
+                return readJson(
+                        path, send(method, path, body, CALL_TIMEOUT, () -> headers, () -> mayHaveRun.set(true)));
             } catch (ApiException e) {
-                if (e.getStatus() != HttpURLConnection.HTTP_PRECON_FAILED) {
-                    throw e;
-                }
+                // An attempt without a response may have used up the time, and must get the check below.
+                requireRepeatable(e, mayHaveRun.get() ? deadline.plus(retryTimeout) : deadline);
                 sequence = getAuditSequence();
                 if (mayHaveRun.get() && mayHaveChangedATargetTwice(firstSequence)) {
                     throw new ApiException(
@@ -435,6 +452,18 @@ public final class AdminClient implements AutoCloseable {
         }
     }
 
+    /** Throws {@code error} unless it is a 412 before {@code deadline}. */
+    private static void requireRepeatable(ApiException error, Instant deadline) {
+        if (error.getStatus() != HttpURLConnection.HTTP_PRECON_FAILED
+                || Instant.now().isAfter(deadline)) {
+            throw error;
+        }
+    }
+
+    private static Map<String, String> createSequenceHeader(long sequence) {
+        return Map.of("Untaint-Audit-Sequence", Long.toString(sequence));
+    }
+
     private long getAuditSequence() throws InterruptedException {
         return get("/v1/audit-sequence").path("sequence").asLong();
     }
@@ -442,22 +471,28 @@ public final class AdminClient implements AutoCloseable {
     /** The first of two changes of one target may be an unanswered attempt of this client. */
     private boolean mayHaveChangedATargetTwice(long afterSequence) throws InterruptedException {
         Set<String> targets = new HashSet<>();
-        JsonNode page = get("/v1/audit?limit=1000");
-        for (JsonNode entry : page.path("items")) {
-            if (entry.path("sequence").asLong() <= afterSequence) {
-                return false;
-            } else if (entry.path("outcome").asString().equals("accepted")
-                    && !entry.path("action").asString().equals("export")
-                    && !targets.add(entry.path("target").asString())) {
-                return true;
+        String cursor = null;
+        do {
+            JsonNode page = get("/v1/audit?limit=1000" + (cursor == null ? "" : "&cursor=" + cursor));
+            for (JsonNode entry : page.path("items")) {
+                long sequence = entry.path("sequence").asLong();
+                if (sequence <= afterSequence) {
+                    return sequence == 0 && afterSequence > 0; // That entry stands for dropped ones.
+                } else if (entry.path("outcome").asString().equals("accepted")
+                        && !Set.of("export", "state.import")
+                                .contains(entry.path("action").asString())
+                        && !targets.add(entry.path("target").asString())) {
+                    return true;
+                }
             }
-        }
-        return page.hasNonNull("next_cursor");
+            cursor = page.hasNonNull("next_cursor") ? page.path("next_cursor").asString() : null;
+        } while (cursor != null);
+        return false;
     }
 
     private JsonNode call(String method, String path, @Nullable Object body, Duration timeout)
             throws InterruptedException {
-        return readJson(path, send(method, path, body, timeout, Map.of(), () -> {}));
+        return readJson(path, send(method, path, body, timeout, Map::of, () -> {}));
     }
 
     private static JsonNode readJson(String path, HttpResponse<InputStream> response) {
@@ -469,17 +504,13 @@ public final class AdminClient implements AutoCloseable {
     }
 
     private HttpResponse<InputStream> send(
-            String method,
-            String path,
-            @Nullable Object body,
-            Duration timeout,
-            Map<String, String> headers,
-            Runnable onRetry)
+            String method, String path, @Nullable Object body, Duration timeout, HeaderSource headers, Runnable onRetry)
             throws InterruptedException {
         Instant deadline = Instant.now().plus(retryTimeout);
-        Map<String, String> callHeaders = new HashMap<>(headers);
-        callHeaders.put("Untaint-Call-Id", UUID.randomUUID().toString());
+        String callId = UUID.randomUUID().toString();
         for (int attemptCount = 1; ; attemptCount++) {
+            Map<String, String> callHeaders = new HashMap<>(headers.createHeaders());
+            callHeaders.put("Untaint-Call-Id", callId);
             int index = urlIndex.get();
             try {
                 return sendOnce(method, urls.get(index).resolve(path), body, timeout, callHeaders, onRetry);

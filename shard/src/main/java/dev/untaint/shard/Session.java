@@ -227,6 +227,7 @@ final class Session extends SessionScope {
             case InspectionMessage.ResolveDuplicates request -> effects.duplicates.onResolve(senderNodeId, request);
             case InspectionMessage.AbortCommand request -> calls.aborts.onAbortCommand(senderNodeId, request);
             case InspectionMessage.ScanKeys request -> scanner.onScan(senderNodeId, request);
+            case InspectionMessage.OpenImport request -> KeyImport.openImport(calls, senderNodeId, request);
             case InspectionMessage.ImportKeys request -> new KeyImport(calls, senderNodeId, request).start();
             case InspectionMessage.Response _ -> {}
         }

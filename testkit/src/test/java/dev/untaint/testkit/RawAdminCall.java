@@ -30,6 +30,16 @@ final class RawAdminCall implements AutoCloseable {
         socket.getOutputStream().write(text.getBytes(StandardCharsets.UTF_8));
     }
 
+    /** After {@code Expect: 100-continue}, waits until the server has authenticated the call and reads its body. */
+    void awaitContinue() throws IOException {
+        String expected = "HTTP/1.1 100 Continue\r\n\r\n";
+        String response =
+                new String(socket.getInputStream().readNBytes(expected.length()), StandardCharsets.ISO_8859_1);
+        if (!response.equals(expected)) {
+            throw new IOException("expected the status 100, but got " + response + readResponse());
+        }
+    }
+
     /** To the server, this is the same as a closed connection. */
     void closeOutput() throws IOException {
         socket.shutdownOutput();

@@ -58,6 +58,10 @@ public final class AdminRecords {
         auditLog.append(action, result);
     }
 
+    void refuseAuditedAction(AuditEntry.Action action, String reason) {
+        auditLog.refuseAction(action, reason);
+    }
+
     CommandResult addToken(AdminToken token) {
         if (tokensByName.size() >= MAX_TOKENS) {
             return new CommandResult.Conflict("the limit of " + MAX_TOKENS + " tokens is reached; revoke one first");

@@ -10,6 +10,9 @@ public record AuditEntry(long sequence, Action action, String outcome) {
     /** The name of the action that only reads, and that a viewer can therefore repeat at will. */
     public static final String EXPORT = "export";
 
+    /** The name of the action that a migration repeats for each batch. */
+    public static final String IMPORT = "state.import";
+
     /** The name in the entry with sequence 0, which stands for all dropped entries and passes every filter. */
     public static final String TRUNCATE = "audit.truncate";
 

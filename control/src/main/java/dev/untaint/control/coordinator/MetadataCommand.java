@@ -144,6 +144,10 @@ public sealed interface MetadataCommand {
     @Tag(12)
     record Refuse(String reason) implements MetadataCommand {}
 
+    /** Corrects the audit entry of an action that the coordinator had admitted, and that a shard has refused. */
+    @Tag(103)
+    record RefuseAudited(AuditEntry.Action action, String reason) implements MetadataCommand {}
+
     @Tag(9)
     record AddToken(AdminToken token) implements MetadataCommand {}
 

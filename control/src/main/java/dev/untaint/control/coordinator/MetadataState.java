@@ -186,6 +186,10 @@ final class MetadataState {
                 adminRecords.appendAuditEntry(action, result);
                 yield result;
             }
+            case MetadataCommand.RefuseAudited(AuditEntry.Action action, String reason) -> {
+                adminRecords.refuseAuditedAction(action, reason);
+                yield new Accepted(0);
+            }
             case MetadataCommand.AddToken(AdminToken token) -> adminRecords.addToken(token);
             case MetadataCommand.RevokeToken(String name) -> adminRecords.revokeToken(name);
             case MetadataCommand.AddSignOff(SignOff signOff) -> adminRecords.addSignOff(signOff);

@@ -64,6 +64,18 @@ class AdminRecordsTest {
                 .isEqualTo("the plan has grown");
     }
 
+    @Test
+    void importsAndRefusalsDoNotPushChangesOutOfTheAuditLog() {
+        applyAudited("repair.apply", new MetadataCommand.Barrier());
+        for (int count = 0; count <= AuditLog.MAX_CHANGES / 2; count++) {
+            applyAudited(AuditEntry.IMPORT, new MetadataCommand.Barrier());
+            applyAudited("repair.cancel", new MetadataCommand.Refuse("repair 9 does not exist"));
+        }
+
+        assertThat(state.getAdminRecords().listAuditEntries(3, 1).getFirst().sequence())
+                .isEqualTo(1);
+    }
+
     private void applyAudited(String name, MetadataCommand command) {
         state.apply(new MetadataCommand.Audited(
                 new AuditEntry.Action(1, "root", name, "target", ""), MetadataCommand.CODEC.encode(command)));

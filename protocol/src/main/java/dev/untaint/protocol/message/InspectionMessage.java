@@ -136,9 +136,16 @@ public sealed interface InspectionMessage extends ShardMessage {
     record KeysScanned(long inspectionId, List<KeyValues> keys, byte @Nullable [] nextCursor, int layoutVersion)
             implements Response {}
 
+    /** Asks for the ticket with which one call of an import sets {@code keyCount} keys. */
+    @Tag(252)
+    record OpenImport(long inspectionId, int keyCount) implements InspectionMessage {}
+
+    @Tag(253)
+    record ImportOpened(long inspectionId, long ticket) implements Response {}
+
     /** Sets the fields of each of the distinct {@code keys} in a command of its own. */
     @Tag(222)
-    record ImportKeys(long inspectionId, List<KeyValues> keys) implements InspectionMessage {}
+    record ImportKeys(long inspectionId, long ticket, List<KeyValues> keys) implements InspectionMessage {}
 
     /**
      * With {@link Outcome#OK}, all keys are durable. Otherwise that at {@code failedIndex} is the first that is not.

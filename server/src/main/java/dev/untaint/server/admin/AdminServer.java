@@ -59,6 +59,7 @@ import io.javalin.config.JavalinConfig;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.ContentType;
 import io.javalin.http.Context;
+import io.javalin.http.Header;
 import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
 import java.io.IOException;
@@ -106,6 +107,7 @@ public final class AdminServer implements AutoCloseable {
             registerRoutes(config.routes, cluster);
             new ConnectionLimiter(ProcessLimits.getMaxHttpConnections(), MAX_BODY_BYTES, MAX_UPLOAD_BYTES)
                     .register(config);
+            new AccessControl(services).registerAfterUpload(config.routes);
             // A client's call waits for the calls that it forwards, so those must not compete with it.
             new ListLimiter(MAX_LISTS, LeaderClient::isForwarded).register(config);
             new ListLimiter(MAX_LISTS, context -> !LeaderClient.isForwarded(context)).register(config);
@@ -192,6 +194,9 @@ public final class AdminServer implements AutoCloseable {
         refusals.recordRefusal(context, error);
         if (!context.res().isCommitted()) {
             context.res().resetBuffer();
+            if (error.getStatus() == HttpStatus.UNAUTHORIZED) {
+                context.header(Header.WWW_AUTHENTICATE, "Bearer");
+            }
             Json.respond(
                     context.status(error.getStatus()),
                     error.isNotReady()

@@ -42,6 +42,7 @@ public final class CallComponents {
     final StepRecorder recorder;
     final CallJournal journal;
     final CrashLoopGuard crashGuard;
+    final ImportTickets importTickets = new ImportTickets();
 
     private final KeyedCommandExpiry keyExpiry;
 

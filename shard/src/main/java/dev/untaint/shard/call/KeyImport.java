@@ -12,7 +12,9 @@ import dev.untaint.model.step.StepException;
 import dev.untaint.model.step.StepResult;
 import dev.untaint.model.store.KeyValues;
 import dev.untaint.protocol.message.InspectionMessage.ImportKeys;
+import dev.untaint.protocol.message.InspectionMessage.ImportOpened;
 import dev.untaint.protocol.message.InspectionMessage.KeysImported;
+import dev.untaint.protocol.message.InspectionMessage.OpenImport;
 import dev.untaint.shard.stream.ShardContext;
 
 /**
@@ -47,6 +49,10 @@ public final class KeyImport {
             try {
                 KeyValues values = request.keys().get(index);
                 context.options.limits().checkName("key", values.key());
+                if (!parts.importTickets.claimKey(request.ticket(), values.key(), context.getMonotonicMillis())) {
+                    throw new StepException(
+                            Outcome.UNAVAILABLE, "the call has expired, or a later import has set the key");
+                }
                 values.fields().forEach(field -> step.put(field.name(), field.value()));
             } catch (StepException error) {
                 end = new StepResult.Fail(error.getOutcome(), String.valueOf(error.getMessage()));
@@ -64,6 +70,7 @@ public final class KeyImport {
             if (output.outcome() != Outcome.OK && (result.outcome() == Outcome.OK || index < result.failedIndex())) {
                 result = new KeysImported(request.inspectionId(), output.outcome(), index, output.getMessage());
             }
+            parts.importTickets.endKeys(request.ticket(), 1);
             if (--runningCount == 0) {
                 context.environment.network().send(senderNodeId, result);
             }
@@ -87,6 +94,14 @@ public final class KeyImport {
         context = parts.context;
         deadlineMillis = context.getMonotonicMillis() + BACKLOG_TIMEOUT_MILLIS;
         result = new KeysImported(request.inspectionId(), Outcome.OK, 0, "");
+    }
+
+    public static void openImport(CallComponents parts, int senderNodeId, OpenImport request) {
+        if (NodeIds.isLogNode(senderNodeId)) {
+            long ticket = parts.context.createMessageId();
+            parts.importTickets.openTicket(ticket, request.keyCount(), parts.context.getMonotonicMillis());
+            parts.context.environment.network().send(senderNodeId, new ImportOpened(request.inspectionId(), ticket));
+        }
     }
 
     /** It waits well below the backlog at which the ingress refuses clients' commands. */

@@ -7,6 +7,7 @@ import dev.untaint.server.admin.format.Lists;
 import dev.untaint.server.admin.format.Parameters;
 import dev.untaint.server.admin.format.QueryCheck;
 import dev.untaint.server.admin.routing.AccessControl;
+import dev.untaint.server.admin.routing.AdminChange;
 import dev.untaint.server.admin.routing.AdminServices;
 import dev.untaint.server.admin.routing.LeaderClient;
 import dev.untaint.server.admin.routing.LocalReplicas;
@@ -15,6 +16,7 @@ import dev.untaint.server.admin.routing.StaleCalls;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Reads the audit log, and records the exports that any node serves. */
 public final class AuditEndpoints {
     private static final String EXPORTS_PATH = AccessControl.INTERNAL_PATH + "exports";
+    private static final String ADMISSIONS_PATH = AccessControl.INTERNAL_PATH + "admissions";
     private static final int MAX_SCANNED_ENTRIES = 10_000;
     private static final List<String> FILTERS = List.of("actor", "action", "target");
     private static final List<String> COLUMNS =
@@ -50,6 +53,13 @@ public final class AuditEndpoints {
                 QueryCheck.acceptList(FILTERS));
         routes.get("/v1/audit-sequence", routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::respondWithSequence));
         routes.post(EXPORTS_PATH, routing.onCoordinator(LeaderClient.LONG_TIMEOUT, this::appendExport));
+        routes.post(
+                ADMISSIONS_PATH,
+                routing.onCoordinator(
+                        LeaderClient.LONG_TIMEOUT,
+                        context -> Json.respond(
+                                context,
+                                local.admitChange(Json.MAPPER.readValue(context.bodyAsBytes(), AdminChange.class)))));
         for (String list : List.of("history", "requests", "key-history")) {
             routes.beforeMatched("/v1/" + list, context -> {
                 if (!Lists.isPaged(context) && !Routing.isGroupCall(context)) {
@@ -99,6 +109,16 @@ public final class AuditEndpoints {
         Export export = new Export(AccessControl.getIdentity(context).name(), action, target, details);
         leaders.call(LeaderClient.COORDINATOR, "POST", EXPORTS_PATH, export, LeaderClient.LONG_TIMEOUT)
                 .close();
+    }
+
+    /** Has the coordinator check and audit a change that this node then carries out, or throws its refusal. */
+    public static void admitChange(LeaderClient leaders, Context context, String action, String target, String details)
+            throws IOException {
+        AdminChange change = AdminChange.create(context, action, target, details);
+        try (InputStream body =
+                leaders.call(LeaderClient.COORDINATOR, "POST", ADMISSIONS_PATH, change, LeaderClient.LONG_TIMEOUT)) {
+            LocalReplicas.setPendingAction(context, Json.MAPPER.readValue(body, AuditEntry.Action.class));
+        }
     }
 
     private void appendExport(Context context) {

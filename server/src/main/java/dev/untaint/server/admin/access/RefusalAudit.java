@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
@@ -51,13 +52,25 @@ public final class RefusalAudit {
             new ActionRoute("POST", "requests/([^/]+)/abort", "request.abort", "request $1"),
             new ActionRoute("POST", "tokens", "token.create", TOKEN_TARGET),
             new ActionRoute("DELETE", "tokens/([^/]+)", "token.revoke", "token $1"),
+            new ActionRoute("POST", "services/([^/]+)/state", AuditEntry.IMPORT, "service $1"),
+            new ActionRoute("POST", "release-effects", "effects.release", "cluster"),
             new ActionRoute("POST", "checkpoints", "checkpoint.create", "cluster"),
             new ActionRoute("POST", "children/dismissals", "children.dismiss", "cluster"),
             new ActionRoute("POST", "groups/([^/]+)/accept-loss", "loss.accept", "log group $1"),
             new ActionRoute("POST", "layout/[^/]+", "layout.change", "cluster"),
             new ActionRoute("POST", "placement/processes/([^/]+)", "process.state", "$1"));
 
-    private record Refusal(String actor, String action, String target, String details, String reason) {}
+    /** Stands for each call without a route, so that none escapes the audit log. */
+    private static final String OTHER_ACTION = "call";
+
+    /** {@code admitted} is the action of the call's accepted entry, if it has one. */
+    private record Refusal(
+            String actor,
+            String action,
+            String target,
+            String details,
+            String reason,
+            AuditEntry.@Nullable Action admitted) {}
 
     private final AdminServices services;
 
@@ -69,22 +82,33 @@ public final class RefusalAudit {
         routes.post(PATH, services.routing().onCoordinator(LeaderClient.LONG_TIMEOUT, this::appendRefusal));
     }
 
-    /** Appends an audit entry if {@code error} refuses an action of an authenticated caller that has none yet. */
+    /** Audits that {@code error} refuses an authenticated caller's change, or is for the lack of a role. */
     public void recordRefusal(Context context, ApiException error) {
         HttpStatus status = error.getStatus();
-        if (!status.isClientError() || !AccessControl.isAuthenticated(context) || LocalReplicas.isAudited(context)) {
+        AuditEntry.Action admitted = LocalReplicas.findPendingAction(context);
+        if (!status.isClientError()
+                || status == HttpStatus.UNAUTHORIZED
+                || status == HttpStatus.PRECONDITION_FAILED
+                || !AccessControl.isAuthenticated(context)
+                || (LocalReplicas.isAudited(context) && admitted == null)) {
             return;
         }
+        String actor = AccessControl.getIdentity(context).name();
+        String details = sanitizeText(context.path());
+        String reason = status == HttpStatus.FORBIDDEN ? AuditEntry.FORBIDDEN : describeReason(error);
         for (ActionRoute route : ROUTES) {
             Matcher call = route.call.matcher(context.method().name() + " " + context.path());
             if (call.matches()) {
-                sendRefusal(new Refusal(
-                        AccessControl.getIdentity(context).name(),
-                        route.action,
-                        sanitizeText(describeTarget(context, call.replaceFirst(route.target))),
-                        sanitizeText(context.path()),
-                        status == HttpStatus.FORBIDDEN ? AuditEntry.FORBIDDEN : describeReason(error)));
+                String target = sanitizeText(describeTarget(context, call.replaceFirst(route.target)));
+                sendRefusal(new Refusal(actor, route.action, target, details, reason, admitted));
+                return;
             }
+        }
+        boolean isChange =
+                !AccessControl.isReadOnly(context) && !context.path().startsWith(AccessControl.INTERNAL_PATH);
+        if (isChange || status == HttpStatus.FORBIDDEN) {
+            sendRefusal(new Refusal(
+                    actor, OTHER_ACTION, "cluster", context.method().name() + " " + details, reason, admitted));
         }
     }
 
@@ -131,6 +155,11 @@ public final class RefusalAudit {
 
     private void appendRefusal(Context context) {
         Refusal refusal = Json.MAPPER.readValue(context.bodyAsBytes(), Refusal.class);
+        if (refusal.admitted != null) {
+            services.local().submit(new MetadataCommand.RefuseAudited(refusal.admitted, refusal.reason));
+            Json.respond(context, Map.of());
+            return;
+        }
         var command = new MetadataCommand.Refuse(refusal.reason);
         try {
             services.local().submitAs(refusal.actor, refusal.action, refusal.target, refusal.details, command);

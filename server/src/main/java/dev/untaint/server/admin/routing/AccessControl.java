@@ -66,6 +66,16 @@ public final class AccessControl {
         routes.get(IDENTITY_PATH, context -> Json.respond(context, getIdentity(context)));
     }
 
+    /** Authenticates each change again once its body has arrived, which a client can delay past a revocation. */
+    public void registerAfterUpload(RoutesConfig routes) {
+        routes.before("/v1/*", context -> {
+            if (!context.method().equals(HandlerType.GET)) {
+                LocalReplicas.discardConfirmation(context);
+                checkCall(context);
+            }
+        });
+    }
+
     public static Identity getIdentity(Context context) {
         return Objects.requireNonNull(context.attribute(IDENTITY_ATTRIBUTE));
     }
@@ -84,16 +94,17 @@ public final class AccessControl {
         }
     }
 
-    /** Throws 401 if this node authenticated the call with a named token that is not among {@code tokens}. */
-    static void requireUnrevoked(Context context, List<AdminToken> tokens) {
-        String hash = context.attribute(TOKEN_ATTRIBUTE);
-        if (hash != null && findOwner(tokens, hash) == null) {
-            throw createUnauthorized(context);
+    static @Nullable String findTokenHash(Context context) {
+        return context.attribute(TOKEN_ATTRIBUTE);
+    }
+
+    static void requireUnrevoked(String tokenHash, List<AdminToken> tokens) {
+        if (findOwner(tokens, tokenHash) == null) {
+            throw new ApiException(HttpStatus.UNAUTHORIZED, "unauthorized", "the bearer token has been revoked");
         }
     }
 
     private static ApiException createUnauthorized(Context context) {
-        context.header(Header.WWW_AUTHENTICATE, SCHEME.strip());
         return new ApiException(
                 HttpStatus.UNAUTHORIZED,
                 "unauthorized",
@@ -113,10 +124,10 @@ public final class AccessControl {
 
     private void checkCall(Context context) throws IOException {
         Identity identity = findIdentity(context, Objects.requireNonNullElse(context.header(Header.AUTHORIZATION), ""));
+        context.attribute(IDENTITY_ATTRIBUTE, identity);
         if (identity == null) {
             throw createUnauthorized(context);
         }
-        context.attribute(IDENTITY_ATTRIBUTE, identity);
         boolean isInternal = context.path().startsWith(INTERNAL_PATH)
                 || (Routing.isGroupCall(context) && !isPublicGroupCall(context));
         if (isInternal && !identity.name.equals(ROOT_NAME)) {
@@ -127,7 +138,7 @@ public final class AccessControl {
         }
     }
 
-    static boolean isReadOnly(Context context) {
+    public static boolean isReadOnly(Context context) {
         return context.method().equals(HandlerType.GET) || READ_ONLY_PATHS.contains(context.path());
     }
 

@@ -215,7 +215,7 @@ public final class LeaderClient implements AutoCloseable {
         }
         try (InputStream body = response.body()) {
             var error = Json.MAPPER.readTree(body);
-            if (response.statusCode() == HttpStatus.PRECONDITION_FAILED.getCode()) {
+            if (error.path("error").asString().equals(Routing.LAYOUT_MISMATCH)) {
                 throw new LayoutMismatchException(error.path("message").asString());
             }
             throw new ApiException(

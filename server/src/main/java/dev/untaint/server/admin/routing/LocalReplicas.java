@@ -38,6 +38,7 @@ public final class LocalReplicas {
     private static final int MAX_AUDIT_TEXT_LENGTH = 2_000;
 
     private static final String AUDITED_ATTRIBUTE = "audited";
+    private static final String PENDING_ATTRIBUTE = "pending-action";
     private static final String CONFIRMED_ATTRIBUTE = "leadership-confirmed";
 
     private final NodeReplicas replicas;
@@ -137,24 +138,49 @@ public final class LocalReplicas {
 
     /** As {@link #submit(MetadataCommand)}, with an entry in the audit log in the name of the caller. */
     public long submit(Context context, String action, String target, String details, MetadataCommand command) {
-        // A client can delay its body, and so its command, until after the revocation of its token.
-        AccessControl.requireUnrevoked(context, listTokens());
-        StaleCalls.requireConnectedClient(context);
+        AdminChange change = AdminChange.create(context, action, target, details);
+        AuditEntry.Action entry = createAction(change.actor(), action, target, change.details());
         context.attribute(AUDITED_ATTRIBUTE, true);
         context.header(LeaderClient.SUBMITTED_HEADER, "true");
-        return submitIfValid(
-                addAuditEntry(AccessControl.getIdentity(context).name(), action, target, details, command),
-                StaleCalls.createSequenceCheck(context));
+        long repairId = submitIfValid(addAuditEntry(entry, command), change::check);
+        if (command instanceof MetadataCommand.Barrier) {
+            setPendingAction(context, entry);
+        }
+        return repairId;
+    }
+
+    /** Checks and audits a change that another node carries out, and returns its entry's action. */
+    public AuditEntry.Action admitChange(AdminChange change) {
+        AuditEntry.Action entry = createAction(change.actor(), change.action(), change.target(), change.details());
+        submitIfValid(addAuditEntry(entry, new MetadataCommand.Barrier()), change::check);
+        return entry;
     }
 
     public long submitAs(String actor, String action, String target, String details, MetadataCommand command) {
-        return submit(addAuditEntry(actor, action, target, details, command));
+        return submit(addAuditEntry(createAction(actor, action, target, details), command));
     }
 
-    private MetadataCommand addAuditEntry(
-            String actor, String action, String target, String details, MetadataCommand command) {
-        var audited = new AuditEntry.Action(getClusterTimeMillis(), actor, action, truncate(target), truncate(details));
-        return new MetadataCommand.Audited(audited, MetadataCommand.CODEC.encode(command));
+    private AuditEntry.Action createAction(String actor, String action, String target, String details) {
+        return new AuditEntry.Action(getClusterTimeMillis(), actor, action, truncate(target), truncate(details));
+    }
+
+    private static MetadataCommand addAuditEntry(AuditEntry.Action action, MetadataCommand command) {
+        return new MetadataCommand.Audited(action, MetadataCommand.CODEC.encode(command));
+    }
+
+    /** Notes that the call has an accepted audit entry, for an action that shards can still refuse. */
+    public static void setPendingAction(Context context, AuditEntry.Action action) {
+        context.attribute(AUDITED_ATTRIBUTE, true);
+        context.attribute(PENDING_ATTRIBUTE, action);
+    }
+
+    public static AuditEntry.@Nullable Action findPendingAction(Context context) {
+        return context.attribute(PENDING_ATTRIBUTE);
+    }
+
+    /** Makes the next {@link #confirmLeadership} of the call ask the metadata group again. */
+    static void discardConfirmation(Context context) {
+        context.attribute(CONFIRMED_ATTRIBUTE, null);
     }
 
     /** Returns whether the call has submitted a command with an audit entry. */

@@ -39,6 +39,8 @@ public final class Routing {
         T call(Topology topology) throws IOException, InterruptedException;
     }
 
+    static final String LAYOUT_MISMATCH = "layout_mismatch";
+
     private static final Duration LAYOUT_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration LAYOUT_RETRY_INTERVAL = Duration.ofMillis(20);
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(30);
@@ -97,7 +99,7 @@ public final class Routing {
         int version = local.readGroup(LogGroup::getTopology).getVersion(); // A follower responds with 503.
         throw new ApiException(
                 HttpStatus.PRECONDITION_FAILED,
-                "layout_mismatch",
+                LAYOUT_MISMATCH,
                 "log group " + node.getGroup() + " has layout version " + version + ", expected " + expected);
     }
 

@@ -3,14 +3,11 @@ package dev.untaint.server.admin.routing;
 import dev.untaint.control.coordinator.AdminRecords;
 import dev.untaint.control.coordinator.AuditEntry;
 import dev.untaint.server.admin.format.ApiException;
-import dev.untaint.server.admin.format.Parameters;
 import io.javalin.http.Context;
 import io.javalin.http.Header;
-import io.javalin.http.HttpStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.function.Consumer;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.eclipse.jetty.util.BufferUtil;
 
@@ -21,8 +18,6 @@ import org.eclipse.jetty.util.BufferUtil;
 public final class StaleCalls {
     /** The sequence of the newest audit entry, as the client read it before it sent the call. */
     static final String SEQUENCE_HEADER = "Untaint-Audit-Sequence";
-
-    private static final String SUBMITTED_ATTRIBUTE = "change-submitted";
 
     private StaleCalls() {}
 
@@ -48,36 +43,9 @@ public final class StaleCalls {
         }
     }
 
-    /**
-     * Returns a check that throws 412 if a change was accepted after the call's {@link #SEQUENCE_HEADER}. It must run
-     * in the task that proposes the command. Only the first command of a call is checked, since it is such a change.
-     */
-    static Consumer<AdminRecords> createSequenceCheck(Context context) {
-        String header = context.header(SEQUENCE_HEADER);
-        if (header == null || context.attribute(SUBMITTED_ATTRIBUTE) != null) {
-            return _ -> {};
-        }
-        context.attribute(SUBMITTED_ATTRIBUTE, true);
-        long sequence = Parameters.parseCount(SEQUENCE_HEADER, header);
-        return records -> {
-            int newerCount = Math.clamp(getLastSequence(records) - sequence, 0, Integer.MAX_VALUE);
-            if (records.listAuditEntries(Long.MAX_VALUE, newerCount).stream().anyMatch(StaleCalls::isChange)) {
-                throw new ApiException(
-                        HttpStatus.PRECONDITION_FAILED,
-                        "stale_call",
-                        "nothing was changed: another change was accepted after " + SEQUENCE_HEADER + " " + sequence);
-            }
-        };
-    }
-
     /** Returns the sequence of the newest audit entry, or 0. */
     public static long getLastSequence(AdminRecords records) {
         List<AuditEntry> newest = records.listAuditEntries(Long.MAX_VALUE, 1);
         return newest.isEmpty() ? 0 : newest.getFirst().sequence();
-    }
-
-    private static boolean isChange(AuditEntry entry) {
-        return entry.outcome().equals(AuditEntry.ACCEPTED)
-                && !entry.action().name().equals(AuditEntry.EXPORT);
     }
 }

@@ -1,10 +1,13 @@
 package dev.untaint.server.admin.state;
 
+import dev.untaint.control.coordinator.AuditEntry;
 import dev.untaint.model.store.KeyValues;
 import dev.untaint.model.topology.ShardInfo;
 import dev.untaint.model.topology.Topology;
 import dev.untaint.protocol.message.InspectionMessage.ImportKeys;
+import dev.untaint.protocol.message.InspectionMessage.ImportOpened;
 import dev.untaint.protocol.message.InspectionMessage.KeysImported;
+import dev.untaint.protocol.message.InspectionMessage.OpenImport;
 import dev.untaint.server.admin.access.AuditEndpoints;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
@@ -20,6 +23,7 @@ import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,6 +42,8 @@ public final class ImportEndpoint {
 
     /** Longer than a shard waits for its backlog and its log together. */
     private static final Duration SHARD_TIMEOUT = Duration.ofSeconds(25);
+
+    private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(5);
 
     private final AdminServices services;
 
@@ -63,20 +69,37 @@ public final class ImportEndpoint {
 
     private void applyLines(Context context, String service, Collection<Line> lines, long firstLine)
             throws IOException {
-        AuditEndpoints.recordAction(
-                services.leaders(),
-                context,
-                "state.import",
-                "service " + service,
-                lines.size() + " keys from line " + firstLine);
         Topology topology = services.getTopology();
         Map<ShardInfo, List<Line>> linesByShard = lines.stream()
                 .collect(Collectors.groupingBy(line ->
                         AdminServices.getOwner(topology, service, line.values().key())));
+        // The tickets precede the checks of the call, so a pause after those cannot make it newer than its repetition.
+        Map<ShardInfo, CompletableFuture<Optional<ImportOpened>>> openings = new HashMap<>();
+        linesByShard.forEach((shard, shardLines) -> openings.put(
+                shard,
+                services.replicas()
+                        .getInspections()
+                        .queryShard(
+                                shard.id(),
+                                id -> new OpenImport(id, shardLines.size()),
+                                ImportOpened.class,
+                                OPEN_TIMEOUT)));
+        Map<ShardInfo, Long> tickets = new HashMap<>();
+        openings.forEach((shard, opening) -> tickets.put(
+                shard,
+                opening.join().orElseThrow(() -> createNoResponseError(shard)).ticket()));
+        AuditEndpoints.admitChange(
+                services.leaders(),
+                context,
+                AuditEntry.IMPORT,
+                "service " + service,
+                lines.size() + " keys from line " + firstLine);
         // A call must not end while one of its requests may still overwrite what the next call imports.
         List<Optional<ApiException>> failures = linesByShard.entrySet().stream()
                 .gather(Gatherers.mapConcurrent(
-                        Math.max(1, linesByShard.size()), entry -> importShard(entry.getKey(), entry.getValue())))
+                        Math.max(1, linesByShard.size()),
+                        entry -> importShard(
+                                entry.getKey(), Objects.requireNonNull(tickets.get(entry.getKey())), entry.getValue())))
                 .toList();
         Optional<ApiException> failure =
                 failures.stream().flatMap(Optional::stream).min(Comparator.comparing(ApiException::isUnavailable));
@@ -87,13 +110,13 @@ public final class ImportEndpoint {
     }
 
     /** Returns the first failure. */
-    private Optional<ApiException> importShard(ShardInfo shard, List<Line> lines) {
+    private Optional<ApiException> importShard(ShardInfo shard, long ticket, List<Line> lines) {
         Deque<CompletableFuture<Optional<ApiException>>> running = new ArrayDeque<>();
         Optional<ApiException> failure = Optional.empty();
         for (int start = 0; (start < lines.size() && failure.isEmpty()) || !running.isEmpty(); ) {
             if (start < lines.size() && failure.isEmpty() && running.size() < MAX_REQUESTS_PER_SHARD) {
                 List<Line> part = takePart(lines.subList(start, lines.size()));
-                running.add(sendPart(shard, part));
+                running.add(sendPart(shard, ticket, part));
                 start += part.size();
             } else {
                 Optional<ApiException> result = running.remove().join();
@@ -111,14 +134,18 @@ public final class ImportEndpoint {
         return lines.subList(0, count);
     }
 
-    private CompletableFuture<Optional<ApiException>> sendPart(ShardInfo shard, List<Line> part) {
+    private CompletableFuture<Optional<ApiException>> sendPart(ShardInfo shard, long ticket, List<Line> part) {
         List<KeyValues> keys = part.stream().map(Line::values).toList();
         return services.replicas()
                 .getInspections()
-                .queryShard(shard.id(), id -> new ImportKeys(id, keys), KeysImported.class, SHARD_TIMEOUT)
+                .queryShard(shard.id(), id -> new ImportKeys(id, ticket, keys), KeysImported.class, SHARD_TIMEOUT)
                 .thenApply(response -> response.isEmpty()
-                        ? Optional.of(ApiException.createUnavailable(shard.getName() + " does not respond"))
+                        ? Optional.of(createNoResponseError(shard))
                         : findFailure(response.get(), part));
+    }
+
+    private static ApiException createNoResponseError(ShardInfo shard) {
+        return ApiException.createUnavailable(shard.getName() + " does not respond");
     }
 
     private static Optional<ApiException> findFailure(KeysImported response, List<Line> part) {
