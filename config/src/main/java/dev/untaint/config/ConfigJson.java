@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.MapperFeature;
@@ -20,10 +21,11 @@ import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.ser.std.ToStringSerializer;
 
-/** Reads and writes configuration records as snake_case JSON. An unknown, missing or null member is an error. */
+/** Reads and writes configuration records as snake_case JSON. An unknown, missing, repeated or null member fails. */
 public final class ConfigJson {
     static final JsonMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
             .enable(
                     DeserializationFeature.ACCEPT_SINGLE_VALUE_AS_ARRAY,
@@ -46,7 +48,9 @@ public final class ConfigJson {
             throw new InvalidConfigException(
                     "cannot read " + file + ": " + e.getClass().getSimpleName(), e);
         } catch (JacksonException e) {
-            throw new InvalidConfigException(file + " is not valid JSON: " + e.getOriginalMessage(), e);
+            String line =
+                    e.getLocation() == null ? "" : " in line " + e.getLocation().getLineNr();
+            throw new InvalidConfigException(file + " is not valid JSON" + line + ": " + e.getOriginalMessage(), e);
         }
     }
 

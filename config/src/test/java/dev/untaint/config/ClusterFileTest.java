@@ -56,6 +56,15 @@ class ClusterFileTest {
     }
 
     @Test
+    void refusesARepeatedSetting() throws IOException {
+        Files.writeString(file, Files.readString(file).replaceFirst("\"retention_seconds\"", "$0: 7776000, $0"));
+
+        assertThatExceptionOfType(InvalidConfigException.class)
+                .isThrownBy(() -> ClusterFile.read(file))
+                .withMessageContainingAll("retention_seconds", "in line");
+    }
+
+    @Test
     void writesTheMembersThatClientsRead() {
         ObjectNode root = ConfigJson.readObject(file);
 

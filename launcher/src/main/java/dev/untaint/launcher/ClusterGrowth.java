@@ -114,10 +114,10 @@ public final class ClusterGrowth implements AutoCloseable {
                 !isLocal(file)
                         || Applications.load(file.application()).services(file.applicationSettings()).stream()
                                 .anyMatch(defined -> defined.name().equals(service)),
-                "application '%s' has no service '%s' with the settings %s",
+                "application '%s' has no service '%s' with the values of the settings %s",
                 file.application(),
                 service,
-                file.applicationSettings());
+                file.applicationSettings().keySet());
         int firstId = getNextShardId(file, layout);
         Placement placement = admin.getPlacement();
         int firstGroup = layout.findLeastUsedGroup();

@@ -49,7 +49,7 @@ public record IngressRequest(
         limits.checkName("handler name", handler);
         limits.checkInput("input", input);
         limits.checkName("principal", principal);
-        if (principal.equals(RequestInfo.RECONCILER_PRINCIPAL)) {
+        if (principal.equals(RequestInfo.RECONCILER_PRINCIPAL) || principal.equals(RequestInfo.IMPORT_PRINCIPAL)) {
             throw new StepException(Outcome.INVALID_REQUEST, "the principal " + principal + " is reserved");
         }
         if (idempotencyKey != null) {

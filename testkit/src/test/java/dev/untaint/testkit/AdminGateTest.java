@@ -1,6 +1,7 @@
 package dev.untaint.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.untaint.client.AdminClient;
 import dev.untaint.config.ClusterFile;
@@ -107,6 +108,12 @@ class AdminGateTest {
                 .startsWith("HTTP/1.1 400");
 
         assertThat(listOutcomes("alice")).hasSize(2).doesNotContain("accepted");
+    }
+
+    @Test
+    void noClientHasThePrincipalOfImports() {
+        assertThatThrownBy(() -> scripts.runCommand("untaint:import", "shop", Op.set("rate", 1)))
+                .hasMessageContaining("is reserved");
     }
 
     private interface Revocation {

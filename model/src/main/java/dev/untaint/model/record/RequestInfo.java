@@ -19,6 +19,9 @@ public record RequestInfo(
     /** The principal of reconcilers and of their descendants. No client may have it. */
     public static final String RECONCILER_PRINCIPAL = "untaint:reconciler";
 
+    /** The principal of an import's commands. No client may have it. */
+    public static final String IMPORT_PRINCIPAL = "untaint:import";
+
     public RequestInfo(long id, long parentId, String principal, TraceId traceId) {
         this(id, parentId, principal, traceId, null);
     }

@@ -306,7 +306,7 @@ public final class StepExecutor implements StepContext {
                 failure = new StepException(Outcome.UNAVAILABLE, StepResult.Defer.OUT_OF_MEMORY.reason());
             } catch (RuntimeException error) {
                 storeError = error;
-                failure = new StepException(Outcome.UNAVAILABLE, "the store cannot be read: " + error.getMessage());
+                failure = new StepException(Outcome.UNAVAILABLE, "the store cannot be read");
             }
         }
         throw failure;

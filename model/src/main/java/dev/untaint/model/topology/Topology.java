@@ -116,6 +116,16 @@ public final class Topology {
         return groupCount;
     }
 
+    /** Returns the shards of {@code service} in an order that all nodes share, and to which a split appends. */
+    public List<ShardInfo> listShardsInSplitOrder(String service) {
+        Stream<ShardInfo> splitShards = changes.stream()
+                .flatMap(change ->
+                        change instanceof SplitShard split ? Stream.of(getShard(split.shardId())) : Stream.empty())
+                .filter(shard -> shard.service().equals(service));
+        return Stream.concat(initialShardsByService.getOrDefault(service, List.of()).stream(), splitShards)
+                .toList();
+    }
+
     public List<ShardInfo> getShards() {
         return shards;
     }

@@ -35,6 +35,14 @@ class TopologyTest {
     }
 
     @Test
+    void splitAppendsItsShardWhateverItsIndex() {
+        Topology topology = initial.withNextChange(initial.createSplit(0, new ShardInfo(3, "s", 3, 0)));
+        topology = topology.withNextChange(topology.createSplit(3, new ShardInfo(2, "s", 2, 0)));
+
+        assertThat(topology.listShardsInSplitOrder("s")).map(ShardInfo::index).containsExactly(0, 1, 3, 2);
+    }
+
+    @Test
     void digestDependsOnlyOnTheInitialLayout() {
         Topology grown = initial.withChanges(List.of(new LayoutChange.AddGroup(1), new LayoutChange.MoveStream(1, 1)));
 

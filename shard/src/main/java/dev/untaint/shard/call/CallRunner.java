@@ -390,7 +390,7 @@ public final class CallRunner {
     }
 
     void abortOnStoreError(Call call, RuntimeException error) {
-        abort(call, Outcome.UNAVAILABLE, "the store cannot be read: " + error.getMessage());
+        abort(call, Outcome.UNAVAILABLE, "the store cannot be read");
         session.onStoreError(error);
     }
 

@@ -22,7 +22,7 @@ import dev.untaint.shard.stream.ShardContext;
  * like any other, so a repair can undo an import. Owner thread only.
  */
 public final class KeyImport {
-    private static final String NAME = "untaint:import";
+    private static final String NAME = RequestInfo.IMPORT_PRINCIPAL;
     private static final byte[] EMPTY = {};
     private static final long BACKLOG_POLL_MILLIS = 10;
     private static final long BACKLOG_TIMEOUT_MILLIS = 10_000;

@@ -5,6 +5,7 @@ import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -53,13 +54,19 @@ final class JsonIds {
     /** A row whose request id is null is refused: its trace may have other requests. */
     private static void readObject(JsonParser parser, int lineNumber, IdCollector ids) {
         List<JsonNode> wrappedRows = new ArrayList<>();
+        Map<String, JsonNode> arrays = new TreeMap<>();
         NavigableMap<IdKind, List<String>> cellsByKind = new TreeMap<>();
         for (String name = parser.nextName(); name != null; name = parser.nextName()) {
             IdKind kind = IdKind.findByName(name);
             parser.nextToken();
-            if (WRAPPER_NAMES.contains(name)) {
+            if (WRAPPER_NAMES.contains(name) || (kind == null && parser.isExpectedStartArrayToken())) {
                 JsonNode content = SUBTREE_READER.readTree(parser);
-                (content.isArray() ? content.valueStream() : Stream.of(content)).forEach(wrappedRows::add);
+                if (content.isArray()) {
+                    arrays.put(name, content);
+                }
+                if (WRAPPER_NAMES.contains(name)) {
+                    (content.isArray() ? content.valueStream() : Stream.of(content)).forEach(wrappedRows::add);
+                }
             } else if (kind == null) {
                 parser.skipChildren();
             } else if (parser.isExpectedStartArrayToken()) {
@@ -89,6 +96,23 @@ final class JsonIds {
             throw new IllegalArgumentException(
                     "the JSON object in line " + lineNumber + " has no member request_id or trace_id");
         }
+        arrays.forEach((name, rows) -> {
+            if (hasOtherIds(
+                    rows, cellsByKind.values().stream().flatMap(List::stream).toList())) {
+                throw new IllegalArgumentException(
+                        "the JSON object in line " + lineNumber + " has an id, and the rows in its member " + name
+                                + " have others; keep only those that you mean");
+            }
+        });
         cellsByKind.firstEntry().getValue().forEach(cell -> ids.addId(cell, cellsByKind.firstKey(), lineNumber));
+    }
+
+    /** An export's envelope may have the id of the search itself. The spans of a trace only repeat the trace's. */
+    private static boolean hasOtherIds(JsonNode rows, List<String> ownIds) {
+        return rows.valueStream()
+                .flatMap(JsonNode::propertyStream)
+                .anyMatch(member -> IdKind.findByName(member.getKey()) != null
+                        && !member.getValue().isNull()
+                        && !ownIds.contains(member.getValue().asString("")));
     }
 }

@@ -33,7 +33,7 @@ public final class ScanEndpoint {
 
     private static final int MAX_PAGE_ATTEMPTS = 5;
 
-    /** {@code entry} is null at the start of the shard. */
+    /** {@code shardIndex} counts the shards in that order. {@code entry} is null at the start of the shard. */
     record ScanCursor(int shardIndex, byte @Nullable [] entry) {}
 
     private final AdminServices services;
@@ -69,10 +69,8 @@ public final class ScanEndpoint {
     }
 
     private @Nullable ShardInfo findShard(String service, ScanCursor cursor) {
-        return services.getTopology().getShards().stream()
-                .filter(shard -> shard.service().equals(service) && shard.index() == cursor.shardIndex)
-                .findAny()
-                .orElse(null);
+        List<ShardInfo> shards = services.getTopology().listShardsInSplitOrder(service);
+        return cursor.shardIndex >= 0 && cursor.shardIndex < shards.size() ? shards.get(cursor.shardIndex) : null;
     }
 
     /** A shard with a later layout than this node's may have given keys to a shard that the scan would not reach. */
@@ -92,7 +90,7 @@ public final class ScanEndpoint {
                 return page.get();
             }
         }
-        throw ApiException.createUnavailable("shard " + cursor.shardIndex + " of service " + service
+        throw ApiException.createUnavailable((shard == null ? "a new shard of service " + service : shard.getName())
                 + " does not respond, is being repaired, or is being split");
     }
 }

@@ -50,7 +50,7 @@ class IdsFileTest {
                 "T1",
                 "{\"traceId\": \"T1\"}",
                 "{\"result\":{\"trace_id\":\"T1\"}}\n{\"result\":{\"trace_id\":\"T1\"},\"lastrow\":true}",
-                "{\"data\":[{\"traceID\":\"T1\",\"spans\":[{\"spanID\":\"1\"}]}]}",
+                "{\"data\":[{\"traceID\":\"T1\",\"spans\":[{\"traceID\":\"T1\",\"spanID\":\"1\"}]}]}",
                 "{\"data\":{\"request_id\":\"R1\"},\"result\":null,\"trace_id\":\"T1\"}",
                 "request_id,trace_id\n0b9f6d1e-5c1a-4f7e-9d2b-7a3c8e4f6a10,T1\n",
                 "request_id,trace_id\n0b9f6d1e5c1a4f7e9d2b7a3c8e4f6a10,T1\n,T1\n"
@@ -75,6 +75,7 @@ class IdsFileTest {
                         Map.entry("agent | request_id\n\"a | R1\nb\" | R2\n", "line 3 ends a quoted cell"),
                         Map.entry("request_id,trace_id\nR1x,T1\n", "not a request id"),
                         Map.entry("{\"data\":[{\"traceID\":\"T1\"},{}]}", "no member request_id"),
+                        Map.entry("{\"traceId\":\"T1\",\"results\":[{\"request_id\":\"R1\"}]}", "member results"),
                         Map.entry("PK\0\0", "not text"),
                         Map.entry("request_id\n\"R1\n", "EOF reached"),
                         Map.entry("R1\n" + "x".repeat(11 << 20), "a row exceeds the limit"),
