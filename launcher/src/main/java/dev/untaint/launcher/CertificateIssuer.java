@@ -98,7 +98,7 @@ public final class CertificateIssuer {
             for (Authority authority : Authority.values()) {
                 issuer.createAuthority(authority);
             }
-            issuer.createCauseKey();
+            issuer.createCauseKey(!issuer.writtenFiles.isEmpty());
             for (NodeConfig node : cluster.nodes()) {
                 Authority authority = node.isLogNodeOrSpare() ? Authority.LOG : Authority.SERVICE;
                 issuer.issueCertificate(authority, node.name(), createHostNames(node), tls.getNodeFile(node.name()));
@@ -209,12 +209,15 @@ public final class CertificateIssuer {
         writeCredential(file, keys, signCertificate(builder, keys.getPrivate()));
     }
 
-    /** Tokens outlast certificates, so the key is never replaced. */
-    private void createCauseKey() throws IOException {
+    /** Tokens outlast certificates, so the key is never replaced. With new authorities TLS starts now, and the key ends with that time, before which tokens had no secret key. */
+    private void createCauseKey(boolean startsTls) throws IOException {
         if (!Files.exists(tls.getCauseKeyFile())) {
             byte[] key = new byte[CAUSE_KEY_BYTES];
             random.nextBytes(key);
-            writeFile(tls.getCauseKeyFile(), "rw-------", HexFormat.of().formatHex(key) + "\n");
+            writeFile(
+                    tls.getCauseKeyFile(),
+                    "rw-------",
+                    HexFormat.of().formatHex(key) + (startsTls ? "." + now.toEpochMilli() : "") + "\n");
         }
     }
 

@@ -14,6 +14,7 @@ import dev.untaint.backup.ClusterRestorer;
 import dev.untaint.client.AdminClient;
 import dev.untaint.client.ApiException;
 import dev.untaint.client.RepairRequest;
+import dev.untaint.client.RepairStatus;
 import dev.untaint.client.Selector;
 import dev.untaint.config.ConfigJson;
 import dev.untaint.examples.script.ScriptApplication;
@@ -224,6 +225,33 @@ class RestoreForkTest {
                     status -> status.getState().equals("blocked"));
 
             assertThat(restored.call("ada", getBalance, "seller", null)).isEqualTo(-99);
+        }
+    }
+
+    @Test
+    void releaseExecutesNoEffectBeforeTheRepairsThatWaitBehindACompensator() throws Exception {
+        try (ScriptCluster original = startOriginal()) {
+            original.runCommand("mallory", "stock", Op.emit("reservation", 0));
+            original.cluster().awaitQuiescence();
+            backups.createBackup(original.cluster());
+        }
+        try (ScriptCluster restored = restoreCluster()) {
+            AdminClient admin = restored.cluster().getAdminClient();
+            String forgedId = emitEmail(restored, "trudy");
+            admin.awaitRepair(
+                    admin.createRepair(Selector.ofPrincipal("mallory"), true), status -> status.getEpoch() != null);
+            String repairId = admin.createRepair(Selector.ofPrincipal("trudy"), true);
+
+            assertThat(admin.post("/v1/release-effects", Map.of()).path("awaited_repair_ids"))
+                    .extracting(JsonNode::asString)
+                    .containsExactly(repairId);
+            admin.awaitRepair(repairId, RepairStatus::isDone);
+            assertThat(admin.post("/v1/release-effects", Map.of()).path("awaited_repair_ids"))
+                    .isEmpty();
+            String honestId = emitEmail(restored, "ada");
+            restored.cluster().awaitQuiescence();
+            assertThat(sink.compensatedIds).hasSize(1);
+            assertThat(sink.executedIds).contains(honestId).doesNotContain(forgedId);
         }
     }
 

@@ -11,6 +11,7 @@ import dev.untaint.cli.connection.AdminOptions;
 import dev.untaint.cli.connection.DirectoryOption;
 import dev.untaint.cli.terminal.TerminalText;
 import dev.untaint.client.AdminClient;
+import dev.untaint.client.RepairStatus;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.launcher.ClusterDirectory;
 import dev.untaint.launcher.ClusterSpec;
@@ -161,10 +162,28 @@ public final class BackupCommand {
     @Command(name = "release-effects", description = "Lets a restored cluster run its effects and compensators.")
     void releaseEffects(@Mixin AdminOptions options) throws InterruptedException {
         try (AdminClient admin = options.createAdminClient()) {
-            admin.post("/v1/release-effects", Map.of());
+            while (!tryRelease(admin)) {
+                printLine("The applied repairs are done.");
+            }
         }
         printLine("The effects are released, except those that the original may have executed under other ids.");
         printLine("List them with: untaint backup duplicates --dir " + options.directory.path);
+    }
+
+    /** Returns false if only the compensators are released, after waiting for the repairs that are the reason. */
+    private boolean tryRelease(AdminClient admin) throws InterruptedException {
+        JsonNode awaitedIds = admin.post("/v1/release-effects", Map.of()).path("awaited_repair_ids");
+        for (JsonNode id : awaitedIds) {
+            printLine("The compensators are released. The effects wait for repair " + id.asString() + ".");
+            RepairStatus status = admin.awaitRepair(
+                    id.asString(), repair -> repair.isDone() || repair.isCancelled() || repair.isPlanned());
+            if (!status.isDone()) {
+                throw new IllegalArgumentException(
+                        "the effects are still held, since repair %s is %s: %s. Apply a repair, or repeat this command to release them without one"
+                                .formatted(status.getId(), status.getState(), status.getReason()));
+            }
+        }
+        return awaitedIds.isEmpty();
     }
 
     /** The options that decide on listed effects. */

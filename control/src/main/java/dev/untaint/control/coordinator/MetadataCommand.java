@@ -192,7 +192,8 @@ public sealed interface MetadataCommand {
 
     /** Ends the hold with which a restored cluster starts. */
     @Tag(105)
-    record ReleaseEffects(@Since(12) long timeMillis) implements PolicyCommand {}
+    record ReleaseEffects(
+            @Since(12) long timeMillis, @Since(12) boolean onlyCompensators) implements PolicyCommand {}
 
     /** Gives the containments that an earlier release has created the retention that they lack. */
     @Tag(45)

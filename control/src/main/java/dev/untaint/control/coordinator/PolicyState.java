@@ -26,8 +26,9 @@ public final class PolicyState {
             List<Resubmission> resubmissions,
             @Since(10) long restoreMillis,
             @Since(10) boolean holdsEffects,
-            @Since(12) List<Fork> forks) {
-        static final Snapshot EMPTY = new Snapshot(0, List.of(), List.of(), 0, false, List.of());
+            @Since(12) List<Fork> forks,
+            @Since(12) long releaseMillis) {
+        static final Snapshot EMPTY = new Snapshot(0, List.of(), List.of(), 0, false, List.of(), 0);
     }
 
     private final Map<String, Containment> containments = new TreeMap<>();
@@ -35,6 +36,7 @@ public final class PolicyState {
     private long restoreMillis;
     private boolean holdsEffects;
     private List<Fork> forks;
+    private long releaseMillis;
     private Policy policy;
 
     PolicyState(Snapshot snapshot, LongFunction<@Nullable Repair> findRepair, long lossMillis) {
@@ -46,6 +48,7 @@ public final class PolicyState {
         restoreMillis = snapshot.restoreMillis;
         holdsEffects = snapshot.holdsEffects;
         forks = snapshot.forks;
+        releaseMillis = snapshot.releaseMillis;
         policy = createPolicy(snapshot.version);
     }
 
@@ -70,7 +73,8 @@ public final class PolicyState {
                 List.copyOf(resubmissions.values()),
                 restoreMillis,
                 holdsEffects,
-                policy.forks());
+                policy.forks(),
+                releaseMillis);
     }
 
     /** Marks the state as restored from a backup whose ids end at {@code timeMillis}. */
@@ -82,8 +86,11 @@ public final class PolicyState {
         policy = createPolicy(policy.version() + 1);
     }
 
-    private void releaseEffects(long timeMillis) {
-        holdsEffects = false;
+    private void releaseEffects(long timeMillis, boolean onlyCompensators) {
+        if (!onlyCompensators) {
+            holdsEffects = false;
+            releaseMillis = timeMillis;
+        }
         forks = policy.forks().stream()
                 .map(fork -> fork.releaseMillis() == Fork.UNRELEASED
                         ? new Fork(fork.restoreMillis(), Math.max(restoreMillis, timeMillis))
@@ -98,6 +105,7 @@ public final class PolicyState {
             restoreMillis = copy.restoreMillis();
             holdsEffects = copy.holdsEffects();
             forks = copy.forks();
+            releaseMillis = copy.releaseMillis();
             policy = createPolicy(copy.version() + 1);
         }
     }
@@ -126,7 +134,8 @@ public final class PolicyState {
         CommandResult result = new Accepted(0);
         switch (command) {
             case MetadataCommand.Contain contain -> result = addContainment(contain);
-            case MetadataCommand.ReleaseEffects(long timeMillis) -> releaseEffects(timeMillis);
+            case MetadataCommand.ReleaseEffects release ->
+                releaseEffects(release.timeMillis(), release.onlyCompensators());
             case MetadataCommand.Lift(String principal) -> containments.remove(principal);
             case MetadataCommand.RecordRetention(long retentionMillis) ->
                 containments.replaceAll((_, current) -> current.withDefaultRetention(retentionMillis));
@@ -252,7 +261,8 @@ public final class PolicyState {
                                 running.firstStartMillis()),
                 restoreMillis,
                 holdsEffects,
-                forks);
+                forks,
+                releaseMillis);
     }
 
     private List<Long> listRetryRepairIds() {

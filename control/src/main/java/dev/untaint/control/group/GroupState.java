@@ -10,6 +10,7 @@ import dev.untaint.model.id.Stamp;
 import dev.untaint.model.record.RecordView;
 import dev.untaint.model.record.Terms;
 import dev.untaint.model.repair.Closure;
+import dev.untaint.model.repair.EngineRun;
 import dev.untaint.model.repair.FieldBase;
 import dev.untaint.model.repair.FoldBases;
 import dev.untaint.model.repair.MemberBatch;
@@ -230,7 +231,7 @@ final class GroupState {
     }
 
     boolean mayHaveLostMemberSteps(Closure closure) {
-        return closure.findFirstMemberMillis() < lineage.getAcceptance().timeMillis();
+        return closure.mayPrecedeLoss(lineage.getAcceptance().timeMillis());
     }
 
     /** Returns the last epoch of which a record may have expired, or 0. */
@@ -368,6 +369,32 @@ final class GroupState {
                 .mapToLong(closure -> closure.selector().defaultFromMillis())
                 .max()
                 .orElse(0);
+    }
+
+    /** Returns the repairs whose revisions this group has lost, unless a later one has computed them again. */
+    List<Integer> listLostEpochs() {
+        List<Integer> epochs = new ArrayList<>();
+        for (Closure closure : getSavedClosures()) {
+            EngineRun run = closure.engineRun();
+            if (run != null && run.hasRevisions()) {
+                epochs.removeAll(run.recomputedEpochs());
+            } else if (run != null) {
+                epochs.add(closure.epoch());
+            }
+        }
+        return epochs;
+    }
+
+    /**
+     * A lost replay may have cancelled any effect of this group. So all wait until it is computed again, unless an
+     * operator has released them since the loss.
+     */
+    Policy getShardPolicy() {
+        Policy saved = getPolicy();
+        return saved.releaseMillis() < lineage.getAcceptance().timeMillis()
+                        && !listLostEpochs().isEmpty()
+                ? saved.withHeldEffects()
+                : saved;
     }
 
     /** Returns the retained closures, in epoch order. */

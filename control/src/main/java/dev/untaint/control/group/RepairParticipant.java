@@ -2,8 +2,6 @@ package dev.untaint.control.group;
 
 import dev.untaint.analysis.history.StreamState;
 import dev.untaint.model.id.Stamp;
-import dev.untaint.model.repair.Closure;
-import dev.untaint.model.repair.EngineRun;
 import dev.untaint.model.repair.LiveLoad;
 import dev.untaint.model.repair.WorkShare;
 import dev.untaint.model.topology.LayoutState;
@@ -343,21 +341,7 @@ final class RepairParticipant {
                 changedFields,
                 longestHoldMillis,
                 new ControlMessage.Activity(finishProgress.updateProgress(progress, nowMillis), waitingFor),
-                listLostEpochs(),
+                term.state.listLostEpochs(),
                 isSettled);
-    }
-
-    /** Returns the repairs whose revisions this group has lost, unless a later one has computed them again. */
-    private List<Integer> listLostEpochs() {
-        List<Integer> epochs = new ArrayList<>();
-        for (Closure closure : term.state.getSavedClosures()) {
-            EngineRun run = closure.engineRun();
-            if (run != null && run.hasRevisions()) {
-                epochs.removeAll(run.recomputedEpochs());
-            } else if (run != null) {
-                epochs.add(closure.epoch());
-            }
-        }
-        return epochs;
     }
 }

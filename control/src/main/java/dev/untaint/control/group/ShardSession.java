@@ -197,7 +197,7 @@ final class ShardSession {
                     fence,
                     feedState,
                     layout,
-                    term.state.getPolicy(),
+                    term.state.getShardPolicy(),
                     workShare,
                     term.state.getStreamLineages().getLossMillis(shard.id()),
                     term.state.findLastDefaultStartMillis(state.summary().finishedEpoch()),

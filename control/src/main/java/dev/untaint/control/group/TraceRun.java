@@ -364,9 +364,21 @@ abstract class TraceRun {
         return report;
     }
 
+    /** Before the loss, an operator may have released or replaced the children and emits that the lost repair added. */
+    private boolean mayRepeatLostWork() {
+        TraceCounts counts = getOutput().counts();
+        return setup.engine() != null
+                && !setup.engine().lostEpochs().isEmpty()
+                && counts.replay() != null
+                && counts.replay().newChildren() + counts.effects() > 0;
+    }
+
     /** Only a run that stages has feeds, and so knows what the repair does to effects. */
     private List<Finding> listShardFindings(Collection<ShardSession> sessions) {
         List<Finding> findings = new ArrayList<>();
+        if (mayRepeatLostWork()) {
+            findings.add(new Finding(Finding.Kind.HISTORY_GAPS, "", 1));
+        }
         for (ShardSession session : setup.scope() == null ? sessions : List.<ShardSession>of()) {
             findings.addAll(session.getStream().getState().summary().heldWork());
             if (oldestMemberMillis - Timestamps.MAX_SKEW_MILLIS

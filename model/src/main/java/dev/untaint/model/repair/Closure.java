@@ -153,6 +153,14 @@ public record Closure(
                 .orElse(Long.MAX_VALUE));
     }
 
+    /** Returns whether a loss accepted at {@code lossMillis}, or 0 for none, may include work of this repair. */
+    public boolean mayPrecedeLoss(long lossMillis) {
+        return findFirstMemberMillis() < lossMillis
+                || (lossMillis != 0
+                        && engineRun != null
+                        && !engineRun.recomputedEpochs().isEmpty());
+    }
+
     public long countMarkedRequests() {
         return batches.stream().mapToLong(MemberBatch::countMarkedRequests).sum();
     }

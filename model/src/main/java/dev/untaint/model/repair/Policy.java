@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
  * @param version increases with each change
  * @param resubmission the one that is running
  * @param restoreMillis that of the last of {@code forks}, or 0
- * @param holdsEffects no effect or compensator runs, from a restore until an operator's release
+ * @param holdsEffects no effect runs, from a restore until an operator's release
  * @param forks all restores that have led to this cluster, the oldest first
+ * @param releaseMillis when an operator last released the effects, or 0
  */
 public record Policy(
         long version,
@@ -20,8 +21,9 @@ public record Policy(
         @Nullable ResubmissionOrder resubmission,
         @Since(10) long restoreMillis,
         @Since(10) boolean holdsEffects,
-        @Since(12) List<Fork> forks) {
-    public static final Policy EMPTY = new Policy(0, List.of(), null, 0, false, List.of());
+        @Since(12) List<Fork> forks,
+        @Since(12) long releaseMillis) {
+    public static final Policy EMPTY = new Policy(0, List.of(), null, 0, false, List.of(), 0);
 
     /** Schema version 11 has no {@code forks}, and no time of the release. */
     public Policy {
@@ -45,6 +47,16 @@ public record Policy(
             boolean retryFailed,
             @Since(5) List<Long> retryRepairIds,
             @Since(8) long firstStartMillis) {}
+
+    /** Compensators may be released before effects, so that the repairs behind their own can commit first. */
+    public boolean holdsCompensators() {
+        return !forks.isEmpty() && forks.getLast().releaseMillis() == Fork.UNRELEASED;
+    }
+
+    /** Returns this version for the shards of a group that holds their effects for a reason of its own. */
+    public Policy withHeldEffects() {
+        return new Policy(version, containments, resubmission, restoreMillis, true, forks, releaseMillis);
+    }
 
     public @Nullable Containment findContainment(String principal) {
         for (int index = 0; index < containments.size(); index++) {

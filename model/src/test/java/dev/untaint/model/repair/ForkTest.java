@@ -46,7 +46,7 @@ class ForkTest {
 
     @Test
     void policyOfAnEarlierReleaseHasItsFork() {
-        assertThat(new Policy(1, List.of(), null, BACKUP_MILLIS, true, List.of()).forks())
+        assertThat(new Policy(1, List.of(), null, BACKUP_MILLIS, true, List.of(), 0).forks())
                 .containsExactly(new Fork(BACKUP_MILLIS, Fork.UNRELEASED));
     }
 

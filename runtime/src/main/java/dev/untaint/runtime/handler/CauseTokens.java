@@ -10,7 +10,9 @@ import dev.untaint.config.InvalidConfigException;
 import dev.untaint.config.RestoreSource;
 import dev.untaint.config.tls.ClusterTls;
 import dev.untaint.model.codec.ByteWriter;
+import dev.untaint.model.codec.MalformedDataException;
 import dev.untaint.model.id.Ids;
+import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.Cause;
 import dev.untaint.model.record.Sha256;
 import java.security.GeneralSecurityException;
@@ -19,6 +21,8 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +38,11 @@ public final class CauseTokens {
     private static final int VERSION = 1;
     private static final int SIGNATURE_BYTES = 16;
 
+    /** Without TLS every client can act as any node, so the key need not be secret. */
+    private static final SecretKeySpec PUBLIC_KEY = new SecretKeySpec(HEADER.getBytes(UTF_8), ALGORITHM);
+
+    private static final Pattern KEY_WITH_TLS_START = Pattern.compile(".*\\.(\\d{13})");
+
     private final String clusterId;
     private final List<RestoreSource> sources;
     private final Supplier<byte[]> keyLoader;
@@ -46,12 +55,11 @@ public final class CauseTokens {
         this.keyLoader = keyLoader;
     }
 
-    /** Without TLS every client can act as any node, so the key need not be secret. */
     public static CauseTokens create(ClusterFile cluster) {
         return new CauseTokens(
                 cluster.clusterId(),
                 cluster.restoredFrom(),
-                () -> ClusterTls.find(cluster).map(ClusterTls::readCauseKey).orElseGet(() -> HEADER.getBytes(UTF_8)));
+                () -> ClusterTls.find(cluster).map(ClusterTls::readCauseKey).orElseGet(PUBLIC_KEY::getEncoded));
     }
 
     /** Throws {@link UntaintException} if the key is missing. */
@@ -59,7 +67,7 @@ public final class CauseTokens {
         var token = new ByteWriter();
         token.writeByte(VERSION);
         Cause.CODEC.write(token, cause);
-        token.writeRaw(computeSignature(clusterId, token.getArray(), token.size()), 0, SIGNATURE_BYTES);
+        token.writeRaw(computeSignature(getKey(), clusterId, token.getArray(), token.size()), 0, SIGNATURE_BYTES);
         return Base64.getUrlEncoder().withoutPadding().encodeToString(token.toByteArray());
     }
 
@@ -85,8 +93,33 @@ public final class CauseTokens {
     }
 
     private boolean isSignedBy(String signerId, byte[] token, int length) {
-        return MessageDigest.isEqual(
-                computeSignature(signerId, token, length), Arrays.copyOfRange(token, length, token.length));
+        byte[] signature = Arrays.copyOfRange(token, length, token.length);
+        return MessageDigest.isEqual(computeSignature(getKey(), signerId, token, length), signature)
+                || (MessageDigest.isEqual(computeSignature(PUBLIC_KEY, signerId, token, length), signature)
+                        && precedesTls(token, length));
+    }
+
+    /** Anyone can write a token with the public key, so no part of it is trusted to be well-formed. */
+    private boolean precedesTls(byte[] token, int length) {
+        Matcher matcher = KEY_WITH_TLS_START.matcher(new String(getKey().getEncoded(), UTF_8));
+        if (!matcher.matches()) {
+            return false;
+        }
+        long limitMillis = Long.parseLong(matcher.group(1));
+        Cause cause;
+        try {
+            cause = decodeCause(token, length);
+        } catch (MalformedDataException _) {
+            return false;
+        }
+        return Ids.isEmitId(cause.emitId())
+                && cause.epoch() >= 0
+                && cause.timestamp() >= 0
+                && Timestamps.getTimeMillis(cause.timestamp()) <= limitMillis
+                && cause.effectId() > Ids.NONE
+                && Ids.getTimeMillis(cause.effectId()) <= limitMillis
+                && cause.requestId() > Ids.NONE
+                && (Ids.isDerived(cause.requestId()) || Ids.getTimeMillis(cause.requestId()) <= limitMillis);
     }
 
     private static Cause decodeCause(byte[] token, int length) {
@@ -114,10 +147,10 @@ public final class CauseTokens {
         return new InvalidRequestException("the header " + HEADER + " is not the token of an effect of this cluster");
     }
 
-    private byte[] computeSignature(String signerId, byte[] content, int length) {
+    private static byte[] computeSignature(SecretKeySpec signingKey, String signerId, byte[] content, int length) {
         try {
             Mac mac = Mac.getInstance(ALGORITHM);
-            mac.init(getKey());
+            mac.init(signingKey);
             mac.update(Sha256.computeDigest(signerId.getBytes(UTF_8)));
             mac.update(content, 0, length);
             return Arrays.copyOf(mac.doFinal(), SIGNATURE_BYTES);

@@ -10,6 +10,7 @@ import dev.untaint.api.UntaintException;
 import dev.untaint.config.InvalidConfigException;
 import dev.untaint.config.RestoreSource;
 import dev.untaint.model.id.Ids;
+import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.Cause;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,6 +82,20 @@ class CauseTokensTest {
         assertThatThrownBy(() ->
                         tokens.verify(createRestoredTokens(effectMillis, 3).sign(CAUSE)))
                 .isInstanceOf(InvalidRequestException.class);
+    }
+
+    @Test
+    void tokenWithoutASecretKeyIsValidOnlyForAnEffectFromBeforeTls() {
+        long effectMillis = Ids.START_MILLIS + 1_000;
+        long id = Ids.create(effectMillis, 0, false, 0);
+        var cause = new Cause(id, id + 1, CAUSE.emitId(), 0, Timestamps.createFirst(effectMillis), CAUSE.kind());
+        String token = createTokens("cluster", CauseTokens.HEADER).sign(cause);
+
+        assertThat(createTokens("cluster", "key." + effectMillis).verify(token)).isEqualTo(cause);
+        assertThat(List.of("key", "key." + (effectMillis - 1)))
+                .allSatisfy(key -> assertThatThrownBy(
+                                () -> createTokens("cluster", key).verify(token))
+                        .isInstanceOf(InvalidRequestException.class));
     }
 
     private static CauseTokens createRestoredTokens(long idLimitMillis, int epoch) {

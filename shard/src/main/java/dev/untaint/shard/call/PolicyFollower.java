@@ -47,7 +47,8 @@ public final class PolicyFollower {
     }
 
     public void onPolicy(Policy next) {
-        if (next.version() > policy.version()) {
+        if (next.version() > policy.version()
+                || (next.version() == policy.version() && next.holdsEffects() != policy.holdsEffects())) {
             policy = next;
             if (!next.forks().isEmpty()) {
                 context.ids.setFork(next.forks().size(), next.forks().getLast().getOriginalIdLimitMillis());

@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
  * waiting -> unchecked -> in {@link EffectHolds} -> waiting, or held -> waiting      during a containment
  * in {@link EffectHolds} -> deferred -> in {@link EffectHolds}                       while its request runs
  * waiting -> draining -> waiting                                                    during a split
- * waiting -> suspended -> waiting                                                   after a restore
+ * waiting -> suspended -> waiting                                                   after a restore or a loss
  * </pre>
  */
 public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
@@ -216,7 +216,7 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         requeueSuspended();
     }
 
-    /** Makes the effects due again that a restore has held. */
+    /** Makes the effects due again that a restore or an accepted loss has held. */
     void requeueSuspended() {
         suspended = queues.retireQueue(suspended);
         requeueRetiredEntries();
@@ -249,9 +249,9 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         return entry != null && duplicates.mayHaveDuplicate(entry.stored);
     }
 
-    /** Returns whether the cluster is restored, and no effect or compensator may run yet. */
+    /** Returns whether the cluster is restored, and no compensator may run yet. */
     public boolean isHeldAfterRestore() {
-        return host.getPolicy().holdsEffects();
+        return host.getPolicy().holdsCompensators();
     }
 
     /** Runs {@code action} when the state of {@code effectId} may no longer be {@link State#ATTEMPTING}. */
@@ -409,7 +409,7 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         } else if (holds.needsCheck(entry.clearedPolicyVersion)) {
             waiting.getBacklog(entry).onDeferred();
             unchecked.add(entry);
-        } else if (isHeldAfterRestore()
+        } else if (host.getPolicy().holdsEffects()
                 || (entry.state == State.NOT_ATTEMPTED && duplicates.holdsEffect(entry.stored))) {
             waiting.getBacklog(entry).onDeferred();
             suspended.add(entry);

@@ -21,6 +21,7 @@ import dev.untaint.model.repair.RepairKind;
 import dev.untaint.protocol.message.StreamMessage;
 import dev.untaint.simulator.cluster.GroupBackup;
 import dev.untaint.simulator.environment.EventQueue;
+import dev.untaint.simulator.workload.Administrator;
 import dev.untaint.simulator.workload.ClientRequest;
 import dev.untaint.simulator.workload.EffectType;
 import dev.untaint.simulator.workload.Instruction;
@@ -143,6 +144,55 @@ class LostReplayTest {
 
         assertThat(scenario.getSimulation().getAdministrator().getConfirmations(repairId + 1))
                 .containsExactly(Confirmation.ALLOW_HISTORY_GAPS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void effectsWaitForTheReapplicationOrARelease(boolean isReleased) {
+        var scenario = new Scenario();
+        scenario.runCommand(FORGER, B, set(1));
+        var forged = new Instruction.Emit(EffectType.PAYOUT, 10_000, "forged");
+        scenario.runCommand(USER, B, GET, new Instruction.Choose(List.of(List.of(), List.of(forged))));
+        scenario.runCommand(USER, B, new Instruction.Emit(EffectType.PAYOUT, 10_000, "honest"));
+        GroupBackup backup = GroupBackup.create(scenario.getCluster(), 1);
+        long repairId = scenario.runRepair(RepairKind.REPLAY, FORGER);
+        Scenario.Hold tasks = scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.TaskResult);
+
+        scenario.restoreAndAcceptLoss(backup);
+
+        assertThat(scenario.listDeliveredPayloads()).isEmpty();
+        if (isReleased) {
+            Administrator administrator = scenario.getSimulation().getAdministrator();
+            administrator.submitAfter(0, new MetadataCommand.Cancel(repairId + 1, "test"));
+            administrator.submitAfter(0, new MetadataCommand.ReleaseEffects(Long.MAX_VALUE, false));
+            scenario.runFor(1_000);
+        }
+        tasks.discard();
+        scenario.runFor(40_000);
+        assertThat(scenario.listDeliveredPayloads())
+                .containsExactlyInAnyOrderElementsOf(isReleased ? List.of("forged", "honest") : List.of("honest"));
+    }
+
+    /** The lost replay has held that work, and an operator may have released it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reapplicationNeedsAConfirmationIfItAddsAChildOrAnEmit(boolean addsChild) {
+        var scenario = new Scenario();
+        Instruction added = addsChild
+                ? new Instruction.Send(Program.createCommand(A, add(80)), 10_000)
+                : new Instruction.Emit(EffectType.PAYOUT, 0, "80");
+        scenario.runCommand(FORGER, B, set(1));
+        scenario.runCommand(USER, B, GET, new Instruction.Choose(List.of(List.of(added), List.of())));
+        scenario.runFor(2_000);
+        GroupBackup backup = GroupBackup.create(scenario.getCluster(), 1);
+        long repairId = scenario.runRepair(RepairKind.REPLAY, FORGER);
+        scenario.releaseHeldWork();
+        scenario.runFor(12_000);
+
+        scenario.restoreAndAcceptLoss(backup);
+
+        assertThat(scenario.getSimulation().getAdministrator().getConfirmations(repairId + 1))
+                .contains(Confirmation.ALLOW_HISTORY_GAPS);
     }
 
     static IntStream listSeeds() {

@@ -82,7 +82,7 @@ public record GroupClosure(
 
     /** Returns whether steps of the members may be among the entries that this group has lost. */
     public boolean mayHaveLostMemberSteps() {
-        return closure.findFirstMemberMillis() < lossMillis;
+        return closure.mayPrecedeLoss(lossMillis);
     }
 
     /** Returns whether the history still has every write of the members, which a replay needs. */

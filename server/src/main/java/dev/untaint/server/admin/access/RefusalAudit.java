@@ -54,6 +54,7 @@ public final class RefusalAudit {
             new ActionRoute("DELETE", "tokens/([^/]+)", "token.revoke", "token $1"),
             new ActionRoute("POST", "services/([^/]+)/state", AuditEntry.IMPORT, "service $1"),
             new ActionRoute("POST", "release-effects", "effects.release", "cluster"),
+            new ActionRoute("POST", "duplicate-effects/resolutions", "effects.resolve", "cluster"),
             new ActionRoute("POST", "checkpoints", "checkpoint.create", "cluster"),
             new ActionRoute("POST", "children/dismissals", "children.dismiss", "cluster"),
             new ActionRoute("POST", "groups/([^/]+)/accept-loss", "loss.accept", "log group $1"),

@@ -2,7 +2,10 @@ package dev.untaint.server.admin.backup;
 
 import dev.untaint.control.backup.Cut;
 import dev.untaint.control.backup.CutDriver;
+import dev.untaint.control.coordinator.Coordinator;
 import dev.untaint.control.coordinator.MetadataCommand;
+import dev.untaint.control.coordinator.Repair;
+import dev.untaint.control.coordinator.RepairStatus;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.routing.AccessControl;
@@ -13,6 +16,7 @@ import dev.untaint.server.admin.routing.Routing;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -76,13 +80,19 @@ public final class BackupEndpoints {
         Json.respond(context, Map.of());
     }
 
+    /** A queued repair may cancel effects, and may wait behind one whose compensators wait for this call. */
     private void releaseEffects(Context context) {
+        List<String> queuedIds = local.readCoordinator(Coordinator::listStatuses).stream()
+                .map(RepairStatus::repair)
+                .filter(repair -> repair.state() instanceof Repair.Queued)
+                .map(repair -> String.valueOf(repair.id()))
+                .toList();
         local.submit(
                 context,
                 "effects.release",
                 "cluster",
-                "",
-                new MetadataCommand.ReleaseEffects(local.getClusterTimeMillis()));
-        Json.respond(context, Map.of());
+                queuedIds.isEmpty() ? "" : "only compensators",
+                new MetadataCommand.ReleaseEffects(local.getClusterTimeMillis(), !queuedIds.isEmpty()));
+        Json.respond(context, Map.of("awaited_repair_ids", queuedIds));
     }
 }

@@ -68,7 +68,8 @@ public final class RepairStatusJson {
         SelectorResolver.describeHandlerExclusion(repair.selector()).ifPresent(warnings::add);
         if (status.counts().countFindings(Finding.Kind.LOST_REPLAYS) > 0) {
             warnings.add(
-                    "a log group has lost this repair's reruns in an accepted loss, so its keys may have wrong values"
+                    "a log group has lost this repair's reruns in an accepted loss, so its keys may have wrong values,"
+                            + " and the effects of that group wait,"
                             + " until the repair with the mode reapply is done. If that one is a plan, apply it. If"
                             + " it is cancelled, resubmit this repair");
         }
