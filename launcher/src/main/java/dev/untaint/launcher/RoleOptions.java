@@ -1,5 +1,6 @@
 package dev.untaint.launcher;
 
+import dev.untaint.server.replica.CrashFiles;
 import dev.untaint.config.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,7 +30,11 @@ public final class RoleOptions {
 
     /** Returns the options for {@code node} that precede {@code overrides} on its command line. */
     public static List<String> getDefaults(NodeConfig node, List<String> overrides) {
-        return getDefaults(node.isLogNodeOrSpare(), overrides);
+        List<String> options = getDefaults(node.isLogNodeOrSpare(), overrides);
+if (node.isLogNodeOrSpare()) {
+options.add(CrashFiles.createJvmOption(node.dataDirectory()));
+}
+return options;
     }
 
     public static List<String> getDefaults(boolean isLogNode, List<String> overrides) {

@@ -25,9 +25,10 @@ public final class NodeOptionsPrinter {
             RunNodeCommand command = new RunNodeCommand();
             new CommandLine(command).setExpandAtFiles(false).parseArgs(arguments);
             Path file = command.source.clusterFile;
-            boolean isLogNode = file != null
-                    && ClusterFile.read(file).getNode(command.nodeName).isLogNodeOrSpare();
-            RoleOptions.getDefaults(isLogNode, overrides).forEach(System.out::println);
+            List<String> options = file == null
+? RoleOptions.getDefaults(false, overrides)
+: RoleOptions.getDefaults(ClusterFile.read(file).getNode(command.nodeName), overrides);
+options.forEach(System.out::println);
         } catch (ParameterException | IllegalArgumentException | UncheckedIOException _) {
             // The command itself prints the help or the error.
         }

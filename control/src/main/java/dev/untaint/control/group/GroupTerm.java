@@ -1,5 +1,7 @@
 package dev.untaint.control.group;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.untaint.model.id.Stamp;
 import dev.untaint.model.id.Timestamps;
 import dev.untaint.protocol.environment.CorruptHistoryException;
@@ -25,7 +27,7 @@ final class GroupTerm {
     final TimelineRecorder timelines;
 
     /** The drivers that have a reservation of the memory budget. */
-    final List<RunDriver> tracerDrivers = new ArrayList<>();
+    final List<TracingDriver> tracerDrivers = new ArrayList<>();
 
     /** One entry for each unapplied proposal. The log applies them in order. */
     private final ArrayDeque<Runnable> continuations = new ArrayDeque<>();
@@ -60,9 +62,20 @@ final class GroupTerm {
         continuations.remove().run();
     }
 
-    void releaseTracers(Predicate<RunDriver> isDropped) {
+    /** Also stops the drivers whose work has ended nodes, so it must precede each of their calls. */
+void releaseTracers(Predicate<RunDriver> isDropped) {
         tracerDrivers.stream().filter(isDropped).forEach(RunDriver::releaseMemory);
         tracerDrivers.removeIf(isDropped);
+Set<String> activeWork = new HashSet<>();
+for (TracingDriver driver : tracerDrivers) {
+String refusal = driver.isComputing() ? node.crashes().findRefusal(driver.getWorkName()) : "";
+if (!refusal.isEmpty()) {
+driver.refuse(refusal);
+} else if (driver.isComputing()) {
+activeWork.add(driver.getWorkName());
+}
+}
+node.crashes().setActiveWork(activeWork);
     }
 
     void recordRequestTime(long timeMillis) {

@@ -22,7 +22,7 @@ import java.util.function.Consumer;
  * Runs one replay engine on background threads, one bounded call at a time, and moves its batches, tasks and revisions.
  * Once the engine's revisions are durable, {@link RevisionFeeds} turns them into feeds.
  */
-final class ReplayDriver implements RunDriver {
+final class ReplayDriver implements TracingDriver {
     /** What the engine works on. {@code round} is 0, and {@code endOffset} negative, before the first round. */
     record Window(long round, long endOffset, long cutTimestamp, PassDecision decision) {
         static final Window NONE = new Window(0, -1, 0, PassDecision.NONE);
@@ -32,6 +32,7 @@ final class ReplayDriver implements RunDriver {
     final RevisionSender revisions;
     final ExecutorClient executors;
     private final GroupTerm term;
+private final String workName;
     private final MemoryBudget.Reservation memory;
     private final ReplayWorker worker;
     private final RevisionFeeds feeds;
@@ -60,6 +61,7 @@ final class ReplayDriver implements RunDriver {
             KeyThrottles throttles,
             Consumer<MemberBatch> onMemberChange) {
         this.term = term;
+workName = TracingDriver.formatWorkName(setup);
         this.throttles = throttles;
         this.onMemberChange = onMemberChange;
         memory = term.node.tracerBudget().createReservation();
@@ -100,8 +102,18 @@ final class ReplayDriver implements RunDriver {
         return failure.isEmpty() ? feeds.getRefusal() : failure;
     }
 
-    /** Stops the engine for good. */
-    void refuse(String reason) {
+    @Override
+public String getWorkName() {
+return workName;
+}
+
+@Override
+public boolean isComputing() {
+return !released && !output.idle();
+}
+
+@Override
+public void refuse(String reason) {
         failure = reason;
         releaseMemory();
         term.loop.requestRun();

@@ -24,11 +24,12 @@ import org.jspecify.annotations.Nullable;
  * Runs one tracer on background threads, one bounded call at a time, and moves its output into the shards' feeds. All
  * methods run on the owner thread. Nothing here is durable.
  */
-final class TracerDriver implements RunDriver {
+final class TracerDriver implements TracingDriver {
 
     final EvaluationRequests evaluations;
 
     private final GroupTerm term;
+private final String workName;
     private final MemoryBudget.Reservation memory;
     private final int epoch;
     private final CallPacer pacer;
@@ -54,8 +55,9 @@ final class TracerDriver implements RunDriver {
     private boolean feedsPaused;
 
     /** {@code onOutput} must arrange for the next call. */
-    TracerDriver(GroupTerm term, TraceJob job, Consumer<TraceOutput> onOutput) {
+    TracerDriver(GroupTerm term, String workName, TraceJob job, Consumer<TraceOutput> onOutput) {
         this.term = term;
+this.workName = workName;
         evaluations = new EvaluationRequests(term);
         this.epoch = job.epoch();
         this.onOutput = onOutput;
@@ -81,13 +83,30 @@ final class TracerDriver implements RunDriver {
                 0,
                 Long.MAX_VALUE,
                 true);
-        TracerDriver driver = new TracerDriver(term, job.withPins(closure.pins()), _ -> term.loop.requestRun());
+        TracerDriver driver = new TracerDriver(term, TracingDriver.formatWorkName(closure.repairId()), job.withPins(closure.pins()), _ -> term.loop.requestRun());
         closure.batches().forEach(driver::addMembers);
         driver.setEndOffset(closure.endOffset());
         return driver;
     }
 
     @Override
+public String getWorkName() {
+return workName;
+}
+
+@Override
+public boolean isComputing() {
+return tracer != null && !output.idle();
+}
+
+@Override
+public void refuse(String reason) {
+failure = reason;
+releaseMemory();
+term.loop.requestRun();
+}
+
+@Override
     public void releaseMemory() {
         memory.close();
         if (tracer != null) {

@@ -46,7 +46,7 @@ final class TracerRun extends TraceRun {
         exchange = new MemberExchange(
                 term.node, directive.id(), batch -> getDriver().addMembers(batch));
         exchange.startRun(directive.id(), setup.leaders());
-        driver = new TracerDriver(term, createJob(term.state.getClosures(), coveredFromMillis), output -> {
+        driver = new TracerDriver(term, TracingDriver.formatWorkName(setup), createJob(term.state.getClosures(), coveredFromMillis), output -> {
             output.added().forEach(this::addMemberChange);
             exchange.addFound(output.found());
             if (!skipsReconciliation() || !getDriver().isIdle()) {

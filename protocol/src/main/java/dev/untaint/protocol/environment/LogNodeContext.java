@@ -26,7 +26,7 @@ public record LogNodeContext(
         long retentionMillis,
         long maxClosureSize,
         MemoryBudget tracerBudget,
-        ShardAddresses shardAddresses) {
+        ShardAddresses shardAddresses, CrashHistory crashes) {
     public LogNodeContext(
             int nodeId,
             Supplier<Topology> topology,
@@ -45,7 +45,7 @@ public record LogNodeContext(
                 retentionMillis,
                 maxClosureSize,
                 tracerBudget,
-                new ShardAddresses());
+                new ShardAddresses(), new CrashHistory());
     }
 
     public LogNodeContext withEnvironment(Environment other) {
@@ -57,8 +57,7 @@ public record LogNodeContext(
                 clusterClock,
                 retentionMillis,
                 maxClosureSize,
-                tracerBudget,
-                shardAddresses);
+                tracerBudget, shardAddresses, crashes);
     }
 
     public int getGroup() {

@@ -1,5 +1,6 @@
 package dev.untaint.server.replica;
 
+import dev.untaint.protocol.message.HealthMessage;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.LogNodeConfig;
@@ -143,6 +144,10 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
                     ReplicaOptions.DEFAULT_CHECKPOINT_THRESHOLD_BYTES));
         }
         TrackingSetting.pin(config.dataDirectory(), trackingEnabled);
+var crashFiles = new CrashFiles(config.dataDirectory(), Runtime.getRuntime().maxMemory());
+var crashes = new HealthMessage.Crashes(crashFiles.readCrashes());
+context.crashes().setCrashes(context.nodeId(), crashes.workNames());
+context.crashes().setListener(crashFiles::saveActiveWork);
         host.start(this);
         startReplica(
                 getGroupName(config.group()),
@@ -177,6 +182,7 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
             followClusterFile();
             losses.logChange();
             losses.updateShardCheck();
+context.sendToReplicas(config.group(), crashes);
             placement.sendHeartbeat(Integer.MAX_VALUE, null);
         });
     }
@@ -310,7 +316,9 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
         health.onMessage(senderNodeId, message);
         if (message instanceof ControlMessage.TimeSample sample) {
             context.clusterClock().onSample(senderNodeId, sample);
-        } else if (Coordinator.isReceiver(message)) {
+        } else if (message instanceof HealthMessage.Crashes crashes) {
+context.crashes().setCrashes(senderNodeId, crashes.workNames());
+} else if (Coordinator.isReceiver(message)) {
             MetadataMachine metadataMachine = metadata;
             if (metadataMachine != null) {
                 metadataMachine.deliverMessage(coordinator -> coordinator.onMessage(senderNodeId, message));
