@@ -13,8 +13,7 @@ An `OutOfMemoryError` failed its handler, so a child request stayed half done an
 | **Abort the step, and discard the session if the shard's own code fails** | Chosen. Both paths existed, for timeouts and for exceptions. |
 
 The aborted step records its reads. A child request runs again, and shares the bound of timeouts: 6 attempts and 2 minutes, after which it is listed as interrupted. An operation in a repair blocks that repair.
-The tests inject the error. A really full heap was not tested, and it can still end the event loop's thread outside the shard's tasks, which stops the process's shards until a failover or a restart.
-`NodeEventLoopTest` shows that, and is expected to fail. Restarting the loop was rejected: a message that it has half read would be lost or repeated without a disconnect.
+The tests inject the error. A really full heap was not tested. Outside the shard's tasks, the event loop [closes its connections and goes on](bugs/full-heap-ends-event-loop.md).
 
 With 1,000 processes on one machine, one could not start a thread while it read a shared ring. No JVM option covers that, so its loop ended, and it accepted connections for minutes without answering.
 Such an error now closes that connection, as it does for a socket. And a node that is a process of its own exits if a loop ends, or any thread has an uncaught `OutOfMemoryError`. The exit itself has no test.

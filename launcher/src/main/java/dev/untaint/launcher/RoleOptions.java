@@ -1,7 +1,7 @@
 package dev.untaint.launcher;
 
-import dev.untaint.server.replica.CrashFiles;
 import dev.untaint.config.NodeConfig;
+import dev.untaint.server.replica.CrashFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,10 +31,10 @@ public final class RoleOptions {
     /** Returns the options for {@code node} that precede {@code overrides} on its command line. */
     public static List<String> getDefaults(NodeConfig node, List<String> overrides) {
         List<String> options = getDefaults(node.isLogNodeOrSpare(), overrides);
-if (node.isLogNodeOrSpare()) {
-options.add(CrashFiles.createJvmOption(node.dataDirectory()));
-}
-return options;
+        if (node.isLogNodeOrSpare()) {
+            options.add(CrashFiles.createJvmOption(node.dataDirectory()));
+        }
+        return options;
     }
 
     public static List<String> getDefaults(boolean isLogNode, List<String> overrides) {

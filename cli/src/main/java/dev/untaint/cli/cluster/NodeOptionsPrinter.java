@@ -26,9 +26,9 @@ public final class NodeOptionsPrinter {
             new CommandLine(command).setExpandAtFiles(false).parseArgs(arguments);
             Path file = command.source.clusterFile;
             List<String> options = file == null
-? RoleOptions.getDefaults(false, overrides)
-: RoleOptions.getDefaults(ClusterFile.read(file).getNode(command.nodeName), overrides);
-options.forEach(System.out::println);
+                    ? RoleOptions.getDefaults(false, overrides)
+                    : RoleOptions.getDefaults(ClusterFile.read(file).getNode(command.nodeName), overrides);
+            options.forEach(System.out::println);
         } catch (ParameterException | IllegalArgumentException | UncheckedIOException _) {
             // The command itself prints the help or the error.
         }

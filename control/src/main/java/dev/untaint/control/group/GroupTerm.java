@@ -1,7 +1,5 @@
 package dev.untaint.control.group;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.untaint.model.id.Stamp;
 import dev.untaint.model.id.Timestamps;
 import dev.untaint.protocol.environment.CorruptHistoryException;
@@ -11,8 +9,10 @@ import dev.untaint.protocol.environment.ReplicatedLog;
 import dev.untaint.protocol.environment.UnreadableHistoryException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -63,19 +63,19 @@ final class GroupTerm {
     }
 
     /** Also stops the drivers whose work has ended nodes, so it must precede each of their calls. */
-void releaseTracers(Predicate<RunDriver> isDropped) {
+    void releaseTracers(Predicate<RunDriver> isDropped) {
         tracerDrivers.stream().filter(isDropped).forEach(RunDriver::releaseMemory);
         tracerDrivers.removeIf(isDropped);
-Set<String> activeWork = new HashSet<>();
-for (TracingDriver driver : tracerDrivers) {
-String refusal = driver.isComputing() ? node.crashes().findRefusal(driver.getWorkName()) : "";
-if (!refusal.isEmpty()) {
-driver.refuse(refusal);
-} else if (driver.isComputing()) {
-activeWork.add(driver.getWorkName());
-}
-}
-node.crashes().setActiveWork(activeWork);
+        Set<String> activeWork = new HashSet<>();
+        for (TracingDriver driver : tracerDrivers) {
+            String refusal = driver.isComputing() ? node.crashes().findRefusal(driver.getWorkName()) : "";
+            if (!refusal.isEmpty()) {
+                driver.refuse(refusal);
+            } else if (driver.isComputing()) {
+                activeWork.add(driver.getWorkName());
+            }
+        }
+        node.crashes().setActiveWork(activeWork);
     }
 
     void recordRequestTime(long timeMillis) {

@@ -32,7 +32,7 @@ final class ReplayDriver implements TracingDriver {
     final RevisionSender revisions;
     final ExecutorClient executors;
     private final GroupTerm term;
-private final String workName;
+    private final String workName;
     private final MemoryBudget.Reservation memory;
     private final ReplayWorker worker;
     private final RevisionFeeds feeds;
@@ -61,7 +61,7 @@ private final String workName;
             KeyThrottles throttles,
             Consumer<MemberBatch> onMemberChange) {
         this.term = term;
-workName = TracingDriver.formatWorkName(setup);
+        workName = TracingDriver.formatWorkName(setup);
         this.throttles = throttles;
         this.onMemberChange = onMemberChange;
         memory = term.node.tracerBudget().createReservation();
@@ -103,17 +103,17 @@ workName = TracingDriver.formatWorkName(setup);
     }
 
     @Override
-public String getWorkName() {
-return workName;
-}
+    public String getWorkName() {
+        return workName;
+    }
 
-@Override
-public boolean isComputing() {
-return !released && !output.idle();
-}
+    @Override
+    public boolean isComputing() {
+        return !released && !output.idle();
+    }
 
-@Override
-public void refuse(String reason) {
+    @Override
+    public void refuse(String reason) {
         failure = reason;
         releaseMemory();
         term.loop.requestRun();

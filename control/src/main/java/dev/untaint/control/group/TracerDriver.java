@@ -29,7 +29,7 @@ final class TracerDriver implements TracingDriver {
     final EvaluationRequests evaluations;
 
     private final GroupTerm term;
-private final String workName;
+    private final String workName;
     private final MemoryBudget.Reservation memory;
     private final int epoch;
     private final CallPacer pacer;
@@ -57,7 +57,7 @@ private final String workName;
     /** {@code onOutput} must arrange for the next call. */
     TracerDriver(GroupTerm term, String workName, TraceJob job, Consumer<TraceOutput> onOutput) {
         this.term = term;
-this.workName = workName;
+        this.workName = workName;
         evaluations = new EvaluationRequests(term);
         this.epoch = job.epoch();
         this.onOutput = onOutput;
@@ -83,30 +83,34 @@ this.workName = workName;
                 0,
                 Long.MAX_VALUE,
                 true);
-        TracerDriver driver = new TracerDriver(term, TracingDriver.formatWorkName(closure.repairId()), job.withPins(closure.pins()), _ -> term.loop.requestRun());
+        TracerDriver driver = new TracerDriver(
+                term,
+                TracingDriver.formatWorkName(closure.repairId()),
+                job.withPins(closure.pins()),
+                _ -> term.loop.requestRun());
         closure.batches().forEach(driver::addMembers);
         driver.setEndOffset(closure.endOffset());
         return driver;
     }
 
     @Override
-public String getWorkName() {
-return workName;
-}
+    public String getWorkName() {
+        return workName;
+    }
 
-@Override
-public boolean isComputing() {
-return tracer != null && !output.idle();
-}
+    @Override
+    public boolean isComputing() {
+        return tracer != null && !output.idle();
+    }
 
-@Override
-public void refuse(String reason) {
-failure = reason;
-releaseMemory();
-term.loop.requestRun();
-}
+    @Override
+    public void refuse(String reason) {
+        failure = reason;
+        releaseMemory();
+        term.loop.requestRun();
+    }
 
-@Override
+    @Override
     public void releaseMemory() {
         memory.close();
         if (tracer != null) {

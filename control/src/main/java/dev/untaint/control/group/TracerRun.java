@@ -46,13 +46,17 @@ final class TracerRun extends TraceRun {
         exchange = new MemberExchange(
                 term.node, directive.id(), batch -> getDriver().addMembers(batch));
         exchange.startRun(directive.id(), setup.leaders());
-        driver = new TracerDriver(term, TracingDriver.formatWorkName(setup), createJob(term.state.getClosures(), coveredFromMillis), output -> {
-            output.added().forEach(this::addMemberChange);
-            exchange.addFound(output.found());
-            if (!skipsReconciliation() || !getDriver().isIdle()) {
-                term.loop.requestRun();
-            }
-        });
+        driver = new TracerDriver(
+                term,
+                TracingDriver.formatWorkName(setup),
+                createJob(term.state.getClosures(), coveredFromMillis),
+                output -> {
+                    output.added().forEach(this::addMemberChange);
+                    exchange.addFound(output.found());
+                    if (!skipsReconciliation() || !getDriver().isIdle()) {
+                        term.loop.requestRun();
+                    }
+                });
     }
 
     @Override

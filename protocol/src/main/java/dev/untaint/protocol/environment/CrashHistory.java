@@ -31,7 +31,8 @@ public final class CrashHistory {
         }
         return crashCount < MAX_CRASH_COUNT
                 ? ""
-                : "log nodes have run out of heap " + crashCount + " times while they computed this, so it is not started again; restart them with more heap";
+                : "log nodes have run out of heap " + crashCount
+                        + " times while they computed this, so it is not started again; restart them with more heap";
     }
 
     /** Sets the work that this node computes now. Only the owner thread may call it. */

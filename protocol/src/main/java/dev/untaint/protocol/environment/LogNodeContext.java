@@ -26,7 +26,8 @@ public record LogNodeContext(
         long retentionMillis,
         long maxClosureSize,
         MemoryBudget tracerBudget,
-        ShardAddresses shardAddresses, CrashHistory crashes) {
+        ShardAddresses shardAddresses,
+        CrashHistory crashes) {
     public LogNodeContext(
             int nodeId,
             Supplier<Topology> topology,
@@ -45,7 +46,8 @@ public record LogNodeContext(
                 retentionMillis,
                 maxClosureSize,
                 tracerBudget,
-                new ShardAddresses(), new CrashHistory());
+                new ShardAddresses(),
+                new CrashHistory());
     }
 
     public LogNodeContext withEnvironment(Environment other) {
@@ -57,7 +59,9 @@ public record LogNodeContext(
                 clusterClock,
                 retentionMillis,
                 maxClosureSize,
-                tracerBudget, shardAddresses, crashes);
+                tracerBudget,
+                shardAddresses,
+                crashes);
     }
 
     public int getGroup() {

@@ -1,7 +1,7 @@
 package dev.untaint.protocol.message;
 
-import java.util.List;
 import dev.untaint.model.codec.Tag;
+import java.util.List;
 
 /** The messages by which an observer compares a role's holder with its alternatives. Tags 200-209 and 241. */
 public sealed interface HealthMessage extends Message {
@@ -24,10 +24,10 @@ public sealed interface HealthMessage extends Message {
     record ProbeReply(int observerId, int logId, long delayMillis, boolean hasPassedCpuTest) implements HealthMessage {}
 
     /** A log node tells the other nodes of its group, for each time that it has run out of heap, what it was computing. */
-@Tag(241)
-record Crashes(List<String> workNames) implements HealthMessage {}
+    @Tag(241)
+    record Crashes(List<String> workNames) implements HealthMessage {}
 
-/** A follower passes on a probe whose sender does not reach the leader. */
+    /** A follower passes on a probe whose sender does not reach the leader. */
     @Tag(202)
     record RelayedProbe(int observerNodeId, Probe probe) implements HealthMessage {}
 }

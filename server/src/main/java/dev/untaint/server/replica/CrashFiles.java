@@ -66,7 +66,9 @@ public final class CrashFiles {
     /** The page cache outlives the process, so this needs no fsync. */
     private synchronized void writeActiveWork() {
         try {
-            Path next = Files.write(directory.resolve(ACTIVE_NAME + ".tmp"), activeWork.stream().map(name -> heapBytes + " " + name).toList());
+            Path next = Files.write(
+                    directory.resolve(ACTIVE_NAME + ".tmp"),
+                    activeWork.stream().map(name -> heapBytes + " " + name).toList());
             Files.move(next, directory.resolve(ACTIVE_NAME), StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException error) {
             LOG.warn("Cannot record the active work in {}: {}", directory, error.toString());

@@ -1,6 +1,5 @@
 package dev.untaint.server.replica;
 
-import dev.untaint.protocol.message.HealthMessage;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.untaint.config.ClusterFile;
 import dev.untaint.config.LogNodeConfig;
@@ -24,6 +23,7 @@ import dev.untaint.protocol.environment.LogNodeContext;
 import dev.untaint.protocol.environment.PlacementFollower;
 import dev.untaint.protocol.environment.ShardAddresses;
 import dev.untaint.protocol.message.ControlMessage;
+import dev.untaint.protocol.message.HealthMessage;
 import dev.untaint.protocol.message.InspectionMessage;
 import dev.untaint.protocol.message.Message;
 import dev.untaint.protocol.message.PlacementMessage;
@@ -144,10 +144,11 @@ public final class NodeReplicas implements TransportListener, AutoCloseable {
                     ReplicaOptions.DEFAULT_CHECKPOINT_THRESHOLD_BYTES));
         }
         TrackingSetting.pin(config.dataDirectory(), trackingEnabled);
-var crashFiles = new CrashFiles(config.dataDirectory(), Runtime.getRuntime().maxMemory());
-var crashes = new HealthMessage.Crashes(crashFiles.readCrashes());
-context.crashes().setCrashes(context.nodeId(), crashes.workNames());
-context.crashes().setListener(crashFiles::saveActiveWork);
+        var crashFiles =
+                new CrashFiles(config.dataDirectory(), Runtime.getRuntime().maxMemory());
+        var crashes = new HealthMessage.Crashes(crashFiles.readCrashes());
+        context.crashes().setCrashes(context.nodeId(), crashes.workNames());
+        context.crashes().setListener(crashFiles::saveActiveWork);
         host.start(this);
         startReplica(
                 getGroupName(config.group()),
@@ -182,7 +183,7 @@ context.crashes().setListener(crashFiles::saveActiveWork);
             followClusterFile();
             losses.logChange();
             losses.updateShardCheck();
-context.sendToReplicas(config.group(), crashes);
+            context.sendToReplicas(config.group(), crashes);
             placement.sendHeartbeat(Integer.MAX_VALUE, null);
         });
     }
@@ -317,8 +318,8 @@ context.sendToReplicas(config.group(), crashes);
         if (message instanceof ControlMessage.TimeSample sample) {
             context.clusterClock().onSample(senderNodeId, sample);
         } else if (message instanceof HealthMessage.Crashes crashes) {
-context.crashes().setCrashes(senderNodeId, crashes.workNames());
-} else if (Coordinator.isReceiver(message)) {
+            context.crashes().setCrashes(senderNodeId, crashes.workNames());
+        } else if (Coordinator.isReceiver(message)) {
             MetadataMachine metadataMachine = metadata;
             if (metadataMachine != null) {
                 metadataMachine.deliverMessage(coordinator -> coordinator.onMessage(senderNodeId, message));

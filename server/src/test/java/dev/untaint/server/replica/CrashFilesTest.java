@@ -35,10 +35,20 @@ class CrashFilesTest {
 
         for (long arrayLength : new long[] {HEAP_BYTES, 0, HEAP_BYTES}) {
             new ProcessBuilder(
-                    Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                    "-Xmx" + HEAP_BYTES, "-XX:+ExitOnOutOfMemoryError", CrashFiles.createJvmOption(directory),
-                    "-cp", System.getProperty("java.class.path"), Node.class.getName(), directory.toString(), Long.toString(arrayLength))
-                    .redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.DISCARD).start().waitFor();
+                            Path.of(System.getProperty("java.home"), "bin", "java")
+                                    .toString(),
+                            "-Xmx" + HEAP_BYTES,
+                            "-XX:+ExitOnOutOfMemoryError",
+                            CrashFiles.createJvmOption(directory),
+                            "-cp",
+                            System.getProperty("java.class.path"),
+                            Node.class.getName(),
+                            directory.toString(),
+                            Long.toString(arrayLength))
+                    .redirectErrorStream(true)
+                    .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                    .start()
+                    .waitFor();
         }
 
         assertThat(new CrashFiles(directory, HEAP_BYTES).readCrashes()).containsExactly("repair 7", "repair 7");
