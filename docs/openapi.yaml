@@ -1819,6 +1819,7 @@ components:
         payload: {}
         status: {type: string, description: 'effects.md lists them.'}
         new_payload: {description: 'Of a `changed` effect.'}
+        outcome: {enum: [unknown, executed, not_executed], description: 'Only if the effect was listed without a recorded success. Only a worklist has the later values.'}
         withheld: {type: boolean, description: 'A member has put this emit on a worklist, so a person may have executed or reversed it.'}
         reconciliation: {description: '`{"before", "after", "error"}`'}
         list_incomplete: {type: boolean}
@@ -2080,6 +2081,7 @@ components:
         reviewed_digest: {type: integer, description: 'The sum of the `digest`s of the rows or the categories.'}
         reviewed_total: {type: integer}
         reviewed_open: {type: integer}
+        executed: {type: boolean, description: 'For a sign-off: whether the effects with `outcome: unknown` were executed. Required if it covers any.'}
 
     Released:
       type: object

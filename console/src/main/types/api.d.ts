@@ -251,6 +251,7 @@ declare namespace Api {
     payload: unknown;
     status: string;
     new_payload?: unknown;
+    outcome?: "unknown" | "executed" | "not_executed";
     reconciliation?: { before: unknown; after: unknown; error: string | null };
   }
   interface SignOff {

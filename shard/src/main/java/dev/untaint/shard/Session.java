@@ -219,6 +219,8 @@ final class Session extends SessionScope {
             case InspectionMessage.ReleaseChildren request -> repair.heldChildRequests.onRelease(senderNodeId, request);
             case InspectionMessage.PreviewPairings request -> repair.pairingRequests.onPreview(senderNodeId, request);
             case InspectionMessage.ReleaseEffects request -> repair.pairingRequests.onRelease(senderNodeId, request);
+            case InspectionMessage.RecordOutcomes request ->
+                repair.pairingRequests.onRecordOutcomes(senderNodeId, request);
             case InspectionMessage.ListChildren request ->
                 outbox.interruptedChildren.onListChildren(senderNodeId, request);
             case InspectionMessage.DismissChildren request ->

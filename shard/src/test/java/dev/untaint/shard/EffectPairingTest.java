@@ -250,6 +250,36 @@ class EffectPairingTest extends PairingFixture {
         assertThat(release(heldId)).containsExactly(heldId);
     }
 
+    /** The expiry needs a tick for each page, and pauses during a repair. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 50, 100, 150, 200, 250})
+    void repairDuringTheExpiryIgnoresTheExpiredPairs(int delayMillis) {
+        Emitter honest = execute("k", "email", "a");
+        Emitter forged = execute("k", "email", "forged");
+        repair(honest.createMember());
+        repair(honest.createRerun("a"));
+        group.expireClosures(epoch);
+        advance(delayMillis);
+
+        assertThat(repair(forged.createRerun("a"))).containsExactly("CHANGED forged a");
+    }
+
+    @Test
+    void effectWithUnknownOutcomeCanBeReleasedAfterItsRepairHasExpired() {
+        Emitter emitter = emit("k", "email", 0, "a");
+        service.executions.getLast().onCompletion().accept(false);
+        repair(emitter.createMember());
+        repair(emitter.createRerun("a"));
+        group.expireClosures(epoch);
+        advance(2_000);
+
+        assertThat(release(emitter.getEffectId())).containsExactly(emitter.getEffectId());
+
+        assertThat(service.executions)
+                .map(execution -> execution.effectId())
+                .containsExactly(emitter.getEffectId(), emitter.getEffectId());
+    }
+
     @Test
     void pairingOfTheLargestPayloadsFitsAnAppend() {
         int maxBytes = options.limits().maxInputBytes();

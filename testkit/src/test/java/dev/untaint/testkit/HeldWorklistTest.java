@@ -14,10 +14,12 @@ import dev.untaint.client.ApplyBound;
 import dev.untaint.client.ApplyOption;
 import dev.untaint.client.RepairRequest;
 import dev.untaint.client.Selector;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -37,6 +39,9 @@ class HeldWorklistTest {
     private static final Field<Long> BLOCKED = Field.int64("blocked");
 
     private final Map<String, String> payloadsByEffectId = new ConcurrentHashMap<>();
+
+    private final Set<String> failedPayloads = ConcurrentHashMap.newKeySet();
+    private volatile boolean isReceiverDown;
 
     @TempDir
     Path directory;
@@ -70,7 +75,10 @@ class HeldWorklistTest {
                     .isOne();
             assertThat(release(admin, path, "type", "email")).isEqualTo(2);
             assertThat(listOpenRows(admin, path)).containsExactly("held_child c");
-            assertThat(release(admin, path, "handler", "remind")).isOne();
+            assertThat(release(admin, path, "handler", "remind"))
+                    .as("with the one that was released before")
+                    .isEqualTo(2);
+            assertThat(admin.getList(path)).as("a released row stays").hasSize(6);
 
             assertThat(listOpenRows(admin, path)).isEmpty();
             assertThat(admin.get("/v1/status").path("pending_sends").asInt()).isEqualTo(2);
@@ -138,6 +146,90 @@ class HeldWorklistTest {
         }
     }
 
+    @Test
+    void effectWithoutARecordedSuccessKeepsAnOpenRowUntilItsOutcomeIsKnown() throws Exception {
+        try (TestCluster cluster = TestCluster.start(directory, createService())) {
+            AdminClient admin = cluster.getAdminClient();
+            isReceiverDown = true;
+            cluster.call("attacker", BLOCK, "k", true);
+            for (String name : List.of("a", "b", "c", "d")) {
+                cluster.call("buyer", NOTIFY, "k", name);
+            }
+            ProcessCluster.waitUntil("the attempts", () -> failedPayloads.size() == 4);
+            String removalId = cluster.repair(Selector.ofPrincipal("attacker")).getId();
+            String removalPath = getWorklistPath(removalId);
+            isReceiverDown = false;
+            signOffOutcome(admin, removalPath, "unknown d", false);
+
+            String path = getWorklistPath(
+                    cluster.repair(RepairRequest.resubmit(removalId)).getId());
+
+            assertThat(listOpenRows(admin, removalPath)).isEmpty();
+            assertThat(listOpenRows(admin, path))
+                    .containsExactly("held d", "unchanged a", "unchanged b", "unchanged c");
+            assertThatThrownBy(() -> admin.post(path + "/sign-offs", Map.of("all", true, "note", "Unchecked")))
+                    .hasMessageContaining("an unknown outcome");
+            signOffOutcome(admin, path, "unchanged a", true);
+            assertThat(signOffOutcome(admin, path, "unchanged b", false)
+                            .path("open")
+                            .asInt())
+                    .isEqualTo(3);
+            assertThatThrownBy(() -> signOffOutcome(admin, path, "unchanged a", false))
+                    .hasMessageContaining("the outcome executed");
+            assertThat(listOpenRows(admin, path)).containsExactly("held b", "held d", "unchanged c");
+            Map<String, String> expected = Map.of(
+                    findRowId(admin, path, "held b"),
+                    "b",
+                    findRowId(admin, path, "held d"),
+                    "d",
+                    findRowId(admin, removalPath, "unknown c"),
+                    "c");
+            assertThat(release(admin, path, "all", true)).isEqualTo(3);
+            cluster.awaitQuiescence();
+            assertThat(payloadsByEffectId).isEqualTo(expected);
+            assertThat(listOpenRows(admin, path)).isEmpty();
+        }
+    }
+
+    @Test
+    void signedRowsOfHeldWorkReopenWhenALaterRepairPairsOrDropsIt() throws Exception {
+        try (TestCluster cluster = TestCluster.start(directory, createService())) {
+            AdminClient admin = cluster.getAdminClient();
+            cluster.call("attacker", BLOCK, "k", true);
+            cluster.call("buyer", ORDER, "k", "a");
+            cluster.call("suspect", ORDER, "k", "b");
+            String path = getWorklistPath(cluster.repair(RepairRequest.replay(Selector.ofPrincipal("attacker")))
+                    .getId());
+            List<String> ids = List.of(findRowId(admin, path, "held a"), findRowId(admin, path, "held_child b"));
+            admin.post(path + "/sign-offs", Map.of("effect_ids", ids, "note", "Sent by hand"));
+            cluster.call("suspect", NOTIFY, "k", "a");
+            cluster.awaitQuiescence();
+
+            cluster.repair(Selector.ofPrincipal("suspect"));
+
+            assertThat(admin.getList(path + "?open=true"))
+                    .map(row -> formatRow(row) + " " + row.path("later_status").asString("-"))
+                    .containsExactlyInAnyOrder("held a unchanged", "held_child b cancelled", "held_child a -");
+        }
+    }
+
+    private static String getWorklistPath(String repairId) {
+        return AdminClient.getRepairPath(repairId) + "/worklist";
+    }
+
+    private static JsonNode signOffOutcome(AdminClient admin, String path, String row, boolean isExecuted)
+            throws InterruptedException {
+        return admin.post(
+                path + "/sign-offs",
+                Map.of(
+                        "effect_ids",
+                        List.of(findRowId(admin, path, row)),
+                        "executed",
+                        isExecuted,
+                        "note",
+                        "Asked: " + isExecuted));
+    }
+
     private static int release(AdminClient admin, String path, String member, Object value) throws Exception {
         listOpenRows(admin, path);
         return admin.post(path + "/releases", Map.of(member, value, "note", "Checked"))
@@ -196,7 +288,13 @@ class HeldWorklistTest {
                         },
                         PUBLIC,
                         RESUBMITTABLE)
-                .effect(EMAIL, payloadsByEffectId::put)
+                .effect(EMAIL, (effectId, payload) -> {
+                    if (isReceiverDown) {
+                        failedPayloads.add(payload);
+                        throw new IOException("the receiver is down");
+                    }
+                    payloadsByEffectId.put(effectId, payload);
+                })
                 .effect(RESERVATION, payloadsByEffectId::put, (effectId, _) -> payloadsByEffectId.remove(effectId))
                 .build();
     }

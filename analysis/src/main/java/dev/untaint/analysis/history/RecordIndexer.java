@@ -3,6 +3,7 @@ package dev.untaint.analysis.history;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.id.NodeIds;
 import dev.untaint.model.record.Cause;
+import dev.untaint.model.record.EffectPairing;
 import dev.untaint.model.record.OpCursor;
 import dev.untaint.model.record.RecordView;
 import dev.untaint.model.record.StreamRecord;
@@ -11,6 +12,7 @@ import dev.untaint.model.record.TraceId;
 import dev.untaint.model.topology.Topology;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.Supplier;
 
 /** Lists the index terms of records, without allocation. Not thread-safe. */
@@ -61,6 +63,13 @@ public final class RecordIndexer {
             }
         } else if (record.isRepairRecord()) {
             addTerm(Index.REPAIR, Terms.ofRepair(record.getEpoch()));
+            EffectPairing replaced = record.findReplacedEffect();
+            if (replaced != null) {
+                addTerm(
+                        Index.REPAIR,
+                        Terms.ofConsequences(
+                                Objects.requireNonNull(replaced.effect()).requestId()));
+            }
         } else if (record.isReplayRecord()) {
             addTerm(Index.REPAIR, Terms.ofKeyRevisions(Terms.ofKey(getServiceHash(shardId), record.getKey())));
             StreamRecord decoded = record.decode();

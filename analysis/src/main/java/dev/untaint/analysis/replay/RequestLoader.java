@@ -1,6 +1,7 @@
 package dev.untaint.analysis.replay;
 
 import dev.untaint.analysis.replay.call.CallScope;
+import dev.untaint.analysis.replay.call.ReplacedEmits;
 import dev.untaint.analysis.replay.message.EngineMessage;
 import dev.untaint.analysis.replay.read.LoadedRecord;
 import dev.untaint.analysis.replay.read.NewChildIndex;
@@ -168,6 +169,9 @@ final class RequestLoader {
                 && view.isReplayRecord()
                 && view.decode() instanceof StreamRecord.SendAdded added) {
             addRelease(shard.service(), added, broadcast);
+            return;
+        } else if (view != null && shard != null && view.isRepairRecord() && !view.isCompensated()) {
+            ReplacedEmits.announceRecord(shard.service(), view, broadcast::accept);
             return;
         } else if (view == null || shard == null || !(view.isStep() || view.isCompensated())) {
             return;

@@ -5,6 +5,7 @@ import dev.untaint.client.AdminClient;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -24,7 +25,22 @@ final class SignOffCommand implements Callable<Integer> {
             boolean all,
             @Nullable Long reviewedTotal,
             @Nullable Long reviewedOpen,
-            @Nullable Long reviewedDigest) {}
+            @Nullable Long reviewedDigest,
+            @Nullable Boolean executed) {}
+
+    /** What the receiver says of the chosen effects whose outcome is unknown. */
+    static final class OutcomeOptions {
+        @Option(names = "--executed", description = "The receiver has executed those whose outcome is unknown.")
+        boolean executed;
+
+        @Option(
+                names = "--not-executed",
+                description = "It has not. They are cancelled, their bookings are reversed, and their emits are held.")
+        boolean notExecuted;
+    }
+
+    @ArgGroup
+    @Nullable OutcomeOptions outcome;
 
     @Mixin
     ConnectionOptions options;
@@ -95,7 +111,8 @@ final class SignOffCommand implements Callable<Integer> {
                             all,
                             reviewedTotal,
                             reviewedOpen,
-                            reviewedDigest));
+                            reviewedDigest,
+                            outcome == null ? null : outcome.executed && !outcome.notExecuted));
             if (options.json) {
                 options.printJson(summary);
             } else {

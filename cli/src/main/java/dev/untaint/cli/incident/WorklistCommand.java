@@ -64,6 +64,7 @@ final class WorklistCommand implements Callable<Integer> {
                                 "status",
                                 "payload",
                                 "new_payload",
+                                "outcome",
                                 "undone_by_repair",
                                 "sign_off/actor",
                                 "sign_off/note",

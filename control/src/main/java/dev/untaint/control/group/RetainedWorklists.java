@@ -67,11 +67,15 @@ public record RetainedWorklists(List<Entry> entries, int incompleteEpoch) {
 
     private static boolean isNeeded(StreamRecord record) {
         return switch (record) {
-            case StreamRecord.IrreversibleEffects _, StreamRecord.EffectReleased _, StreamRecord.EmitReleased _ -> true;
+            case StreamRecord.IrreversibleEffects _,
+                    StreamRecord.EffectReleased _,
+                    StreamRecord.EmitReleased _,
+                    StreamRecord.EffectOutcomeRecorded _,
+                    StreamRecord.HeldChildResolved _ -> true;
             case StreamRecord.EffectsPaired paired ->
                 paired.pairings().stream()
                         .anyMatch(pairing ->
-                                pairing.isReported() || pairing.source().isLate());
+                                pairing.isReported() || pairing.source().isLate() || pairing.hasUnknownOutcome());
             case StreamRecord.EffectResolved resolved -> !resolved.status().isReversed();
             case StreamRecord.Withheld withheld ->
                 withheld.kind().needsSignOff() || withheld.kind() == WithheldKind.UNCHANGED_EFFECT;

@@ -45,15 +45,19 @@ public record EffectPairing(
     /**
      * An attempted or pending effect.
      *
-     * @param isAbandoned a repair has ended its attempts without a known outcome
+     * @param isAbandoned a repair has ended its attempts, and its outcome is not recorded
      */
-    public record Effect(long id, long requestId, byte[] payload, boolean isAbandoned) {}
+    public record Effect(long id, long requestId, byte[] payload, boolean isAbandoned) {
+        public Effect withAbandoned(boolean other) {
+            return new Effect(id, requestId, payload, other);
+        }
+    }
 
     /**
      * An emit of the corrected history.
      *
      * @param index increases within the call
-     * @param heldId the id under which an operator can release it, or 0
+     * @param heldId the id under which an operator can release it, or 0. The pairing that ends its hold has it too.
      * @param keyedRun that of its request, unless the request's own step has made the pairing
      */
     public record Emit(
@@ -122,6 +126,21 @@ public record EffectPairing(
         return emit == null ? null : emit.payload;
     }
 
+    /** Returns the reconciler's second payload. That of a cancelled effect is its own, which reverses all bookings. */
+    public byte @Nullable [] getReconciledPayload() {
+        return status == EffectStatus.CANCELLED && effect != null ? effect.payload : getEmitPayload();
+    }
+
+    /** Returns whether the effect is no longer attempted, and nobody has said whether it was executed. */
+    public boolean hasUnknownOutcome() {
+        return effect != null && effect.isAbandoned && !isReversed();
+    }
+
+    /** Returns whether the outside world is as it would be without the effect, so that no emit may rely on it. */
+    public boolean isReversed() {
+        return status.isReversed() || isReplacedByRelease();
+    }
+
     public boolean isReconciliationDue() {
         return reconciliation != null && !reconciliation.hasEnded;
     }
@@ -151,24 +170,28 @@ public record EffectPairing(
 
     /** Returns this changed effect without its emit, which an operator releases as a new effect. */
     public EffectPairing replaceByRelease(Source release) {
-        EffectStatus other =
-                Objects.requireNonNull(effect).isAbandoned ? EffectStatus.UNKNOWN : EffectStatus.IRREVERSIBLE;
-        return new EffectPairing(key, release, kind, effect, null, other, false, null);
+        return new EffectPairing(key, release, kind, effect, null, EffectStatus.COMPENSATED, false, null);
     }
 
-    /** Returns whether this is a result of {@link #replaceByRelease}. */
+    /** Returns whether this is a result of {@link #replaceByRelease}. Schema version 11 has given it other statuses. */
     public boolean isReplacedByRelease() {
-        return source.isLate && effect != null && emit == null && !isListed;
+        return source.isLate && effect != null && emit == null && !isListed && status != EffectStatus.CANCELLED;
+    }
+
+    /** Returns what replaces this pairing once its abandoned effect is known to be executed. No report has that. */
+    public EffectPairing confirmExecution() {
+        EffectPairing executed = withRemovalStatus(EffectStatus.IRREVERSIBLE);
+        return new EffectPairing(key, source, kind, executed.effect, emit, executed.status, false, null);
     }
 
     public EffectPairing withoutListing() {
         return new EffectPairing(key, source, kind, effect, emit, status, false, reconciliation);
     }
 
-    /** Only for an effect without an emit. */
+    /** Applies the status that the effect would have without an emit. With one, it says only whether it is abandoned. */
     public EffectPairing withRemovalStatus(EffectStatus other) {
-        Effect old = Objects.requireNonNull(effect);
-        var resolved = new Effect(old.id, old.requestId, old.payload, other == EffectStatus.UNKNOWN);
-        return new EffectPairing(key, source, kind, resolved, null, other, isListed, reconciliation);
+        Effect resolved = Objects.requireNonNull(effect).withAbandoned(other == EffectStatus.UNKNOWN);
+        return new EffectPairing(
+                key, source, kind, resolved, emit, emit == null ? other : status, isListed, reconciliation);
     }
 }

@@ -152,6 +152,15 @@ public final class RecordView {
         return otherRecord instanceof StreamRecord.ReplayRecord;
     }
 
+    /** Returns the pairing with which a release has replaced a changed effect, if this is its record. */
+    public @Nullable EffectPairing findReplacedEffect() {
+        return otherRecord instanceof StreamRecord.EffectsPaired(int _, List<EffectPairing> pairings)
+                        && pairings.size() == 1
+                        && pairings.getFirst().isReplacedByRelease()
+                ? pairings.getFirst()
+                : null;
+    }
+
     public boolean isRepairRecord() {
         return isCompensated() || otherRecord instanceof StreamRecord.RepairRecord;
     }

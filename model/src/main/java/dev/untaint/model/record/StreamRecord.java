@@ -358,5 +358,21 @@ public sealed interface StreamRecord {
     @Tag(65)
     record EmitReleased(int epoch, String key, long effectId) implements RepairRecord {}
 
+    /**
+     * Says whether an abandoned effect was executed, by a sign-off or by the success of its last attempt. It follows the
+     * effect's new pairings. {@code epoch} is the shard's.
+     */
+    @Tag(111)
+    record EffectOutcomeRecorded(int epoch, String key, long effectId, boolean isExecuted) implements RepairRecord {}
+
+    /** Keeps the worklist row of a {@code child} that is released or dropped, in or after {@code shardEpoch}. */
+    @Tag(112)
+    record HeldChildResolved(HeldChild child, int shardEpoch, boolean isReleased) implements RepairRecord {
+        @Override
+        public int epoch() {
+            return child.epoch();
+        }
+    }
+
     record FieldChange(String field, Value before, Value after) {}
 }

@@ -50,6 +50,8 @@ public record KeyFilter(Predicate<String> isSelected) {
                 isSelected.test(released.pairing().key()) ? released : null;
             case StreamRecord.Resubmitted _,
                     StreamRecord.Withheld _,
+                    StreamRecord.EffectOutcomeRecorded _,
+                    StreamRecord.HeldChildResolved _,
                     StreamRecord.CommandTimedOut _,
                     StreamRecord.ReplyLost _ -> null;
             case StreamRecord.RepairFinished finished -> new StreamRecord.RepairFinished(finished.epoch(), new long[0]);

@@ -66,16 +66,25 @@ public final class PairingLayout {
     }
 
     /**
-     * Returns whether nothing needs an entry of {@code table} once the closures up to {@code expiredEpoch} have left
-     * the history. A person has yet to decide about a held or changed emit.
+     * Returns the keys that must be deleted together, if nothing needs an entry of {@code table} once the closures up to
+     * {@code expiredEpoch} have left the history. An effect without its emit would count as one that has lost it.
      */
-    public static boolean isExpired(Table table, byte[] entryKey, byte[] value, int expiredEpoch) {
-        if (table == Table.IRREVERSIBLE_BATCH) {
-            return Table.parseId(entryKey) <= expiredEpoch;
-        } else if (table == Table.EFFECT_STATUS) {
-            return MARKER_CODEC.decode(value).epoch <= expiredEpoch;
+    public static List<byte[]> listExpiredKeys(Table table, byte[] entryKey, byte[] value, int expiredEpoch) {
+        if (table != Table.PAIRED_EFFECT) {
+            long epoch = table == Table.EFFECT_STATUS ? MARKER_CODEC.decode(value).epoch : Table.parseId(entryKey);
+            return epoch <= expiredEpoch ? List.of(entryKey) : List.of();
         }
         EffectPairing pairing = EffectPairing.CODEC.decode(value);
+        if (!isExpired(pairing, expiredEpoch) || pairing.hasUnknownOutcome()) {
+            return List.of();
+        }
+        return pairing.emit() == null
+                ? List.of(entryKey)
+                : List.of(entryKey, createEmitKey(pairing.key(), pairing.emit()));
+    }
+
+    /** Returns whether no repair pairs {@code pairing} again. A person has yet to decide about a held or changed emit. */
+    public static boolean isExpired(EffectPairing pairing, int expiredEpoch) {
         // The emit of a late pairing may follow the repair of its epoch, but precedes the next.
         return pairing.source().epoch() + (pairing.source().isLate() ? 1 : 0) <= expiredEpoch
                 && pairing.status() != EffectStatus.HELD
@@ -137,6 +146,9 @@ public final class PairingLayout {
             if (pairing.status() == EffectStatus.UNCHANGED) {
                 return;
             }
+        }
+        if (effect != null && emit != null && effect.isAbandoned()) {
+            StoreLayout.removeEffect(effect.id(), sink);
         }
         byte[] value = EffectPairing.CODEC.encode(pairing);
         if (effect != null) {

@@ -66,6 +66,8 @@ public final class StoreLayout {
                     StreamRecord.ReplyLost _,
                     StreamRecord.CommandTimedOut _,
                     StreamRecord.Withheld _,
+                    StreamRecord.EffectOutcomeRecorded _,
+                    StreamRecord.HeldChildResolved _,
                     StreamRecord.Revised _,
                     StreamRecord.Resubmitted _ -> {}
             case StreamRecord.SendHeld(HeldChild child) ->

@@ -82,7 +82,19 @@ public sealed interface InspectionMessage extends ShardMessage {
     @Tag(153)
     record EffectsReleased(long inspectionId, long[] effectIds) implements Response {}
 
-    /** {@code changedEpoch} is 0 for a held emit. Else it names the repair whose corrected payload is released. */
+    /**
+     * Records whether abandoned effects were executed. The emits of those that were not are held, on the worklist of
+     * {@code worklistEpoch}. {@code epoch} must be the shard's. It can be repeated.
+     */
+    @Tag(232)
+    record RecordOutcomes(long inspectionId, int epoch, int worklistEpoch, boolean isExecuted, List<HeldEffect> effects)
+            implements InspectionMessage {}
+
+    /** The effects of {@code refusedIds} are being attempted, or have the other outcome. All others are durable. */
+    @Tag(233)
+    record OutcomesRecorded(long inspectionId, long[] refusedIds) implements Response {}
+
+    /** {@code changedEpoch} is 0 unless it names the repair whose corrected payload is released. */
     record HeldEffect(String key, long effectId, int changedEpoch) {
         public HeldEffect(String key, long effectId) {
             this(key, effectId, 0);

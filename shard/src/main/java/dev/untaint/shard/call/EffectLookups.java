@@ -96,7 +96,8 @@ public final class EffectLookups {
             statusEpoch = parts.repair.getEpoch();
             statusPosition = session.stream.getLastPosition();
         }
-        return requestStored(statusPosition) && hasStoredPairings(run.requestId());
+        return requestStored(Math.max(statusPosition, parts.repair.pairings.getOutcomePosition()))
+                && hasStoredPairings(run.requestId());
     }
 
     /** Answers only from a store that has all effects of the keys that the sender expects here. */

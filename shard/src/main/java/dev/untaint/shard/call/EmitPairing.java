@@ -84,7 +84,8 @@ final class EmitPairing {
      */
     private boolean addLatePairing(Op.Emit emit, long effectId, boolean equal) {
         EffectPairing previous = PairingLayout.readEffectPairing(context.store, call.key, effectId);
-        if ((previous != null && previous.emit() != null) || pairedEffectIds.contains(effectId)) {
+        if ((previous != null && (previous.emit() != null || previous.isReversed()))
+                || pairedEffectIds.contains(effectId)) {
             return false;
         }
         byte[] payload = emit.payload();
@@ -114,7 +115,9 @@ final class EmitPairing {
                         effectId,
                         call.request.id(),
                         payload,
-                        marker != null && marker.status() == EffectStatus.UNKNOWN),
+                        previous != null
+                                ? previous.hasUnknownOutcome()
+                                : marker != null && marker.status() == EffectStatus.UNKNOWN),
                 new EffectPairing.Emit(
                         call.request,
                         call.path,

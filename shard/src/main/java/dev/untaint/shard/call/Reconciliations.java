@@ -108,7 +108,7 @@ public final class Reconciliations {
                                     pairing.getEffectId(),
                                     pairing.type(),
                                     due.previousPayload(),
-                                    pairing.getEmitPayload()));
+                                    pairing.getReconciledPayload()));
             parts.runner.startRoot(call);
         }
 

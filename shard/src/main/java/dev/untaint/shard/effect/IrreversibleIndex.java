@@ -24,6 +24,7 @@ public final class IrreversibleIndex {
 
     private final Store store;
     private final int epoch;
+    private final int expiredEpoch;
     private final List<byte[]> batchKeys = new ArrayList<>();
     private long[] effectIds = new long[0];
 
@@ -32,14 +33,19 @@ public final class IrreversibleIndex {
 
     private boolean built;
 
-    /** Covers the repairs before {@code epoch}, whose records {@code store} must have. */
-    public IrreversibleIndex(Store store, int epoch) {
+    /** Covers the repairs between {@code expiredEpoch} and {@code epoch}, whose records {@code store} must have. */
+    public IrreversibleIndex(Store store, int expiredEpoch, int epoch) {
+        this.expiredEpoch = expiredEpoch;
         this.store = store;
         this.epoch = epoch;
     }
 
     public int getEpoch() {
         return epoch;
+    }
+
+    public int getExpiredEpoch() {
+        return expiredEpoch;
     }
 
     boolean containsEffect(long effectId) {
@@ -80,19 +86,22 @@ public final class IrreversibleIndex {
         LongArrayList ids = new LongArrayList();
         LongArrayList entries = new LongArrayList();
         batchKeys.clear();
-        store.scan(Table.IRREVERSIBLE_BATCH.getPrefix(), (entryKey, batch) -> {
-            if (Table.parseId(entryKey) >= epoch) {
-                return false;
-            }
-            batchKeys.add(entryKey);
-            EffectBatch.forEachEffect(batch, effect -> {
-                long seed = hashKeyAndType(effect.key(), effect.type());
-                ids.add(effect.effectId());
-                entries.add(hashPayload(seed, effect.payload()) | batchKeys.size());
-                entries.add(hashRequest(seed, effect.requestId()) | batchKeys.size());
-            });
-            return true;
-        });
+        store.scanFrom(
+                Table.IRREVERSIBLE_BATCH.getPrefix(),
+                Table.IRREVERSIBLE_BATCH.createKey(expiredEpoch + 1L),
+                (entryKey, batch) -> {
+                    if (Table.parseId(entryKey) >= epoch) {
+                        return false;
+                    }
+                    batchKeys.add(entryKey);
+                    EffectBatch.forEachEffect(batch, effect -> {
+                        long seed = hashKeyAndType(effect.key(), effect.type());
+                        ids.add(effect.effectId());
+                        entries.add(hashPayload(seed, effect.payload()) | batchKeys.size());
+                        entries.add(hashRequest(seed, effect.requestId()) | batchKeys.size());
+                    });
+                    return true;
+                });
         effectIds = ids.toLongArray();
         postings = entries.toLongArray();
         Arrays.sort(effectIds);

@@ -70,6 +70,7 @@ final class KeyCandidates {
         epoch = irreversible.getEpoch();
         PairingLayout.readPairings(store, Table.PAIRED_EFFECT, key).forEach(this::addStoredEffect);
         storedEmits = PairingLayout.readPairings(store, Table.PAIRED_EMIT, key);
+        storedEmits.removeIf(this::isExpired);
         List<FeedItem.CallEmits> calls = new ArrayList<>();
         for (FeedItem.EffectItem item : items) {
             if (item instanceof FeedItem.MemberEffect member) {
@@ -119,17 +120,19 @@ final class KeyCandidates {
             }
             EffectPairing kept = held.removeFirst();
             keptIds.add(kept.getEffectId());
-            return new EmitCandidate(kept.kind(), Objects.requireNonNull(kept.emit()), true);
+            return new EmitCandidate(kept);
         });
         lostEmits.removeIf(lost -> keptIds.contains(lost.getEffectId()));
+    }
+
+    private boolean isExpired(EffectPairing stored) {
+        return PairingLayout.isExpired(stored, irreversible.getExpiredEpoch());
     }
 
     private void addStoredEffect(EffectPairing stored) {
         EffectPairing.Effect effect = stored.effect();
         seenEffectIds.add(stored.getEffectId());
-        if (effect != null
-                && stored.source().epoch() != epoch
-                && !stored.status().isReversed()) {
+        if (effect != null && stored.source().epoch() != epoch && !stored.isReversed() && !isExpired(stored)) {
             EffectPairing.Emit emit = stored.emit();
             addEffect(stored.kind(), effect, stored.getEmitPayload()).previousEmitId =
                     emit == null ? null : emit.getId();
@@ -161,10 +164,12 @@ final class KeyCandidates {
 
     private EffectCandidate addEffect(
             EffectPairing.Kind kind, EffectPairing.Effect effect, byte @Nullable [] previousPayload) {
-        var candidate = new EffectCandidate(kind, effect, previousPayload);
+
         // An execution deletes both entries, and may do so between the reads.
         boolean hasAttempt = hasEntry(Table.ATTEMPT, effect.id());
         byte[] stored = store.get(Table.EFFECT.createKey(effect.id()));
+        boolean hasTombstone = hasAttempt && stored == null && hasEntry(Table.ATTEMPT, effect.id());
+        var candidate = new EffectCandidate(kind, hasTombstone ? effect.withAbandoned(true) : effect, previousPayload);
         candidate.isInOutbox = hasAttempt || stored != null;
         Op.Emit pending = hasAttempt || stored == null
                 ? null
@@ -188,7 +193,7 @@ final class KeyCandidates {
                     || changedCalls.contains(new CallId(requestId, emit.callId()))) {
                 lostEmits.add(stored);
             } else {
-                emits.add(new EmitCandidate(stored.kind(), emit, true));
+                emits.add(new EmitCandidate(stored));
             }
         }
         for (FeedItem.CallEmits call : calls) {
@@ -204,8 +209,8 @@ final class KeyCandidates {
                         0,
                         call.keyedRun());
                 if (!recordedIds.contains(emit.getId())) {
-                    emits.add(new EmitCandidate(
-                            new EffectPairing.Kind(corrected.type(), corrected.delayMillis()), emit, false));
+                    emits.add(
+                            new EmitCandidate(new EffectPairing.Kind(corrected.type(), corrected.delayMillis()), emit));
                 }
             }
         }

@@ -71,7 +71,7 @@ public record PairingPlanner(
         }
 
         for (EmitCandidate candidate : candidates.emits) {
-            if (!candidate.isPaired && candidate.emit.heldId() == Ids.NONE) {
+            if (!candidate.isPaired && !candidate.isHeld) {
                 decisions.add(decideEmit(key, candidate.kind, candidate.emit, EffectStatus.HELD, true));
             }
         }
@@ -129,10 +129,11 @@ public record PairingPlanner(
     /** Returns null if nothing changes. */
     private @Nullable PairingDecision decideEffect(String key, EffectCandidate candidate) {
         EffectStatus status = decideStatus(candidate);
-        EffectPairing.Emit emit = candidate.partner == null ? null : candidate.partner.emit.withHeldId(Ids.NONE);
+        EffectPairing.Emit emit = candidate.partner == null ? null : candidate.partner.emit;
         EffectPairing.Effect old = candidate.effect;
         if (emit != null
                 && status == EffectStatus.UNCHANGED
+                && !old.isAbandoned()
                 && emit.request().id() == old.requestId()
                 && emit.callId().equals(candidate.ownCallId)) {
             var pairing = new EffectPairing(key, createSource(), candidate.kind, old, null, status, true, null);
@@ -141,13 +142,24 @@ public record PairingPlanner(
         if (!hasNewPartner(candidate)) {
             return null;
         }
-        boolean isProvisional = emit == null
-                && (status == EffectStatus.COMPENSATED
-                        || (candidate.isAttempted
-                                && (candidate.isInOutbox || !code.hasEffectType(candidate.kind.type()))));
+        // An effect that leaves the outbox may have a running attempt.
+        boolean endsAttempts = status != EffectStatus.UNCHANGED && candidate.isAttempted && candidate.isInOutbox;
+        boolean isProvisional = endsAttempts
+                || status == EffectStatus.COMPENSATED
+                || (emit == null
+                        && candidate.isAttempted
+                        && !old.isAbandoned()
+                        && !code.hasEffectType(candidate.kind.type()));
         return new PairingDecision(
                 new EffectPairing(
-                        key, createSource(), candidate.kind, old, emit, status, true, planReconciliation(candidate)),
+                        key,
+                        createSource(),
+                        candidate.kind,
+                        endsAttempts ? old.withAbandoned(true) : old,
+                        emit,
+                        status,
+                        true,
+                        planReconciliation(candidate)),
                 isProvisional);
     }
 

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -172,13 +173,24 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
 
     /** Adds an emit of the step at {@code position}. */
     public void add(StoredEffect effect, long position) {
+        addEntry(new PendingEffect(effect), position);
+    }
+
+    /** Adds an abandoned effect again, atomically with the last record, which has released it. */
+    public void resumeAttempts(StoredEffect effect) {
         PendingEffect entry = new PendingEffect(effect);
+        entry.state = State.ATTEMPTED;
+        removalPositions.remove(entry.id);
+        addEntry(entry, session.stream.appendAttached(new StreamRecord.EffectAttempted(entry.id)));
+    }
+
+    private void addEntry(PendingEffect entry, long position) {
         entry.spillPosition = position;
         entries.put(entry.id, entry);
         pendingCount++;
         session.stream.runWhenDurable(position, () -> {
             if (entries.containsKey(entry.id)) {
-                waiting.getBacklog(entry).onProduced(effect.emit().delayMillis());
+                waiting.getBacklog(entry).onProduced(entry.stored.emit().delayMillis());
                 enqueueIfOwned(entry);
                 startAttempts();
             }
@@ -254,13 +266,18 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         return host.getPolicy().holdsCompensators();
     }
 
-    /** Runs {@code action} when the state of {@code effectId} may no longer be {@link State#ATTEMPTING}. */
-    public void awaitAttempt(long effectId, Runnable action) {
+    /** Returns whether an attempt of {@code effectId} is running, also if a repair has removed the effect since. */
+    public boolean hasRunningAttempt(long effectId) {
+        return attempting.stream().anyMatch(entry -> entry.id == effectId);
+    }
+
+    /** Tells {@code action} whether an attempt has succeeded, when the state may no longer be {@link State#ATTEMPTING}. */
+    public void awaitAttempt(long effectId, Consumer<Boolean> action) {
         PendingEffect entry = entries.get(effectId);
         if (entry != null && entry.state == State.ATTEMPTING) {
             entry.onAttemptEnded = action;
         } else {
-            session.schedule(FIRST_BACKOFF_MILLIS, action);
+            session.schedule(FIRST_BACKOFF_MILLIS, () -> action.accept(false));
         }
     }
 
@@ -482,7 +499,7 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
             retryLater(entry);
         }
         if (entry.onAttemptEnded != null) {
-            entry.onAttemptEnded.run();
+            entry.onAttemptEnded.accept(succeeded);
         }
         startAttempts();
     }

@@ -5,6 +5,7 @@ import dev.untaint.model.codec.ByteWriter;
 import dev.untaint.model.store.Store;
 import dev.untaint.model.store.StoredEffect;
 import dev.untaint.model.store.Table;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** An entry of {@link Effects} that is in memory. */
@@ -22,7 +23,8 @@ final class PendingEffect extends DueQueue.Entry {
     /** {@link EffectHolds} has the effect, and will release or hold it. */
     boolean checking;
 
-    @Nullable Runnable onAttemptEnded;
+    /** Gets whether the running attempt has succeeded. */
+    @Nullable Consumer<Boolean> onAttemptEnded;
 
     PendingEffect(StoredEffect stored) {
         super(

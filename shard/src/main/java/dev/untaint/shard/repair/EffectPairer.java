@@ -247,6 +247,7 @@ final class EffectPairer {
                         pairing.key(),
                         pairing.kind().delayMillis()),
                 true,
+                pairing.emit() != null,
                 status -> decisions.add(new PairingDecision(pairing.withRemovalStatus(status), false)));
     }
 

@@ -32,13 +32,15 @@ final class EffectResolver {
     private static final class Resolution {
         final MemberEffect effect;
         final boolean wasPending;
+        final boolean hasEmit;
         final Consumer<EffectStatus> onResolved;
         long deadlineMillis;
         boolean compensating;
         int failureCount;
 
-        Resolution(MemberEffect effect, boolean wasPending, Consumer<EffectStatus> onResolved) {
+        Resolution(MemberEffect effect, boolean wasPending, boolean hasEmit, Consumer<EffectStatus> onResolved) {
             this.effect = effect;
+            this.hasEmit = hasEmit;
             this.wasPending = wasPending;
             this.onResolved = onResolved;
         }
@@ -94,7 +96,8 @@ final class EffectResolver {
         }
         while (unstarted.hasUndecided() && hasCapacity() && pacer.hasCapacity()) {
             MemberEffect effect = unstarted.takeUndecided();
-            startResolution(effect, unstarted.wasPending(effect.effectId()), status -> recordStatus(effect, status));
+            startResolution(
+                    effect, unstarted.wasPending(effect.effectId()), false, status -> recordStatus(effect, status));
         }
         while (unstarted.hasIrreversible() && pacer.hasCapacity()) {
             byte[] batch = unstarted.takeIrreversibleBatch();
@@ -114,13 +117,14 @@ final class EffectResolver {
     }
 
     /**
-     * Determines the status of an effect that has lost its emit.
+     * Determines the status of an effect that is attempted no more.
      *
      * @param wasPending false only if it was known as executed before the activation
+     * @param hasEmit it is changed, so it is not compensated
      * @param onResolved must get the status recorded
      */
-    void startResolution(MemberEffect effect, boolean wasPending, Consumer<EffectStatus> onResolved) {
-        Resolution resolution = new Resolution(effect, wasPending, onResolved);
+    void startResolution(MemberEffect effect, boolean wasPending, boolean hasEmit, Consumer<EffectStatus> onResolved) {
+        Resolution resolution = new Resolution(effect, wasPending, hasEmit, onResolved);
         running.put(effect.effectId(), resolution);
         runningPayloadBytes += effect.payload().length;
         pacer.charge(2);
@@ -148,10 +152,12 @@ final class EffectResolver {
             case ATTEMPTED -> resolve(resolution, EffectStatus.UNKNOWN);
             case ATTEMPTING -> {
                 resolution.deadlineMillis = context.getMonotonicMillis() + context.options.timeoutMillis();
-                repair.effects.awaitAttempt(effect.effectId(), () -> examine(resolution));
+                repair.effects.awaitAttempt(effect.effectId(), succeeded -> onAttemptEnded(resolution, succeeded));
             }
             case EXECUTED -> {
-                if (!context.code.hasEffectType(effect.type())) {
+                if (resolution.hasEmit) {
+                    resolve(resolution, EffectStatus.IRREVERSIBLE);
+                } else if (!context.code.hasEffectType(effect.type())) {
                     running.remove(effect.effectId());
                     unstarted.blockOnType(effect.type());
                 } else if (context.code.hasCompensator(effect.type())) {
@@ -163,6 +169,14 @@ final class EffectResolver {
                     resolve(resolution, EffectStatus.IRREVERSIBLE);
                 }
             }
+        }
+    }
+
+    private void onAttemptEnded(Resolution resolution, boolean succeeded) {
+        if (running.containsKey(resolution.effect.effectId())) {
+            examine(resolution);
+        } else if (succeeded) {
+            repair.pairingRequests.addLateSuccess(resolution.effect.key(), resolution.effect.effectId());
         }
     }
 

@@ -65,7 +65,7 @@ public final class HeldChildRequests {
             if (canRelease(request)
                     && page.stream()
                             .filter(child -> children.isHeld(child.getId()))
-                            .allMatch(children::tryRelease)) {
+                            .allMatch(children::tryReleaseHeld)) {
                 onRelease(senderNodeId, request);
             }
         })));

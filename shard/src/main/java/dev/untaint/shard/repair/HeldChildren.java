@@ -19,6 +19,7 @@ import dev.untaint.shard.stream.TableScan;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,18 +86,29 @@ public final class HeldChildren {
         return true;
     }
 
-    /** Drops the children that the repair of {@code epoch} has undone, and then runs {@code onDone}. */
-    void dropUndoneChildren(int epoch, Runnable onDone) {
+    /** Releases a child that this shard holds, like {@link #tryRelease}. Its row outlasts that. */
+    boolean tryReleaseHeld(HeldChild child) {
+        boolean isReleased = tryRelease(child);
+        if (isReleased) {
+            // One append cannot hold the largest input twice.
+            session.stream.append(new StreamRecord.HeldChildResolved(child, repair.getEpoch(), true));
+        }
+        return isReleased;
+    }
+
+    /** Drops the children that the repair of {@code epoch} has undone or holds anew, and then runs {@code onDone}. */
+    void dropUndoneChildren(int epoch, LongPredicate isHeldAnew, Runnable onDone) {
         if (entries.isEmpty()) {
             onDone.run();
         } else {
-            session.stream.awaitDurable(session.stream.getLastPosition(), () -> lookUpPage(epoch, Ids.NONE, onDone));
+            session.stream.awaitDurable(
+                    session.stream.getLastPosition(), () -> lookUpPage(epoch, isHeldAnew, Ids.NONE, onDone));
         }
     }
 
-    private void lookUpPage(int epoch, long afterId, Runnable onDone) {
+    private void lookUpPage(int epoch, LongPredicate isHeldAnew, long afterId, Runnable onDone) {
         table.readPage(afterId, page -> {
-            Runnable onPageDone = page.isFull() ? () -> lookUpPage(epoch, page.lastId, onDone) : onDone;
+            Runnable onPageDone = page.isFull() ? () -> lookUpPage(epoch, isHeldAnew, page.lastId, onDone) : onDone;
             List<HeldChild> children = page.entries.stream()
                     .filter(child -> child.epoch() < epoch && isHeld(child.getId()))
                     .toList();
@@ -113,6 +125,8 @@ public final class HeldChildren {
                 repair.lookups.addExact(item, (verdict, _) -> {
                     if (verdict != Verdict.SURVIVING) {
                         dropChild(child, request, verdict);
+                    } else if (isHeldAnew.test(child.getId())) {
+                        session.stream.append(new StreamRecord.HeldChildResolved(child, epoch, false));
                     }
                     if (--remainingCount[0] == 0) {
                         onPageDone.run();
@@ -128,6 +142,7 @@ public final class HeldChildren {
 
     private void dropChild(HeldChild child, RequestInfo request, Verdict verdict) {
         session.stream.append(new StreamRecord.EntriesDeleted(List.of(Table.HELD_CHILD.createKey(child.getId())), 0));
+        session.stream.appendAttached(new StreamRecord.HeldChildResolved(child, repair.getEpoch(), false));
         if (verdict == Verdict.DROPPED) {
             repair.outbox.interruptedChildren.addChild(request, child.send(), Outbox.DROP_REASON);
         }

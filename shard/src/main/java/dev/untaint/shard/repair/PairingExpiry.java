@@ -12,11 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes the entries of {@link PairingLayout} whose repairs have left the history, so that no later repair can change
- * their emits. Held and changed emits stay. It reads a page per tick. Owner thread only.
+ * their emits. Held and changed emits stay, as do effects with an unknown outcome. It reads a page per tick, so a
+ * pairing ignores the expired entries that are left. Owner thread only.
  */
 final class PairingExpiry {
+    /** An effect whose pairing were deleted before its batch would count as one without an emit. */
     private static final List<Table> TABLES =
-            List.of(Table.PAIRED_EMIT, Table.IRREVERSIBLE_BATCH, Table.PAIRED_EFFECT, Table.EFFECT_STATUS);
+            List.of(Table.IRREVERSIBLE_BATCH, Table.EFFECT_STATUS, Table.PAIRED_EFFECT);
 
     private static final class Page {
         final List<byte[]> expiredKeys = new ArrayList<>();
@@ -86,9 +88,7 @@ final class PairingExpiry {
                 return false;
             }
             page.byteCount += value.length;
-            if (PairingLayout.isExpired(table, key, value, scanEpoch)) {
-                page.expiredKeys.add(key);
-            }
+            page.expiredKeys.addAll(PairingLayout.listExpiredKeys(table, key, value, scanEpoch));
             return true;
         });
         return page;

@@ -13,7 +13,6 @@ import dev.untaint.shard.outbox.Effects;
 import dev.untaint.shard.stream.SessionScope;
 import dev.untaint.shard.stream.ShardContext;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
@@ -35,6 +34,7 @@ public final class PairingRecorder {
     private @Nullable IrreversibleIndex index;
     private long indexExpiryMillis;
     private long recordCount;
+    private long outcomePosition;
 
     PairingRecorder(RepairFollower repair) {
         this.repair = repair;
@@ -62,8 +62,9 @@ public final class PairingRecorder {
 
     /** The store must have all records of the repairs before {@code epoch}. */
     PairingPlanner createPlanner(int epoch) {
-        if (index == null || index.getEpoch() != epoch) {
-            index = new IrreversibleIndex(context.store, epoch);
+        int expiredEpoch = Math.min(repair.getExpiredEpoch(), epoch - 1);
+        if (index == null || index.getEpoch() != epoch || index.getExpiredEpoch() != expiredEpoch) {
+            index = new IrreversibleIndex(context.store, expiredEpoch, epoch);
         }
         indexExpiryMillis = context.getMonotonicMillis() + INDEX_IDLE_MILLIS;
         return new PairingPlanner(
@@ -75,8 +76,13 @@ public final class PairingRecorder {
         return recordCount;
     }
 
-    void onTick(long nowMillis, int expiredEpoch) {
-        expiry.onTick(nowMillis, expiredEpoch);
+    /** Returns the position of the last outcome that this session has recorded, or 0. */
+    public long getOutcomePosition() {
+        return outcomePosition;
+    }
+
+    void onTick(long nowMillis) {
+        expiry.onTick(nowMillis, repair.getExpiredEpoch());
         if (nowMillis >= indexExpiryMillis) {
             index = null;
         }
@@ -84,20 +90,14 @@ public final class PairingRecorder {
 
     /** Returns false, and records nothing, if the shard has run out of ids. */
     boolean recordDecisions(Commit commit, List<PairingDecision> decisions) {
-        LongArrayFIFOQueue ids = new LongArrayFIFOQueue();
-        for (int count = decisions.stream().mapToInt(PairingRecorder::countIds).sum(); count > 0; count--) {
-            ids.enqueue(context.ids.createId(context.getClusterMillis(), false));
-            if (ids.lastLong() == Ids.NONE) {
-                return false;
-            }
+        List<EffectPairing> pairings =
+                assignIds(decisions.stream().map(PairingDecision::pairing).toList());
+        if (pairings == null) {
+            return false;
         }
-        List<EffectPairing> pairings = new ArrayList<>();
-        decisions.forEach(decision -> pairings.add(assignId(decision.pairing(), ids)));
         var record = new StreamRecord.EffectsPaired(commit.epoch(), pairings);
         long position = session.stream.append(record);
-        for (PairingDecision decision : decisions) {
-            updateOutbox(decision.pairing(), position);
-        }
+        pairings.forEach(pairing -> updateOutbox(pairing, position));
         onAppended(record);
         for (EffectPairing pairing : pairings) {
             if (commit.releasesHeld() && pairing.status() == EffectStatus.HELD) {
@@ -107,8 +107,58 @@ public final class PairingRecorder {
         return true;
     }
 
-    private static int countIds(PairingDecision decision) {
-        EffectPairing pairing = decision.pairing();
+    /**
+     * Records whether the effect of {@code stored}, which has an unknown outcome, was executed. If not, its emit is held
+     * on the worklist of {@code worklistEpoch}. It records nothing if the shard has run out of ids.
+     */
+    void recordOutcome(EffectPairing stored, boolean isExecuted, int worklistEpoch) {
+        List<EffectPairing> pairings =
+                isExecuted ? List.of(stored.confirmExecution()) : assignIds(planCancellation(stored));
+        if (pairings != null) {
+            var record =
+                    new StreamRecord.EffectsPaired(isExecuted ? stored.source().epoch() : worklistEpoch, pairings);
+            session.stream.append(record);
+            outcomePosition = session.stream.appendAttached(new StreamRecord.EffectOutcomeRecorded(
+                    repair.getEpoch(), stored.key(), stored.getEffectId(), isExecuted));
+            onAppended(record);
+        }
+    }
+
+    private List<EffectPairing> planCancellation(EffectPairing stored) {
+        EffectPairing.Source source = createLateSource();
+        EffectPairing.Effect effect = Objects.requireNonNull(stored.effect()).withAbandoned(false);
+        EffectPairing.Emit emit = stored.emit();
+        // Only a pairing with an emit can have kept the payload that an earlier one had booked.
+        boolean isBooked = stored.status() != EffectStatus.UNCHANGED
+                && (stored.reconciliation() != null || (emit != null && context.code.hasReconciler(stored.type())));
+        var reversal = isBooked ? new EffectPairing.Reconciliation(Ids.NONE, stored.getEmitPayload()) : null;
+        var cancelled = new EffectPairing(
+                stored.key(), source, stored.kind(), effect, null, EffectStatus.CANCELLED, false, reversal);
+        return emit == null
+                ? List.of(cancelled)
+                : List.of(
+                        cancelled,
+                        new EffectPairing(
+                                stored.key(), source, stored.kind(), null, emit, EffectStatus.HELD, false, null));
+    }
+
+    private EffectPairing.Source createLateSource() {
+        return new EffectPairing.Source(repair.getEpoch(), context.getDueClockMillis(), true);
+    }
+
+    /** Returns null if the shard has run out of ids. */
+    private @Nullable List<EffectPairing> assignIds(List<EffectPairing> pairings) {
+        LongArrayFIFOQueue ids = new LongArrayFIFOQueue();
+        for (int count = pairings.stream().mapToInt(PairingRecorder::countIds).sum(); count > 0; count--) {
+            ids.enqueue(context.ids.createId(context.getClusterMillis(), false));
+            if (ids.lastLong() == Ids.NONE) {
+                return null;
+            }
+        }
+        return pairings.stream().map(pairing -> assignId(pairing, ids)).toList();
+    }
+
+    private static int countIds(EffectPairing pairing) {
         return pairing.status() == EffectStatus.HELD || pairing.isReconciliationDue() ? 1 : 0;
     }
 
@@ -126,21 +176,31 @@ public final class PairingRecorder {
 
     private void updateOutbox(EffectPairing pairing, long position) {
         if (pairing.effect() != null
-                && pairing.status().endsPendingEffect()
+                && (pairing.status().endsPendingEffect() || pairing.effect().isAbandoned())
                 && repair.effects.getState(pairing.getEffectId()) != Effects.State.EXECUTED) {
             repair.effects.remove(pairing.getEffectId(), position);
         }
     }
 
-    /** Turns the emit of a held or changed pairing into a pending effect, unless the shard has run out of ids. */
+    /**
+     * Turns the emit of a held or changed pairing into a pending effect, unless the shard has run out of ids. An
+     * unchanged effect, which must be abandoned, is attempted again under its own id.
+     */
     void releaseEffect(EffectPairing pairing) {
         if (pairing.status() == EffectStatus.HELD) {
             releaseEffect(pairing, session.stream::append);
             return;
+        } else if (pairing.status() == EffectStatus.UNCHANGED) {
+            StreamRecord.EffectReleased record = createRelease(
+                    pairing, Objects.requireNonNull(pairing.effect()).withAbandoned(false));
+            session.stream.append(record);
+            repair.effects.resumeAttempts(PairingLayout.createReleasedEffect(record.pairing()));
+            onRecorded(record.pairing());
+            return;
         }
         long id = context.ids.toEffectId(context.ids.createId(context.getClusterMillis(), false));
         if (id != Ids.NONE) {
-            var source = new EffectPairing.Source(repair.getEpoch(), context.getDueClockMillis(), true);
+            EffectPairing.Source source = createLateSource();
             var record = new StreamRecord.EffectsPaired(source.epoch(), List.of(pairing.replaceByRelease(source)));
             session.stream.append(record);
             onAppended(record);
@@ -151,21 +211,22 @@ public final class PairingRecorder {
     }
 
     private void releaseEffect(EffectPairing held, ToLongFunction<StreamRecord> appender) {
-        StreamRecord.EffectReleased record = createRelease(held);
+        StreamRecord.EffectReleased record =
+                createRelease(held, Objects.requireNonNull(held.emit()).toHeldEffect());
         long position = appender.applyAsLong(record);
         repair.effects.add(PairingLayout.createReleasedEffect(record.pairing()), position);
         onRecorded(record.pairing());
     }
 
-    private StreamRecord.EffectReleased createRelease(EffectPairing held) {
+    private StreamRecord.EffectReleased createRelease(EffectPairing held, EffectPairing.Effect effect) {
         EffectPairing.Emit emit = Objects.requireNonNull(held.emit());
         return new StreamRecord.EffectReleased(
                 held.source().epoch(),
                 new EffectPairing(
                         held.key(),
-                        new EffectPairing.Source(repair.getEpoch(), context.getDueClockMillis(), true),
+                        createLateSource(),
                         held.kind(),
-                        emit.toHeldEffect(),
+                        effect,
                         emit.withHeldId(Ids.NONE),
                         EffectStatus.UNCHANGED,
                         false,

@@ -19,12 +19,20 @@ import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Serves the admin API's requests about pairings: the preview of a plan, and the release of held effects. A shard that
- * cannot serve one now does not respond, and the log node repeats it. Owner thread only.
+ * Serves the admin API's requests about pairings: the preview of a plan, the release of held effects, and the outcomes of
+ * abandoned ones. A shard that cannot serve one now does not respond, and the log node repeats it. Owner thread only.
  */
 public final class PairingRequests {
     private static final int MAX_ACTIVE_PREVIEWS = 64;
@@ -36,13 +44,18 @@ public final class PairingRequests {
     private record ReleaseStep(
             List<EffectPairing> held, List<StreamRecord.EmitsDeferred> listed, LongArrayList releasedIds) {}
 
+    private record OutcomeStep(List<EffectPairing> unknown, LongArrayList refusedIds) {}
+
     private final RepairFollower repair;
     private final SessionScope session;
     private final ShardContext context;
+    /** The abandoned effects whose last attempts have succeeded, until that is recorded. */
+    private final Set<HeldEffect> lateSuccesses = new LinkedHashSet<>();
+
     private int previewCount;
 
-    /** One release runs at a time, so that each reads what the previous one wrote. */
-    private boolean releasing;
+    /** One release or outcome runs at a time, so that each reads what the previous one wrote. */
+    private boolean updating;
 
     PairingRequests(RepairFollower repair) {
         this.repair = repair;
@@ -72,9 +85,39 @@ public final class PairingRequests {
     }
 
     public void onRelease(int senderNodeId, InspectionMessage.ReleaseEffects request) {
-        if (NodeIds.isLogNode(senderNodeId) && isSettled() && !releasing && request.epoch() == repair.getEpoch()) {
-            releasing = true;
-            runReleaseStep(senderNodeId, request);
+        if (NodeIds.isLogNode(senderNodeId)) {
+            startUpdate(
+                    request.epoch(),
+                    request.effects(),
+                    () -> readHeldEffects(request.effects()),
+                    step -> releaseEffects(senderNodeId, request, step));
+        }
+    }
+
+    public void onRecordOutcomes(int senderNodeId, InspectionMessage.RecordOutcomes request) {
+        if (NodeIds.isLogNode(senderNodeId)) {
+            recordOutcomes(
+                    request.epoch(),
+                    request.worklistEpoch(),
+                    request.isExecuted(),
+                    request.effects(),
+                    this::mayStillSucceed,
+                    refusedIds -> send(
+                            senderNodeId, new InspectionMessage.OutcomesRecorded(request.inspectionId(), refusedIds)));
+        }
+    }
+
+    /** The last attempt of an effect has succeeded after a repair had stopped waiting for it. */
+    void addLateSuccess(String key, long effectId) {
+        lateSuccesses.add(new HeldEffect(key, effectId));
+    }
+
+    void onTick() {
+        if (!lateSuccesses.isEmpty()) {
+            lateSuccesses.removeIf(effect -> !context.ownsKey(effect.key()));
+            List<HeldEffect> effects = List.copyOf(lateSuccesses);
+            recordOutcomes(
+                    repair.getEpoch(), 0, true, effects, _ -> false, _ -> effects.forEach(lateSuccesses::remove));
         }
     }
 
@@ -96,27 +139,93 @@ public final class PairingRequests {
                 request.inspectionId(), pairings, Finding.sumCounts(findings.stream()));
     }
 
-    /** The last step finds nothing held, so the response names only what is durable. */
-    private void runReleaseStep(int senderNodeId, InspectionMessage.ReleaseEffects request) {
+    private <T> void startUpdate(int epoch, List<HeldEffect> effects, Supplier<T> read, Predicate<T> write) {
+        if (isSettled() && !updating && epoch == repair.getEpoch()) {
+            updating = true;
+            runUpdateStep(() -> epoch == repair.getEpoch() && canUpdate(effects), read, write);
+        }
+    }
+
+    /**
+     * Repeats {@code read} in the background, and {@code write}, until that returns true because it has found nothing to
+     * change. So a response names only what is durable.
+     */
+    private <T> void runUpdateStep(BooleanSupplier isAllowed, Supplier<T> read, Predicate<T> write) {
+        long recordCount = repair.pairings.getRecordCount();
         session.stream.awaitDurable(
                 session.stream.getLastPosition(),
-                () -> session.storeWriter.submit(() -> readHeldEffects(request.effects()), session.guard(step -> {
-                    releasing = request.epoch() == repair.getEpoch() && canRelease(request.effects());
-                    if (releasing && step.held.isEmpty() && step.listed.isEmpty()) {
-                        releasing = false;
-                        send(
-                                senderNodeId,
-                                new InspectionMessage.EffectsReleased(
-                                        request.inspectionId(), step.releasedIds.toLongArray()));
-                    } else if (releasing) {
-                        step.held.forEach(repair.pairings::releaseEffect);
-                        step.listed.forEach(repair.host::releaseListedEmit);
-                        runReleaseStep(senderNodeId, request);
+                () -> session.storeWriter.submit(read::get, session.guard(result -> {
+                    // A new run may have paired one of the effects meanwhile.
+                    boolean isCurrent = recordCount == repair.pairings.getRecordCount();
+                    updating = isAllowed.getAsBoolean() && !(isCurrent && write.test(result));
+                    if (updating) {
+                        runUpdateStep(isAllowed, read, write);
                     }
                 })));
     }
 
-    private boolean canRelease(List<HeldEffect> effects) {
+    private boolean releaseEffects(int senderNodeId, InspectionMessage.ReleaseEffects request, ReleaseStep step) {
+        step.held.removeIf(pairing -> mayStillSucceed(new HeldEffect(pairing.key(), pairing.getEffectId())));
+        step.held.forEach(repair.pairings::releaseEffect);
+        step.listed.forEach(repair.host::releaseListedEmit);
+        boolean isDone = step.held.isEmpty() && step.listed.isEmpty();
+        if (isDone) {
+            send(
+                    senderNodeId,
+                    new InspectionMessage.EffectsReleased(request.inspectionId(), step.releasedIds.toLongArray()));
+        }
+        return isDone;
+    }
+
+    /** {@code onDone} gets the ids of the effects that pass {@code isRefused}, or that have the other outcome. */
+    private void recordOutcomes(
+            int epoch,
+            int worklistEpoch,
+            boolean isExecuted,
+            List<HeldEffect> effects,
+            Predicate<HeldEffect> isRefused,
+            Consumer<long[]> onDone) {
+        // An effect whose attempt ends during the call stays refused.
+        Set<HeldEffect> refused = effects.stream().filter(isRefused).collect(Collectors.toSet());
+        startUpdate(epoch, effects, () -> readOutcomes(effects, isExecuted, refused), step -> {
+            // A step of a new run may have read the pairing, and would record the next one.
+            step.unknown.stream()
+                    .filter(pairing ->
+                            !repair.cache.contains(pairing.key()) || !repair.cache.getState(pairing.key()).locked)
+                    .forEach(pairing -> repair.pairings.recordOutcome(pairing, isExecuted, worklistEpoch));
+            if (step.unknown.isEmpty()) {
+                onDone.accept(step.refusedIds.toLongArray());
+            }
+            return step.unknown.isEmpty();
+        });
+    }
+
+    private boolean mayStillSucceed(HeldEffect effect) {
+        return lateSuccesses.contains(effect) || repair.effects.hasRunningAttempt(effect.effectId());
+    }
+
+    /** Runs on a background thread. */
+    private OutcomeStep readOutcomes(List<HeldEffect> effects, boolean isExecuted, Set<HeldEffect> refused) {
+        var step = new OutcomeStep(new ArrayList<>(), new LongArrayList());
+        long byteCount = 0;
+        for (HeldEffect effect : new LinkedHashSet<>(effects)) {
+            EffectPairing pairing = PairingLayout.readEffectPairing(context.store, effect.key(), effect.effectId());
+            if (byteCount >= FULL_RELEASE_BYTES) {
+                break;
+            } else if (refused.contains(effect)
+                    || (pairing != null
+                            && !pairing.hasUnknownOutcome()
+                            && isExecuted == (pairing.status() == EffectStatus.CANCELLED))) {
+                step.refusedIds.add(effect.effectId());
+            } else if (pairing != null && pairing.hasUnknownOutcome()) {
+                step.unknown.add(pairing);
+                byteCount += pairing.estimateBytes();
+            }
+        }
+        return step;
+    }
+
+    private boolean canUpdate(List<HeldEffect> effects) {
         return session.isDispatching(context.getMonotonicMillis())
                 && !repair.isHoldingCommands()
                 && effects.stream()
@@ -130,15 +239,20 @@ public final class PairingRequests {
         long byteCount = 0;
         for (HeldEffect effect : effects) {
             ListedEmit listed = ListedEmit.read(context.store, effect.effectId());
+            EffectPairing stored = PairingLayout.readEffectPairing(context.store, effect.key(), effect.effectId());
             if (byteCount >= FULL_RELEASE_BYTES) {
                 return step;
             } else if (effect.changedEpoch() != 0) {
-                byteCount += readChangedEffect(effect, step);
+                byteCount += readChangedEffect(effect, stored, step);
             } else if (listed != null && listed.emit() != null) {
                 step.listed.add(listed.emit());
                 byteCount += listed.emit().emits().getFirst().emit().payload().length;
-            } else if (listed != null
-                    || PairingLayout.readEffectPairing(context.store, effect.key(), effect.effectId()) != null) {
+            } else if (stored != null && stored.hasUnknownOutcome()) {
+                if (stored.status() == EffectStatus.UNCHANGED) {
+                    step.held.add(stored);
+                    byteCount += stored.estimateBytes();
+                }
+            } else if (listed != null || stored != null) {
                 step.releasedIds.add(effect.effectId());
             } else {
                 idsByKey.computeIfAbsent(effect.key(), _ -> new LongLinkedOpenHashSet())
@@ -163,8 +277,7 @@ public final class PairingRequests {
      * A reconciler has booked the difference, and nothing would compensate the earlier payload after a release. An
      * effect that is still attempted could overtake its correction. Returns the size of what it adds to {@code step}.
      */
-    private long readChangedEffect(HeldEffect effect, ReleaseStep step) {
-        EffectPairing pairing = PairingLayout.readEffectPairing(context.store, effect.key(), effect.effectId());
+    private long readChangedEffect(HeldEffect effect, @Nullable EffectPairing pairing, ReleaseStep step) {
         if (pairing != null && pairing.isReplacedByRelease()) {
             step.releasedIds.add(effect.effectId());
         } else if (pairing != null

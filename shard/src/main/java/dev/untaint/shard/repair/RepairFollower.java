@@ -113,6 +113,11 @@ public final class RepairFollower {
         return epoch;
     }
 
+    /** The group has no closure up to the result. */
+    int getExpiredEpoch() {
+        return directive == null ? 0 : directive.expiredEpoch();
+    }
+
     public int getFinishedEpoch() {
         return finishedEpoch;
     }
@@ -279,7 +284,8 @@ public final class RepairFollower {
     }
 
     public void onTick(long nowMillis) {
-        pairings.onTick(nowMillis, directive == null ? 0 : directive.expiredEpoch());
+        pairings.onTick(nowMillis);
+        pairingRequests.onTick();
         if (work != null && workStarted) {
             work.onTick(nowMillis);
         }

@@ -88,7 +88,7 @@ final class RepairWork {
                 sendsChecked = true;
                 pacer.resumeWork();
             });
-            repair.heldChildren.dropUndoneChildren(epoch, () -> {
+            repair.heldChildren.dropUndoneChildren(epoch, feed.deliveries::containsChild, () -> {
                 heldChildrenChecked = true;
                 pacer.resumeWork();
             });

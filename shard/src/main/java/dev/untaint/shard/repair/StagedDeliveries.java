@@ -61,6 +61,10 @@ final class StagedDeliveries {
         return items.isEmpty();
     }
 
+    boolean containsChild(long childId) {
+        return items.containsKey(childId);
+    }
+
     /** Holds or releases deliveries, until {@code pacer}, or the lack of a lease or of ids, makes it wait. */
     void applyDeliveries(RepairFollower repair, Commit commit, RepairPacer pacer) {
         while (!items.isEmpty()

@@ -115,9 +115,25 @@ class CauseTest {
     }
 
     @Test
-    void revertExchangesTheConsequencesOfACorrectedPayloadAndOfTheOriginal() {
+    void revertRestoresNoConsequenceOfAnEffectThatAReleaseHasReplaced() {
         consume(publishRate(EffectType.PAYOUT));
         long repairId = scenario.runRepair(RepairKind.REPLAY, FORGER);
+        releaseCorrection();
+        assertThat(scenario.listDeliveredPayloads()).containsExactly("99", "80");
+        assertThat(consume(causes.getLast())).isEqualTo(Outcome.OK);
+
+        scenario.runRepair(RepairKind.REVERT, repairId);
+
+        assertThat(scenario.readField(B)).isEqualTo(Value.ABSENT);
+        assertThat(causes).map(this::consume).containsExactly(Outcome.REQUEST_UNDONE, Outcome.REQUEST_UNDONE);
+        releaseCorrection();
+        assertThat(scenario.listDeliveredPayloads()).containsExactly("99", "80", "99");
+        assertThat(consume(causes.getLast())).isEqualTo(Outcome.OK);
+        assertThat(scenario.readField(B)).isEqualTo(CREDIT);
+        scenario.assertPromisesHold();
+    }
+
+    private void releaseCorrection() {
         Release release = Release.listCorrections(scenario.listDurableRecords(A, StreamRecord.EffectsPaired.class)
                         .getLast())
                 .getFirst();
@@ -125,14 +141,6 @@ class CauseTest {
             release.send(scenario.getCluster(), A.service());
             scenario.runFor(EFFECT_MILLIS);
         }
-        assertThat(scenario.listDeliveredPayloads()).containsExactly("99", "80");
-        assertThat(consume(causes.getLast())).isEqualTo(Outcome.OK);
-
-        scenario.runRepair(RepairKind.REVERT, repairId);
-
-        assertThat(scenario.readField(B)).isEqualTo(CREDIT);
-        assertThat(causes).map(this::consume).containsExactly(Outcome.OK, Outcome.REQUEST_UNDONE);
-        scenario.assertPromisesHold();
     }
 
     @Test

@@ -50,6 +50,9 @@ final class EmitAnnouncer {
             var update = new EngineMessage.EmitChanged(data.call.requestId, data.call.path, emitId, orders);
             if (!announced.contains(update)) {
                 scope.outbox.add(update);
+                if (scope.context.earlier.isRemoved(emitId)) {
+                    ReplacedEmits.announceEmit(scope, data.fields.name.service(), update);
+                }
             }
             if (!orders.isEmpty()) {
                 updates.add(update);

@@ -25,6 +25,8 @@ public record RowEvent(int epoch, boolean isLate, Kind kind, String status) {
         /** A surviving request relies on it. */
         PAIRED,
         /** An earlier release has repeated an equal effect, and has not recorded which. */
-        AMBIGUOUS
+        AMBIGUOUS,
+        /** The row has joined a category that cannot grow otherwise, so only a signer who has listed it closes it. */
+        ADDED
     }
 }

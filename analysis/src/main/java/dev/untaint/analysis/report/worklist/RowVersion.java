@@ -34,7 +34,7 @@ public record RowVersion(long number, State state, List<RowEvent> events) {
         // No later worklist has the pair that a new run has changed.
         boolean isChangedLate =
                 last.isLate() && last.status().equals(ReportRow.Effect.formatStatus(EffectStatus.CHANGED));
-        State state = isChangedLate || hasAmbiguousEvent(events)
+        State state = isChangedLate || last.kind() == RowEvent.Kind.ADDED || hasAmbiguousEvent(events)
                 ? State.ACTIVE
                 : last.kind() == RowEvent.Kind.LISTED ? State.SUPERSEDED : State.SETTLED;
         long hash = 0;
@@ -53,7 +53,7 @@ public record RowVersion(long number, State state, List<RowEvent> events) {
     /** Returns the last event that says what the effect has become. */
     public @Nullable RowEvent findLastEvent() {
         return events.reversed().stream()
-                .filter(event -> event.kind() != RowEvent.Kind.AMBIGUOUS)
+                .filter(event -> event.kind() != RowEvent.Kind.AMBIGUOUS && event.kind() != RowEvent.Kind.ADDED)
                 .findFirst()
                 .orElse(null);
     }

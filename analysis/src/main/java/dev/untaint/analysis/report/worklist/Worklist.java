@@ -26,6 +26,9 @@ public final class Worklist {
     /** The status of a withheld effect of an earlier worklist, whose request this repair has undone. */
     public static final String UNDONE_STATUS = "undone_effect";
 
+    /** Such an effect has a row only if its outcome was unknown. */
+    public static final String UNCHANGED_STATUS = ReportRow.Effect.formatStatus(EffectStatus.UNCHANGED);
+
     public static final String HELD_STATUS = ReportRow.Effect.formatStatus(EffectStatus.HELD);
 
     /** The category of such a row has the receiving service, and the handler as its type. */
@@ -37,7 +40,8 @@ public final class Worklist {
                     EffectStatus.UNKNOWN,
                     EffectStatus.COMPENSATION_FAILED,
                     EffectStatus.CHANGED,
-                    EffectStatus.HELD)
+                    EffectStatus.HELD,
+                    EffectStatus.UNCHANGED)
             .map(ReportRow.Effect::formatStatus)
             .toList();
 
@@ -89,6 +93,8 @@ public final class Worklist {
         }
     }
 
+    public final RowOutcomes outcomes;
+
     final Map<Category, Rows> rowsByCategory = new TreeMap<>(CATEGORY_ORDER);
 
     private final EffectIdStorage storage;
@@ -101,6 +107,7 @@ public final class Worklist {
     public Worklist(ReportMemory memory) {
         storage = new EffectIdStorage(memory);
         allocation = memory.createAllocation();
+        outcomes = new RowOutcomes(memory.createAllocation());
     }
 
     /** Returns false if the status needs no person, or the row exists. */
@@ -112,6 +119,23 @@ public final class Worklist {
         boolean isNew = rows.ids.add(effectId);
         rows.idDigest += isNew ? HashCommon.murmurHash3(effectId) : 0;
         return isNew;
+    }
+
+    /** Like {@link #addRow}, for an emit that a sign-off has held. It voids no sign-off of its category. */
+    public boolean addLateRow(Category category, long effectId) {
+        boolean isNew = addRow(category, effectId);
+        if (isNew) {
+            getRows(category).idDigest -= HashCommon.murmurHash3(effectId);
+            addEvent(effectId, new RowEvent(0, true, RowEvent.Kind.ADDED, ""));
+        }
+        return isNew;
+    }
+
+    /** Returns whether the effect's outcome is unknown, and no release or later worklist has taken it over. */
+    public boolean awaitsOutcome(long effectId) {
+        return outcomes.findOutcome(effectId) == RowOutcomes.Outcome.UNKNOWN
+                && versionsById.getOrDefault(effectId, RowVersion.INITIAL).events().stream()
+                        .allMatch(event -> event.isLate() && event.kind() != RowEvent.Kind.RESOLVED);
     }
 
     /**

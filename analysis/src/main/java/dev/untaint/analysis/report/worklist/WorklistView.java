@@ -1,5 +1,6 @@
 package dev.untaint.analysis.report.worklist;
 
+import dev.untaint.analysis.report.block.ReportRow;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.repair.SignOff;
 import dev.untaint.model.repair.SignOff.Category;
@@ -26,6 +27,9 @@ import java.util.stream.Stream;
  * SUPERSEDED   never, since a later worklist has it
  * SETTLED      if its last sign-off is of a version that was not settled: a person may have to take an action back
  * </pre>
+ *
+ * <p>In any state, it is open while it {@link Worklist#awaitsOutcome awaits its outcome}. The row of an unchanged effect
+ * asks for nothing else, and that of an effect that was not executed for nothing at all.
  */
 public final class WorklistView {
     /** A sign-off names up to this many rows of a category, and beyond that the shorter of two lists. */
@@ -170,13 +174,14 @@ public final class WorklistView {
                 .anyMatch(signed -> signed.entry.version != VOID_VERSION);
     }
 
-    /** Returns the rows of {@code category} that have an event, or that a sign-off names. All others are alike. */
+    /** Returns the rows of {@code category} with an event or an outcome, or that a sign-off names. All others are alike. */
     private LongSet listSpecialIds(Category category) {
         LongStream omittedIds = entriesByCategory.getOrDefault(category, List.of()).stream()
                 .flatMapToLong(entry -> entry.omittedIds.longStream());
         return LongOpenHashSet.toSet(LongStream.concat(
                 worklist.streamChangedIds(category),
-                LongStream.concat(entriesById.keySet().longStream(), omittedIds)
+                Stream.of(entriesById.keySet().longStream(), omittedIds, worklist.outcomes.streamDecidedIds())
+                        .flatMapToLong(ids -> ids)
                         .filter(worklist.getRows(category).ids::contains)));
     }
 
@@ -221,11 +226,16 @@ public final class WorklistView {
         RowVersion version = worklist.getVersion(effectId, category);
         List<Entry> entries = listEntries(effectId, category);
         return entries.stream().noneMatch(entry -> entry.version == version.number())
-                && switch (version.state()) {
-                    case ACTIVE -> true;
-                    case SUPERSEDED -> false;
-                    case SETTLED -> !entries.isEmpty() && !RowVersion.isSettled(entries.getLast().version);
-                };
+                && (worklist.outcomes.findOutcome(effectId) != RowOutcomes.Outcome.NOT_EXECUTED
+                        || category.status().equals(ReportRow.Pairing.RECONCILIATION_FAILED))
+                && (worklist.awaitsOutcome(effectId)
+                        || switch (version.state()) {
+                            case ACTIVE ->
+                                !category.status().equals(Worklist.UNCHANGED_STATUS)
+                                        || !version.events().isEmpty();
+                            case SUPERSEDED -> false;
+                            case SETTLED -> !entries.isEmpty() && !RowVersion.isSettled(entries.getLast().version);
+                        });
     }
 
     /** Returns whether the row is open only because an earlier release has not recorded enough about it. */

@@ -21,6 +21,7 @@ const MEANINGS_BY_STATUS = new Map([
   ["irreversible", "Executed, and cannot be reversed."],
   ["unknown", "May have been executed."],
   ["compensation_failed", "Executed, and its compensation failed."],
+  ["unchanged", "May not have been executed, and a request relies on it. Release it to attempt it again."],
   ["changed", "Attempted. The repaired history has another payload, which is not executed."],
   ["held", "Not executed. Release it, or sign it off to discard it."],
   ["held_child", "A child request that has not run. Release it, or sign it off to discard it."],
@@ -32,7 +33,24 @@ const MEANINGS_BY_STATUS = new Map([
   ["expired_request_effect", "Cancelled, not executed. Its request is past the retention, and keeps its writes."],
 ]);
 
-const HELD_STATUSES = ["held", "held_child"];
+const HELD_STATUSES = ["held", "held_child", "unchanged"];
+
+/** A row with one of these may have an unknown outcome. */
+const ATTEMPTED_STATUSES = ["unknown", "unchanged", "changed", "reconciliation_failed"];
+
+/** @type {Field} */
+const OUTCOME_FIELD = {
+  name: "executed",
+  label: "If the outcome is unknown: what the receiver says",
+  options: { "": "not asked", true: "executed", false: "not executed" },
+  hint: "An effect that was not executed is cancelled, its booking is reversed, and its emit is held.",
+};
+
+const MEANINGS_BY_OUTCOME = {
+  unknown: "No success is recorded. ",
+  executed: "It was executed. ",
+  not_executed: "It was not executed. ",
+};
 
 /** New runs add rows of the last status at any time, so those are released only singly. */
 const RELEASABLE_STATUSES = [...HELD_STATUSES, "changed_effect"];
@@ -94,21 +112,27 @@ export function renderWorklistTab(context) {
   const changes = new EventTarget();
   const reloadItems = () => changes.dispatchEvent(new Event("change"));
 
-  /** @param {object} scope @param {string} title @param {string} confirmLabel @returns {import("../../ui/dialog.js").Confirmation} */
-  function createConfirmation(scope, title, confirmLabel) {
+  /** @param {object} scope @param {string} title @param {string} confirmLabel @param {string} status @returns {import("../../ui/dialog.js").Confirmation} */
+  function createConfirmation(scope, title, confirmLabel, status) {
     return {
       title,
       description: "Your name and note are stored with each effect and in the audit log.",
-      fields: [{ name: "note", label: "What was done about it", isRequired: true }],
+      fields: [
+        { name: "note", label: "What was done about it", isRequired: true },
+        ...(ATTEMPTED_STATUSES.includes(status) ? [OUTCOME_FIELD] : []),
+      ],
       confirmLabel,
       style: "primary",
-      onConfirm: ({ note }) => postJson(`${path}/sign-offs`, { ...scope, note }).finally(reloadItems),
+      onConfirm: ({ note, executed }) =>
+        postJson(`${path}/sign-offs`, { ...scope, note, ...(executed && { executed: executed === "true" }) }).finally(
+          reloadItems,
+        ),
     };
   }
 
-  /** @param {object} scope @param {string} subject @param {object} review what the signer has listed */
-  function createSignOff(scope, subject, review) {
-    return createConfirmation({ ...scope, ...review }, `Sign off ${subject}?`, "Sign off");
+  /** @param {object} scope @param {string} subject @param {object} review what the signer has listed @param {string} status */
+  function createSignOff(scope, subject, review, status) {
+    return createConfirmation({ ...scope, ...review }, `Sign off ${subject}?`, "Sign off", status);
   }
 
   /** @param {object} scope @param {string} subject @returns {import("../../ui/dialog.js").Confirmation} */
@@ -129,11 +153,8 @@ export function renderWorklistTab(context) {
       (other) => other.service === service && other.type === type && other.status === status,
     );
     if (!current?.open) throw new Error("No such effect is open any more.");
-    return createAction({ service, type, status }, formatQuantity(current.open, getNoun(current)), {
-      reviewed_total: current.total,
-      reviewed_open: current.open,
-      reviewed_digest: current.digest,
-    });
+    const review = { reviewed_total: current.total, reviewed_open: current.open, reviewed_digest: current.digest };
+    return createAction({ service, type, status }, formatQuantity(current.open, getNoun(current)), review, status);
   }
 
   /** Confirms the displayed summary, and a newer one only after the dialog has reported a refusal. @param {Category} category @param {typeof createSignOff} createAction */
@@ -176,14 +197,14 @@ export function renderWorklistTab(context) {
     const review = { reviewed_digest: digest };
     if (signOff !== null && !open) {
       const confirmNote = () =>
-        openConfirmation(createConfirmation({ ...scope, ...review }, `Add a note to ${subject}?`, "Add the note"));
+        openConfirmation(createConfirmation({ ...scope, ...review }, `Add a note to ${subject}?`, "Add the note", item.status));
       return createButton("Add note", confirmNote, { subject: `to ${subject}` });
     }
     return createToolbar(
-      RELEASABLE_STATUSES.includes(item.status) &&
+      (RELEASABLE_STATUSES.includes(item.status) || (item.outcome === "unknown" && item.later_status === "unchanged")) &&
         signOff === null &&
         createButton("Release", () => openConfirmation(createRelease(scope, subject)), { subject }),
-      createButton("Sign off", () => openConfirmation(createSignOff(scope, `1 ${getNoun(item)}`, review)), { subject }),
+      createButton("Sign off", () => openConfirmation(createSignOff(scope, `1 ${getNoun(item)}`, review, item.status)), { subject }),
     );
   }
 
@@ -195,6 +216,7 @@ export function renderWorklistTab(context) {
       render: (item) => [
         item.sign_off && renderSignOff(item.sign_off),
         item.later_sign_offs?.map(renderSignOff),
+        item.outcome && renderMuted(MEANINGS_BY_OUTCOME[item.outcome]),
         item.open && renderMuted(describeOpenReason(item)),
         createItemButton(item),
       ],

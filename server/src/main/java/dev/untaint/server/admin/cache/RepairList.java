@@ -8,7 +8,10 @@ import java.util.List;
 public enum RepairList {
     REQUESTS("requests", String.join(" ", RequestRows.COLUMNS) + " marked cause_request_id", "service handler marked"),
     CHANGES("changes", "service key field before after", "service key"),
-    EFFECTS("effects", "effect_id request_id service type status payload key new_payload", "service type status"),
+    EFFECTS(
+            "effects",
+            "effect_id request_id service type status payload key new_payload outcome",
+            "service type status"),
     VIOLATIONS("violations", "service key rule", "service"),
     EXPOSED("exposed", "request_id principal time", "principal"),
     UNDONE("undone", String.join(" ", RequestRows.COLUMNS) + " cause_request_id input", "service handler"),

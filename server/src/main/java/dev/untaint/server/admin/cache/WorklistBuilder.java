@@ -12,6 +12,7 @@ import dev.untaint.control.coordinator.RepairStatus;
 import dev.untaint.model.record.EffectStatus;
 import dev.untaint.model.record.Rerun;
 import dev.untaint.model.record.WithheldKind;
+import dev.untaint.model.repair.SignOff;
 import dev.untaint.server.admin.format.ApiException;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Lists;
@@ -35,14 +36,20 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Computes one {@link WorklistSection} from the parts of all log groups. */
 public final class WorklistBuilder {
-    /**
-     * Lists the withheld emits of all epochs up to {@code last_epoch}, the events after the repair of {@code epoch},
-     * and the child requests that it holds.
-     */
+    /** Lists the withheld emits of all epochs up to {@code last_epoch}, and what follows the repair of {@code epoch}. */
     public static final String CHANGES_PART = "worklist/changes";
 
     /** Lists the effects of the repair of {@code epoch} after its records have begun to expire. */
     public static final String EXPIRED_PART = "worklist/expired";
+
+    /** Lists the child requests that the repair of {@code epoch} holds or has held, and the emits that sign-offs hold. */
+    public static final String HELD_PART = "worklist/held";
+
+    /** The recorded outcome of an abandoned effect. */
+    public static final String EXECUTED_MEMBER = "executed";
+
+    /** The key of an abandoned effect, which the row of a removal lacks. */
+    public static final String KEY_MEMBER = "abandoned_key";
 
     /** A {@link RowEvent}. */
     public static final String EVENT_MEMBER = "event";
@@ -50,7 +57,7 @@ public final class WorklistBuilder {
     /** The event is the release of a withheld emit. */
     public static final String WITHHELD_MEMBER = "withheld";
 
-    /** The epoch of a withheld emit. */
+    /** The epoch of a withheld emit, or of an outcome. */
     public static final String EPOCH_MEMBER = "epoch";
 
     /** A withheld emit may have repeated an effect under another id, as up to schema version 4. */
@@ -120,6 +127,7 @@ public final class WorklistBuilder {
         if (hasExpired) {
             mergePart(EXPIRED_PART).forEachRow(this::addRetainedRow);
         }
+        mergePart(HELD_PART).forEachRow(this::addHeldRow);
         mergePart(CHANGES_PART).forEachRow(this::addChange);
         // The repair has listed a released emit like any other effect.
         undoneRows.stream()
@@ -145,9 +153,7 @@ public final class WorklistBuilder {
             gaps.extractFrom(GroupReportEndpoints.mergeParts(groups, subject.repairId(), ReportPart.EFFECTS))
                     .forEachRowBlock(block -> block.forEachLine(line -> {
                         ObjectNode row = Json.parseRow(line);
-                        if (!row.has(RowJson.WITHHELD_MEMBER)
-                                && worklist.addRow(
-                                        WorklistSection.getCategory(row), WorklistSection.getEffectId(row))) {
+                        if (!row.has(RowJson.WITHHELD_MEMBER) && registerRow(row)) {
                             rows.addLine(line);
                         }
                     }));
@@ -174,10 +180,25 @@ public final class WorklistBuilder {
         }
     }
 
-    private void addChange(ObjectNode row) {
+    private void addHeldRow(ObjectNode row) {
         if (row.has(UNRESPONSIVE_MEMBER)) {
             String shardName = Json.getText(row, UNRESPONSIVE_MEMBER);
             gaps.addUnresponsiveShard(shardName, "shard " + shardName + " has not listed its held child requests");
+        } else if (row.has("sender")) {
+            addRow(row);
+        } else if (worklist.addLateRow(WorklistSection.getCategory(row), WorklistSection.getEffectId(row))) {
+            rows.addLine(Json.MAPPER.writeValueAsBytes(row));
+        }
+    }
+
+    private void addChange(ObjectNode row) {
+        if (row.has(KEY_MEMBER)) {
+            worklist.outcomes.setKey(WorklistSection.getEffectId(row), Json.getText(row, KEY_MEMBER));
+        } else if (row.has(EXECUTED_MEMBER)) {
+            worklist.outcomes.setOutcome(
+                    WorklistSection.getEffectId(row),
+                    row.path(EPOCH_MEMBER).asInt(),
+                    row.path(EXECUTED_MEMBER).asBoolean());
         } else if (row.has(LOSS_MEMBER)) {
             worklist.addLoss(row.path(LOSS_MEMBER).asLong());
         } else if (row.has(EVENT_MEMBER)) {
@@ -192,10 +213,8 @@ public final class WorklistBuilder {
                     && event.status().equals(Json.formatConstant(EffectStatus.UNKNOWN))) {
                 addEarlyEvent(effectId, event);
             }
-        } else if (row.has(EPOCH_MEMBER)) {
-            addWithheldEmit(row);
         } else {
-            addRow(row);
+            addWithheldEmit(row);
         }
     }
 
@@ -268,8 +287,20 @@ public final class WorklistBuilder {
         }
     }
 
+    /** Returns false if the row needs no person, or exists. */
+    private boolean registerRow(ObjectNode row) {
+        long effectId = WorklistSection.getEffectId(row);
+        SignOff.Category category = WorklistSection.getCategory(row);
+        if (row.has(RowJson.OUTCOME_MEMBER)) {
+            worklist.outcomes.addEffect(effectId);
+        } else if (category.status().equals(Worklist.UNCHANGED_STATUS)) {
+            return false;
+        }
+        return worklist.addRow(category, effectId);
+    }
+
     private void addRow(ObjectNode row) {
-        if (worklist.addRow(WorklistSection.getCategory(row), WorklistSection.getEffectId(row))) {
+        if (registerRow(row)) {
             rows.addLine(Json.MAPPER.writeValueAsBytes(row));
         }
     }

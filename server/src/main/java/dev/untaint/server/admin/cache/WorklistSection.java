@@ -2,11 +2,13 @@ package dev.untaint.server.admin.cache;
 
 import dev.untaint.analysis.report.block.ReportGaps;
 import dev.untaint.analysis.report.worklist.RowEvent;
+import dev.untaint.analysis.report.worklist.RowOutcomes;
 import dev.untaint.analysis.report.worklist.RowVersion;
 import dev.untaint.analysis.report.worklist.Worklist;
 import dev.untaint.analysis.report.worklist.WorklistView;
 import dev.untaint.analysis.selection.GroupHistory;
 import dev.untaint.model.id.Ids;
+import dev.untaint.model.record.EffectStatus;
 import dev.untaint.model.repair.SignOff;
 import dev.untaint.server.admin.format.Json;
 import dev.untaint.server.admin.format.Lists;
@@ -47,6 +49,17 @@ public record WorklistSection(Worklist worklist, RowFile rows, ReportGaps gaps, 
                     ? repairIdsByEpoch.getOrDefault(last.epoch(), GroupHistory.NO_REPAIR)
                     : GroupHistory.NO_REPAIR;
             RequestRows.addUndoingRepair(row, repairId).put("later_status", last.status());
+        }
+        RowOutcomes.Outcome outcome = worklist.outcomes.findOutcome(effectId);
+        if (outcome != null) {
+            row.put(RowJson.OUTCOME_MEMBER, Json.formatConstant(outcome));
+        }
+        if (outcome == RowOutcomes.Outcome.NOT_EXECUTED) {
+            row.put("later_status", Json.formatConstant(EffectStatus.CANCELLED));
+        }
+        String key = worklist.outcomes.findKey(effectId);
+        if (key != null) {
+            row.put("key", key);
         }
         row.put("open", view.isOpen(effectId, category))
                 .put("repeated", version.isRepeated())

@@ -28,11 +28,16 @@ public final class RowJson {
     /** Only the row of an effect that its request has not executed itself has this member. */
     public static final String WITHHELD_MEMBER = "withheld";
 
+    /** Only the row of an effect that is attempted no more, without a recorded success, has this member. */
+    public static final String OUTCOME_MEMBER = "outcome";
+
     public static final String INCOMPLETE_HEADER = "Untaint-Incomplete";
     public static final String INCOMPLETE_REASONS_HEADER = "Untaint-Incomplete-Reasons";
 
     /** Marks each row of an incomplete stream, because a saved file has no headers. */
     private static final String INCOMPLETE_COLUMN = "list_incomplete";
+
+    private static final String UNKNOWN = Json.formatConstant(EffectStatus.UNKNOWN);
 
     private RowJson() {}
 
@@ -102,6 +107,9 @@ public final class RowJson {
                         .put("type", effect.type())
                         .set("payload", Json.parseDocument(effect.payload()))
                         .put("status", status);
+                if (!withheld && status.equals(UNKNOWN)) {
+                    json.put(OUTCOME_MEMBER, UNKNOWN);
+                }
                 yield withheld ? json.put(WITHHELD_MEMBER, true) : json;
             }
             case ReportRow.Pairing pairing -> convertPairing(pairing);
@@ -171,6 +179,9 @@ public final class RowJson {
                 .put("key", pairing.key());
         if (effect.id() == Ids.NONE) {
             json.putNull("effect_id");
+        }
+        if (pairing.hasUnknownOutcome()) {
+            json.put(OUTCOME_MEMBER, UNKNOWN);
         }
         if (emit != null && pairing.status() == EffectStatus.CHANGED) {
             json.set("new_payload", Json.parseDocument(emit.payload()));

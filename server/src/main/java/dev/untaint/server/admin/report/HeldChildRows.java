@@ -45,7 +45,7 @@ record HeldChildRows(AdminServices services) {
                 page.ifPresentOrElse(
                         found -> found.children().stream()
                                 .filter(child -> child.epoch() == epoch)
-                                .forEach(child -> sink.accept(convertChild(shard, child, found.epoch()))),
+                                .forEach(child -> sink.accept(convertChild(shard, child))),
                         () -> sink.accept(
                                 Json.createObject().put(WorklistBuilder.UNRESPONSIVE_MEMBER, shard.getName())));
                 afterId = page.map(HeldChildrenPage::nextAfterId).orElse(Ids.NONE);
@@ -73,7 +73,7 @@ record HeldChildRows(AdminServices services) {
                 .sum();
     }
 
-    private static ObjectNode convertChild(ShardInfo shard, HeldChild child, int shardEpoch) {
+    static ObjectNode convertChild(ShardInfo shard, HeldChild child) {
         ObjectNode row = Json.createObject()
                 .put("effect_id", Ids.formatRequestId(child.getId()))
                 .put("request_id", Json.formatRequestId(child.sender().id()))
@@ -83,10 +83,7 @@ record HeldChildRows(AdminServices services) {
                 .put("status", Worklist.HELD_CHILD_STATUS)
                 .put("due", Json.formatTime(child.dueMillis()))
                 .set("payload", Json.parseDocument(child.send().input()));
-        row.putObject("sender")
-                .put("service", shard.service())
-                .put("key", child.key())
-                .put("epoch", shardEpoch);
+        row.putObject("sender").put("service", shard.service()).put("key", child.key());
         return row;
     }
 }

@@ -1,6 +1,7 @@
 package dev.untaint.server.admin.report;
 
 import dev.untaint.analysis.report.worklist.RowEvent;
+import dev.untaint.analysis.report.worklist.RowOutcomes;
 import dev.untaint.analysis.report.worklist.Worklist;
 import dev.untaint.analysis.report.worklist.WorklistView;
 import dev.untaint.model.record.EffectStatus;
@@ -18,6 +19,8 @@ import dev.untaint.server.admin.format.Lists;
 import dev.untaint.server.admin.routing.AdminServices;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,10 +30,12 @@ import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Has the shards release held effects and children. A shard releases each once, so a call that fails can be repeated.
+ * Has the shards release held effects and children, or record the outcomes of abandoned effects. A shard does each
+ * once, so a call that fails can be repeated.
  */
 record HeldReleases(AdminServices services, WorklistSection section, WorklistView view, int repairEpoch) {
     /** Such an effect was executed with another payload, so only its id or this status selects it. */
@@ -39,6 +44,7 @@ record HeldReleases(AdminServices services, WorklistSection section, WorklistVie
     static final Set<String> STATUSES = Set.of(
             CHANGED_STATUS,
             Worklist.HELD_STATUS,
+            Worklist.UNCHANGED_STATUS,
             Worklist.HELD_CHILD_STATUS,
             Json.formatConstant(WithheldKind.CHANGED_EFFECT));
 
@@ -46,7 +52,7 @@ record HeldReleases(AdminServices services, WorklistSection section, WorklistVie
     private static final int PAGE_ROWS = 1_000;
 
     /**
-     * Returns how many of the held rows that pass {@code filter} are released. Effects also count if they were before.
+     * Returns how many of the held rows that pass {@code filter} are released, now or before.
      */
     long releaseRows(Predicate<JsonNode> filter) throws IOException {
         long releasedCount = 0;
@@ -71,16 +77,58 @@ record HeldReleases(AdminServices services, WorklistSection section, WorklistVie
 
     /** Whoever has signed a row off may have carried it out in another way. */
     boolean isReleasable(long id, SignOff.Category category) {
-        RowEvent last = section.worklist().getVersion(id, category).findLastEvent();
-        return STATUSES.contains(category.status())
-                && (last == null || last.status().equals(WorklistBuilder.RELEASED_STATUS))
+        Worklist worklist = section.worklist();
+        RowEvent last = worklist.getVersion(id, category).findLastEvent();
+        boolean isRepeatedByNewRun = last != null
+                && last.status().equals(Worklist.UNCHANGED_STATUS)
+                && worklist.awaitsOutcome(id)
+                && worklist.outcomes.findKey(id) != null;
+        boolean isHeld = last == null
+                ? STATUSES.contains(category.status())
+                : last.status().equals(WorklistBuilder.RELEASED_STATUS)
+                        && (STATUSES.contains(category.status()) || worklist.outcomes.findKey(id) != null);
+        return (isHeld || isRepeatedByNewRun)
+                && worklist.outcomes.findOutcome(id) != RowOutcomes.Outcome.NOT_EXECUTED
                 && view.listSignOffs(id, category).isEmpty();
+    }
+
+    /** Returns the ids that are refused, because an attempt is running or the other outcome is recorded. */
+    long[] recordOutcomes(long[] effectIds, boolean isExecuted) {
+        Worklist worklist = section.worklist();
+        Map<ShardInfo, List<HeldEffect>> effectsByShard = new LinkedHashMap<>();
+        for (long id : effectIds) {
+            String key = worklist.outcomes.findKey(id);
+            if (key != null) {
+                effectsByShard
+                        .computeIfAbsent(
+                                findOwner(worklist.listCategories(id).getFirst().service(), key),
+                                _ -> new ArrayList<>())
+                        .add(new HeldEffect(key, id));
+            }
+        }
+        return effectsByShard.entrySet().stream()
+                .flatMapToLong(entry -> entry.getValue().stream()
+                        .gather(Gatherers.windowFixed(PAGE_ROWS))
+                        .map(page -> queryShard(
+                                entry.getKey(),
+                                id -> new InspectionMessage.RecordOutcomes(
+                                        id, getLastEpoch(), repairEpoch, isExecuted, page),
+                                InspectionMessage.OutcomesRecorded.class))
+                        .flatMapToLong(response -> Arrays.stream(response.refusedIds())))
+                .toArray();
+    }
+
+    private int getLastEpoch() {
+        return Collections.max(section.repairIdsByEpoch().keySet());
     }
 
     private ShardInfo findOwner(JsonNode row) {
         JsonNode source = row.has("sender") ? row.path("sender") : row;
-        return Objects.requireNonNull(
-                services.getTopology().findOwner(Json.getText(source, "service"), Json.getText(source, "key")));
+        return findOwner(Json.getText(source, "service"), Json.getText(source, "key"));
+    }
+
+    private ShardInfo findOwner(String service, String key) {
+        return Objects.requireNonNull(services.getTopology().findOwner(service, key));
     }
 
     private int releaseEffects(ShardInfo shard, List<JsonNode> rows) {
@@ -95,11 +143,7 @@ record HeldReleases(AdminServices services, WorklistSection section, WorklistVie
                 ? 0
                 : queryShard(
                                 shard,
-                                id -> new InspectionMessage.ReleaseEffects(
-                                        id,
-                                        Collections.max(
-                                                section.repairIdsByEpoch().keySet()),
-                                        effects),
+                                id -> new InspectionMessage.ReleaseEffects(id, getLastEpoch(), effects),
                                 InspectionMessage.EffectsReleased.class)
                         .effectIds()
                         .length;
@@ -111,13 +155,12 @@ record HeldReleases(AdminServices services, WorklistSection section, WorklistVie
         if (childRows.isEmpty()) {
             return 0;
         }
+        // A later repair may hold a released child again, under the same id.
         List<HeldChildId> children = childRows.stream()
+                .filter(row -> !row.has("later_status"))
                 .map(row -> new HeldChildId(Json.getText(row.path("sender"), "key"), WorklistSection.getEffectId(row)))
                 .toList();
-        int epoch = childRows.stream()
-                .mapToInt(row -> row.at("/sender/epoch").asInt())
-                .min()
-                .orElseThrow();
+        int epoch = getLastEpoch();
         if (!queryShard(
                         shard,
                         id -> new InspectionMessage.ReleaseChildren(id, epoch, children),
@@ -126,7 +169,7 @@ record HeldReleases(AdminServices services, WorklistSection section, WorklistVie
             throw ApiException.createUnavailable("a repair or a split has changed " + shard.getName()
                     + "; some rows may be released, so repeat the call");
         }
-        return children.size();
+        return childRows.size();
     }
 
     private <T extends InspectionMessage.Response> T queryShard(
@@ -136,6 +179,6 @@ record HeldReleases(AdminServices services, WorklistSection section, WorklistVie
                 .queryShard(shard.id(), createMessage, type, SHARD_TIMEOUT)
                 .join()
                 .orElseThrow(() -> ApiException.createUnavailable(
-                        shard.getName() + " does not respond; some rows may be released, so repeat the call"));
+                        shard.getName() + " does not respond; some rows may have changed, so repeat the call"));
     }
 }

@@ -1,5 +1,6 @@
 package dev.untaint.server.admin.report;
 
+import dev.untaint.analysis.report.worklist.RowOutcomes;
 import dev.untaint.analysis.report.worklist.Worklist;
 import dev.untaint.analysis.report.worklist.WorklistView;
 import dev.untaint.control.coordinator.AuditEntry;
@@ -46,7 +47,7 @@ public final class WorklistEndpoints {
     /** A new column goes at the end, since scripts may read them by index. */
     private static final List<String> COLUMNS = List.of(("effect_id request_id service type status payload"
                     + " sign_off/actor sign_off/time sign_off/note later_sign_offs undone_by_repair repeated open"
-                    + " later_status ambiguous digest key new_payload")
+                    + " later_status ambiguous digest key new_payload outcome")
             .split(" "));
 
     private static final int MAX_EFFECT_IDS = 10_000;
@@ -64,7 +65,8 @@ public final class WorklistEndpoints {
             boolean all,
             @Nullable Long reviewedTotal,
             @Nullable Long reviewedOpen,
-            @Nullable Long reviewedDigest) {
+            @Nullable Long reviewedDigest,
+            @Nullable Boolean executed) {
         boolean releases(SignOff.Category category) {
             return matches(category) && (status != null || !category.status().equals(HeldReleases.CHANGED_STATUS));
         }
@@ -178,9 +180,24 @@ public final class WorklistEndpoints {
     private void signOff(Context context) throws InterruptedException {
         SignOffRequest request = Json.readBody(context, SignOffRequest.class);
         String note = validate(request, "sign-off");
+        long signedCount;
         try (ResultLease<WorklistSection> lease = getComputedWorklist(context)) {
-            submitSignOff(context, request, note, lease.result());
+            signedCount = submitSignOff(context, request, note, lease.result());
+            if (!Boolean.FALSE.equals(request.executed)) {
+                respondToSignOff(context, lease.result(), signedCount);
+                return;
+            }
         }
+        // The emits of the signed effects have new rows.
+        try (ResultLease<WorklistSection> lease = getComputedWorklist(context)) {
+            respondToSignOff(context, lease.result(), signedCount);
+        }
+    }
+
+    private void respondToSignOff(Context context, WorklistSection section, long signedCount) {
+        ObjectNode summary =
+                section.convertResponse(createView(context, section.worklist()).createSummary());
+        Json.respond(context, summary.put("signed", signedCount));
     }
 
     private ResultLease<WorklistSection> getComputedWorklist(Context context) throws InterruptedException {
@@ -195,9 +212,12 @@ public final class WorklistEndpoints {
     private void releaseRows(Context context) throws InterruptedException, IOException {
         SignOffRequest request = Json.readBody(context, SignOffRequest.class);
         String note = validate(request, "release");
-        if (request.reviewedTotal != null || request.reviewedOpen != null || request.reviewedDigest != null) {
+        if (request.reviewedTotal != null
+                || request.reviewedOpen != null
+                || request.reviewedDigest != null
+                || request.executed != null) {
             throw ApiException.createInvalid(
-                    "reviewed_digest, reviewed_total and reviewed_open apply only to a sign-off");
+                    "executed, reviewed_digest, reviewed_total and reviewed_open apply only to a sign-off");
         }
         try (ResultLease<WorklistSection> lease = getComputedWorklist(context)) {
             submitRelease(context, request, note, lease.result());
@@ -212,11 +232,7 @@ public final class WorklistEndpoints {
         Set<Long> ids = request.effectIds == null
                 ? Set.of()
                 : parseEffectIds(request.effectIds, worklist).boxed().collect(Collectors.toSet());
-        var releases = new HeldReleases(
-                services,
-                section,
-                view,
-                Objects.requireNonNull(WorklistBuilder.listDoneEpochs(local).get(Parameters.getRepairId(context))));
+        HeldReleases releases = createReleases(context, section, view);
         for (long id : ids) {
             if (!releases.isReleasable(id, worklist.listCategories(id).getFirst())) {
                 throw ApiException.createConflict(
@@ -245,14 +261,22 @@ public final class WorklistEndpoints {
                 : ids.contains(WorklistSection.getEffectId(row)));
         if (releasedCount < ids.size()) {
             throw ApiException.createConflict("only " + releasedCount + " of the " + ids.size() + " rows are released;"
-                    + " an earlier release has listed the others, which must be executed by hand, or they are"
-                    + " changed effects with a compensator, a reconciler or further attempts");
+                    + " the others have a running attempt, or are changed effects with a compensator or a reconciler,"
+                    + " or an earlier release has listed them, or has paired them with an executed effect");
         }
         Json.respond(context, Map.of("released", releasedCount));
     }
 
-    /** One at a time, so that each sign-off is checked against all earlier ones. */
-    private synchronized void submitSignOff(
+    private HeldReleases createReleases(Context context, WorklistSection section, WorklistView view) {
+        return new HeldReleases(
+                services,
+                section,
+                view,
+                Objects.requireNonNull(WorklistBuilder.listDoneEpochs(local).get(Parameters.getRepairId(context))));
+    }
+
+    /** Returns the number of signed rows. One at a time, so that each sign-off is checked against all earlier ones. */
+    private synchronized long submitSignOff(
             Context context, SignOffRequest request, String note, WorklistSection section) {
         Worklist worklist = section.worklist();
         String actor = AccessControl.getIdentity(context).name();
@@ -287,23 +311,63 @@ public final class WorklistEndpoints {
                             .mapToLong(row -> worklist.getVersion(row.effectId, row.category)
                                     .number())
                             .toArray());
+            String outcomeText =
+                    recordOutcomes(createReleases(context, section, view), earlier, signOff, request.executed);
             local.submit(
                     context,
                     "worklist.sign_off",
                     "repair " + repairId,
-                    describe(signOff, worklist),
+                    describe(signOff, worklist) + outcomeText,
                     new MetadataCommand.AddSignOff(signOff));
         }
-        ObjectNode summary =
-                section.convertResponse(createView(context, worklist).createSummary());
-        Json.respond(
-                context,
-                summary.put(
-                        "signed",
-                        effectIds.length
-                                + categories.stream()
-                                        .mapToLong(SignOff.CategorySize::effectCount)
-                                        .sum()));
+        return effectIds.length
+                + categories.stream()
+                        .mapToLong(SignOff.CategorySize::effectCount)
+                        .sum();
+    }
+
+    /**
+     * Has the shards record the outcomes of the rows that {@code signOff} covers. That precedes the sign-off, which would
+     * otherwise close a row whose emit is not held yet. Returns the text for the audit log.
+     */
+    private static String recordOutcomes(
+            HeldReleases releases, List<SignOff> earlier, SignOff signOff, @Nullable Boolean executed) {
+        Worklist worklist = releases.section().worklist();
+        WorklistView signed = worklist.createView(
+                Stream.concat(earlier.stream(), Stream.of(signOff)).toList());
+        long[] ids = worklist.outcomes
+                .streamIds()
+                .filter(id ->
+                        worklist.awaitsOutcome(id) || worklist.outcomes.findOutcome(id) != RowOutcomes.Outcome.UNKNOWN)
+                .filter(id -> worklist.listCategories(id).stream()
+                        .anyMatch(category -> signed.listSignOffs(id, category).contains(signOff)
+                                && (releases.view().isOpen(id, category)
+                                        || (executed != null
+                                                && signOff.categories().isEmpty()))))
+                .sorted()
+                .toArray();
+        if (executed == null) {
+            checkNone(
+                    Arrays.stream(ids).filter(worklist::awaitsOutcome),
+                    "an unknown outcome. Ask their receiver, and give executed (--executed or --not-executed)");
+            return "";
+        }
+        RowOutcomes.Outcome other = executed ? RowOutcomes.Outcome.NOT_EXECUTED : RowOutcomes.Outcome.EXECUTED;
+        checkNone(
+                Arrays.stream(ids).filter(id -> worklist.outcomes.findOutcome(id) == other),
+                "the outcome " + Json.formatConstant(other));
+        checkNone(
+                Arrays.stream(releases.recordOutcomes(ids, executed)),
+                "a running attempt, or the other outcome. The outcomes of the other rows are recorded");
+        return "; " + ids.length + (executed ? " executed" : " not executed");
+    }
+
+    private static void checkNone(LongStream effectIds, String problem) {
+        List<String> ids =
+                effectIds.limit(MAX_NAMED_IDS).mapToObj(Ids::formatEffectId).toList();
+        if (!ids.isEmpty()) {
+            throw ApiException.createConflict("nothing is signed off: effects such as " + ids + " have " + problem);
+        }
     }
 
     /** Returns the rows of {@code effectIds}, if their signer has seen their present versions. */

@@ -71,9 +71,20 @@ final class WorklistParts {
                     }
                     streamEvents(record, epoch).forEach(row -> Json.writeLine(json, row));
                 });
-                heldChildren.forEachRow(epoch, row -> Json.writeLine(json, row));
+
                 long lossMillis = services.local().readGroup(LogGroup::getLossMillis);
                 Json.writeLine(json, Json.createObject().put(WorklistBuilder.LOSS_MEMBER, lossMillis));
+            };
+        }));
+        routes.get(getPath(WorklistBuilder.HELD_PART), services.routing().asGroupList(context -> {
+            int epoch = getEpoch(context);
+            return json -> {
+                // A child gets its record when it leaves the shard's table, so this order omits none.
+                heldChildren.forEachRow(epoch, row -> Json.writeLine(json, row));
+                forEachRecord(
+                        epoch,
+                        epoch,
+                        (shard, record, _) -> streamHeldRows(shard, record).forEach(row -> Json.writeLine(json, row)));
             };
         }));
         routes.get(getPath(WorklistBuilder.EXPIRED_PART), services.routing().asGroupList(context -> {
@@ -165,7 +176,21 @@ final class WorklistParts {
         }
     }
 
-    /** Returns the events of {@code record} that follow the repair of {@code epoch}. */
+    /** Returns the rows of held work that are neither in a repair's report nor in a shard's table. */
+    private static Stream<ObjectNode> streamHeldRows(ShardInfo shard, StreamRecord record) {
+        return switch (record) {
+            case StreamRecord.HeldChildResolved resolved ->
+                Stream.of(HeldChildRows.convertChild(shard, resolved.child()));
+            case StreamRecord.EffectsPaired paired ->
+                paired.pairings().stream()
+                        .filter(pairing -> pairing.source().isLate() && pairing.status() == EffectStatus.HELD)
+                        .map(pairing ->
+                                RowJson.convertPairing(ReportRow.Pairing.createFinalRow(shard.service(), pairing)));
+            default -> Stream.empty();
+        };
+    }
+
+    /** Returns the events and outcomes of {@code record} that follow the repair of {@code epoch}. */
     private static Stream<ObjectNode> streamEvents(StreamRecord record, int epoch) {
         return switch (record) {
             case StreamRecord.EffectReleased released
@@ -180,17 +205,25 @@ final class WorklistParts {
                                         RowEvent.Kind.RESOLVED,
                                         WorklistBuilder.RELEASED_STATUS))
                         .put(WorklistBuilder.WITHHELD_MEMBER, true));
-            case StreamRecord.EffectsPaired paired ->
-                paired.pairings().stream()
-                        .filter(pairing -> pairing.source().isLate()
-                                ? paired.epoch() >= epoch
-                                : paired.epoch() > epoch && pairing.isReported())
-                        .map(pairing -> pairing.isReplacedByRelease()
-                                ? convertEvent(pairing, RowEvent.Kind.RESOLVED, WorklistBuilder.RELEASED_STATUS)
-                                : convertEvent(
-                                        pairing,
-                                        getEventKind(pairing.status()),
-                                        Json.formatConstant(pairing.status())));
+            case StreamRecord.EffectsPaired paired
+            when paired.epoch() >= epoch ->
+                paired.pairings().stream().mapMulti((pairing, sink) -> forEachChange(pairing, epoch, sink));
+            case StreamRecord.EffectOutcomeRecorded outcome
+            when outcome.epoch() >= epoch ->
+                Stream.of(createChange(outcome.effectId())
+                        .put(WorklistBuilder.EPOCH_MEMBER, outcome.epoch())
+                        .put(WorklistBuilder.EXECUTED_MEMBER, outcome.isExecuted()));
+            case StreamRecord.HeldChildResolved resolved
+            when resolved.epoch() == epoch ->
+                Stream.of(convertEvent(
+                        resolved.child().getId(),
+                        new RowEvent(
+                                resolved.shardEpoch(),
+                                resolved.isReleased(),
+                                RowEvent.Kind.RESOLVED,
+                                resolved.isReleased()
+                                        ? WorklistBuilder.RELEASED_STATUS
+                                        : Json.formatConstant(EffectStatus.CANCELLED))));
             // The request of an expired_request_effect is undone after all.
             case StreamRecord.EffectResolved resolved
             when resolved.epoch() > epoch && resolved.status() == EffectStatus.UNKNOWN ->
@@ -203,6 +236,34 @@ final class WorklistParts {
                                 Json.formatConstant(resolved.status()))));
             default -> Stream.empty();
         };
+    }
+
+    private static void forEachChange(EffectPairing pairing, int epoch, Consumer<ObjectNode> sink) {
+        EffectPairing.Source source = pairing.source();
+        EffectPairing.Emit emit = pairing.emit();
+        if (pairing.hasUnknownOutcome()) {
+            sink.accept(createChange(pairing.getEffectId()).put(WorklistBuilder.KEY_MEMBER, pairing.key()));
+        }
+        if (pairing.isReplacedByRelease()) {
+            sink.accept(convertEvent(pairing, RowEvent.Kind.RESOLVED, WorklistBuilder.RELEASED_STATUS));
+        } else if (source.isLate()
+                // The other late pairings belong to an outcome.
+                ? pairing.effect() != null && emit != null
+                : source.epoch() > epoch && pairing.isReported()) {
+            var event = new RowEvent(
+                    source.epoch(),
+                    source.isLate(),
+                    getEventKind(pairing.status()),
+                    Json.formatConstant(pairing.status()));
+            sink.accept(convertEvent(pairing.getEffectId(), event));
+            if (pairing.effect() != null && emit != null && emit.heldId() != Ids.NONE) {
+                sink.accept(convertEvent(emit.heldId(), event));
+            }
+        }
+    }
+
+    private static ObjectNode createChange(long effectId) {
+        return Json.createObject().put("effect_id", Ids.formatEffectId(effectId));
     }
 
     private static RowEvent.Kind getEventKind(EffectStatus status) {
@@ -220,9 +281,7 @@ final class WorklistParts {
     }
 
     private static ObjectNode convertEvent(long effectId, RowEvent event) {
-        return Json.createObject()
-                .put("effect_id", Ids.formatEffectId(effectId))
-                .set(WorklistBuilder.EVENT_MEMBER, Json.MAPPER.valueToTree(event));
+        return createChange(effectId).set(WorklistBuilder.EVENT_MEMBER, Json.MAPPER.valueToTree(event));
     }
 
     private static ObjectNode convertResolved(ShardInfo shard, StreamRecord.EffectResolved resolved) {

@@ -36,6 +36,7 @@ final class Causes {
 
     private final Set<RepairResult.Emit> repeatedEmits = new HashSet<>();
     private final Set<EffectName> onceLostEffects = new HashSet<>();
+    private final Set<Long> replacedEffectIds = new HashSet<>();
 
     /** The emits that one pass has made so far, of the requests with consequences. */
     final class PassEmits {
@@ -72,7 +73,7 @@ final class Causes {
 
         private boolean lacksEmit(EffectName name) {
             Source source = sources.get(name);
-            return source == null || !firstOrders.containsKey(source.emit);
+            return source == null || !firstOrders.containsKey(source.emit) || replacedEffectIds.contains(name.effectId);
         }
 
         private boolean mayRevoke(EffectName name, Application application) {
@@ -80,6 +81,7 @@ final class Causes {
             return source == null
                     || !hasTimelyEmit(source)
                     || repeatedEmits.contains(removeDelay(source.emit))
+                    || replacedEffectIds.contains(name.effectId)
                     || (onceLostEffects.contains(name)
                             && application.hasCompensator(source.emit.key().service(), source.emit.type()));
         }
@@ -127,6 +129,11 @@ final class Causes {
                 repeatedEmits.add(removeDelay(emit));
             }
         }
+    }
+
+    /** A release has replaced the effect, which counts as compensated. So no pass has its emit. */
+    void addReplacedEffect(long effectId) {
+        replacedEffectIds.add(effectId);
     }
 
     Map<Long, EffectName> getCauses() {

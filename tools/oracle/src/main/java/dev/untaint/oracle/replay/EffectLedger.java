@@ -37,6 +37,9 @@ final class EffectLedger {
         boolean isAttempted;
         boolean isCancelled;
 
+        /** A release has replaced it, or a sign-off says that it was not executed. No emit pairs with it. */
+        boolean isWithdrawn;
+
         Effect(long id, RepairResult.Emit emit) {
             this.id = id;
             requestId = emit.requestId();
@@ -88,10 +91,25 @@ final class EffectLedger {
         if (effect == null || !emit.equals(effect.pairedEmit) || effect.payload.equals(emit.payload())) {
             return false;
         }
-        effect.pairedEmit = null;
-        groupsWithReleases.add(new Group(emit));
-        heldByGroup.computeIfAbsent(new Group(emit), _ -> new ArrayList<>()).add(emit);
+        withdrawEffect(effectId);
         return true;
+    }
+
+    /** Takes the effect out of all later pairings, and holds its emit. */
+    void withdrawEffect(long effectId) {
+        Effect effect = Objects.requireNonNull(effectsById.get(effectId));
+        RepairResult.Emit emit = effect.pairedEmit;
+        effect.isWithdrawn = true;
+        effect.pairedEmit = null;
+        if (emit != null) {
+            groupsWithReleases.add(new Group(emit));
+            heldByGroup.computeIfAbsent(new Group(emit), _ -> new ArrayList<>()).add(emit);
+        }
+    }
+
+    boolean isWithdrawn(long effectId) {
+        Effect effect = effectsById.get(effectId);
+        return effect != null && effect.isWithdrawn;
     }
 
     EffectPairing pairEffects(List<RepairResult.Emit> emits, EffectFacts facts, Application application) {
@@ -105,8 +123,9 @@ final class EffectLedger {
         EffectPairing result = new EffectPairing(
                 new TreeMap<>(), new ArrayList<>(), new ArrayList<>(), new HashSet<>(), new HashSet<>());
         groups.forEach((group, effects) -> {
-            effects.removeIf(
-                    effect -> effect.isCancelled || facts.isCompensated().test(effect.id));
+            effects.removeIf(effect -> effect.isCancelled
+                    || effect.isWithdrawn
+                    || facts.isCompensated().test(effect.id));
             effects.forEach(effect -> effect.isAttempted = facts.isAttempted().test(effect.id));
             List<RepairResult.Emit> unpaired = emitsByGroup.getOrDefault(group, new ArrayList<>());
             boolean keepsPairs = mayKeepPairs(group, effects, unpaired)

@@ -118,10 +118,16 @@ public final class ReplayOracle {
     /** Precedes the {@link #releaseEffect} of the corrected payload of {@code changedId}. */
     public synchronized void replaceChangedEffect(int releaseEpoch, long changedId, RepairResult.Emit emit) {
         addOutput(releaseEpoch, () -> {
+            originals.causes.addReplacedEffect(changedId);
             if (!effects.holdChangedEmit(changedId, emit)) {
                 violations.add(Check.EFFECTS, emit + " is released, but is no correction of effect " + changedId);
             }
         });
+    }
+
+    /** Declares that an operator signed the attempted effect off as not executed. Its emit is then held. */
+    public synchronized void cancelUnexecutedEffect(int signOffEpoch, long effectId) {
+        addOutput(signOffEpoch, () -> effects.withdrawEffect(effectId));
     }
 
     /** Declares that an operator released the held child {@code heldId}, as the request {@code requestId}. */
@@ -164,6 +170,7 @@ public final class ReplayOracle {
             if (entry != null
                     && !removed.contains(entry.request)
                     && (pairing.getStatus(cause.effectId()) != EffectPairing.Status.UNCHANGED
+                            || effects.isWithdrawn(cause.effectId())
                             || facts.isCompensated().test(cause.effectId()))) {
                 violations.add(
                         Check.CLOSED_UNDER_SEND, "repair " + epoch + " keeps " + requestId + ", but not its " + cause);

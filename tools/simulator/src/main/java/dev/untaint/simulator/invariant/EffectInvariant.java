@@ -3,6 +3,7 @@ package dev.untaint.simulator.invariant;
 import dev.untaint.model.record.EffectStatus;
 import dev.untaint.model.record.StepDetails;
 import dev.untaint.model.record.StreamRecord;
+import dev.untaint.simulator.replay.EffectResumption;
 import dev.untaint.simulator.workload.EffectSink;
 import dev.untaint.simulator.workload.EffectType;
 import java.util.ArrayList;
@@ -19,7 +20,8 @@ import java.util.stream.Stream;
 
 /**
  * P5: each status of an effect agrees with the outside world, which gets each effect under one id and with one payload.
- * Every effect that keeps an emit is executed.
+ * Every effect that keeps an emit is executed, or its row says that its outcome is unknown. No attempt of a changed
+ * effect starts after the commit.
  */
 final class EffectInvariant implements Invariant {
     @Override
@@ -49,6 +51,10 @@ final class EffectInvariant implements Invariant {
             }
         }
         Map<Long, List<Long>> repeatingIds = listRepeatingRequests(run);
+        Map<Long, List<Long>> resumptionTimestamps = EffectResumption.listAll(run.getDurableState()).stream()
+                .collect(Collectors.groupingBy(
+                        EffectResumption::effectId,
+                        Collectors.mapping(EffectResumption::timestamp, Collectors.toList())));
         Set<Long> effectIds = new HashSet<>();
         for (EmittedEffect effect : EmittedEffect.listAll(run)) {
             long id = effect.emit().effectId();
@@ -57,7 +63,12 @@ final class EffectInvariant implements Invariant {
             }
             List<EffectSink.Delivery> attempts = deliveries.getOrDefault(id, List.of());
             List<EffectRow> rows = Objects.requireNonNullElse(rowsByEffect.remove(id), List.of());
-            if (!isConsistent(run, EffectType.valueOf(effect.emit().type()), rows, attempts)
+            if (!isConsistent(
+                            run,
+                            EffectType.valueOf(effect.emit().type()),
+                            rows,
+                            attempts,
+                            resumptionTimestamps.getOrDefault(id, List.of()))
                     || !agreesWithClosures(run, effect, repeatingIds.getOrDefault(id, List.of()), rows)) {
                 report.accept(effect + " has the reports " + rows + " and " + attempts);
             }
@@ -94,7 +105,11 @@ final class EffectInvariant implements Invariant {
     }
 
     private static boolean isConsistent(
-            RunRecord run, EffectType type, List<EffectRow> rows, List<EffectSink.Delivery> attempts) {
+            RunRecord run,
+            EffectType type,
+            List<EffectRow> rows,
+            List<EffectSink.Delivery> attempts,
+            List<Long> resumptionTimestamps) {
         boolean isExecuted = attempts.stream().anyMatch(attempt -> !attempt.isCompensation() && attempt.isSuccessful());
         long explainedCompensationCount = 0;
         boolean mustBeExecuted = true;
@@ -106,8 +121,16 @@ final class EffectInvariant implements Invariant {
                             && attempt.timestamp() > commitTimestamp
                             && attempt.timestamp() < doneTimestamp)
                     .toList();
-            boolean hasEnded = attempts.stream()
-                    .allMatch(attempt -> attempt.isCompensation() || attempt.timestamp() < doneTimestamp);
+            long resumptionTimestamp = resumptionTimestamps.stream()
+                    .filter(timestamp -> timestamp > row.timestamp())
+                    .findFirst()
+                    .orElse(Long.MAX_VALUE);
+            long lastAttemptTimestamp = attempts.stream()
+                    .filter(attempt -> !attempt.isCompensation() && attempt.timestamp() < resumptionTimestamp)
+                    .mapToLong(EffectSink.Delivery::timestamp)
+                    .max()
+                    .orElse(Long.MIN_VALUE);
+            boolean hasEnded = lastAttemptTimestamp < doneTimestamp;
             boolean agrees = switch (row.status()) {
                 case CANCELLED -> attempts.isEmpty();
                 case IRREVERSIBLE -> hasEnded && isExecuted && type != EffectType.RESERVATION;
@@ -119,14 +142,16 @@ final class EffectInvariant implements Invariant {
                 case COMPENSATION_FAILED ->
                     hasEnded && compensations.stream().anyMatch(attempt -> !attempt.isSuccessful());
                 case UNKNOWN -> hasEnded && compensations.isEmpty();
-                case UNCHANGED, CHANGED -> row.isLate() || compensations.isEmpty();
+                case UNCHANGED -> row.isLate() || compensations.isEmpty();
+                case CHANGED -> row.isLate() || (compensations.isEmpty() && lastAttemptTimestamp < commitTimestamp);
                 case HELD -> false;
             };
             if (!agrees) {
                 return false;
             }
             explainedCompensationCount += row.isLate() ? 0 : compensations.size();
-            mustBeExecuted &= row.status() != EffectStatus.CANCELLED && row.status() != EffectStatus.UNKNOWN;
+            mustBeExecuted = resumptionTimestamp != Long.MAX_VALUE
+                    || (mustBeExecuted && row.status() != EffectStatus.CANCELLED && !row.hasUnknownOutcome());
         }
         return (isExecuted || !mustBeExecuted)
                 && explainedCompensationCount

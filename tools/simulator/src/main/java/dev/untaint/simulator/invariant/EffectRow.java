@@ -69,6 +69,10 @@ record EffectRow(
         return pairing == null || pairing.effect() != null;
     }
 
+    boolean hasUnknownOutcome() {
+        return pairing == null ? status == EffectStatus.UNKNOWN : pairing.hasUnknownOutcome();
+    }
+
     boolean isListed() {
         return pairing == null || pairing.isListed();
     }

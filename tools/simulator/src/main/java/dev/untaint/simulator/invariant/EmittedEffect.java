@@ -4,6 +4,7 @@ import dev.untaint.model.record.EffectPairing;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.oracle.replay.Key;
+import dev.untaint.simulator.replay.EffectResumption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -25,8 +26,12 @@ record EmittedEffect(Key key, long requestId, Op.Emit emit) {
         UndecidedEmit.listEmits(run)
                 .forEach(undecided -> effects.add(new EmittedEffect(
                         new Key(undecided.service(), undecided.key()), undecided.requestId(), undecided.emit())));
+        List<EffectResumption> resumptions = EffectResumption.listAll(run.getDurableState());
         run.forEachRecord(StreamRecord.EffectReleased.class, (durable, released) -> {
             EffectPairing pairing = released.pairing();
+            if (resumptions.contains(new EffectResumption(pairing.getEffectId(), durable.timestamp()))) {
+                return;
+            }
             effects.add(new EmittedEffect(
                     new Key(durable.shard().service(), pairing.key()),
                     Objects.requireNonNull(pairing.effect()).requestId(),

@@ -132,7 +132,7 @@ final class PairingInvariant implements Invariant {
                 ? Stream.of(new Reconciliation(
                         row.effectId(),
                         convertPayload(pairing.reconciliation().previousPayload()),
-                        convertPayload(pairing.getEmitPayload())))
+                        convertPayload(pairing.getReconciledPayload())))
                 : Stream.empty();
     }
 
@@ -159,7 +159,7 @@ final class PairingInvariant implements Invariant {
                                 != ReconcilerExecution.computeDelta(
                                         Objects.requireNonNull(pairing.reconciliation())
                                                 .previousPayload(),
-                                        pairing.getEmitPayload())
+                                        pairing.getReconciledPayload())
                         || (!pairing.source().isLate()
                                 && lastEpochs.getOrDefault(key, 0)
                                         >= pairing.source().epoch())) {

@@ -95,12 +95,17 @@ public final class CorrectedHistories {
         addCauses(requests);
         records.listSteps().forEach(oracle::addStep);
         records.listSupersededSteps().forEach(oracle::addSupersededStep);
+        List<EffectResumption> resumptions = EffectResumption.listAll(state);
         Map<ShardInfo, Long> replacedIds = new HashMap<>();
         for (DurableRecord durable : state.getRecords()) {
             if (durable.record() instanceof StreamRecord.EffectsPaired paired
                     && paired.pairings().stream().anyMatch(EffectPairing::isReplacedByRelease)) {
                 replacedIds.put(durable.shard(), paired.pairings().getFirst().getEffectId());
-            } else if (durable.record() instanceof StreamRecord.EffectReleased(int _, EffectPairing released)) {
+            } else if (durable.record() instanceof StreamRecord.EffectOutcomeRecorded outcome
+                    && !outcome.isExecuted()) {
+                oracle.cancelUnexecutedEffect(outcome.epoch(), outcome.effectId());
+            } else if (durable.record() instanceof StreamRecord.EffectReleased(int _, EffectPairing released)
+                    && !resumptions.contains(new EffectResumption(released.getEffectId(), durable.timestamp()))) {
                 Long changedId = replacedIds.remove(durable.shard());
                 if (changedId != null) {
                     oracle.replaceChangedEffect(
@@ -295,8 +300,14 @@ public final class CorrectedHistories {
                 .forEach(durable -> {
                     if (durable.record() instanceof StreamRecord.EffectAttempted attempt) {
                         attemptedIds.add(attempt.effectId());
+                        abandonedIds.remove(attempt.effectId());
+                    } else if (durable.record() instanceof StreamRecord.EffectOutcomeRecorded outcome) {
+                        abandonedIds.remove(outcome.effectId());
                     } else if (durable.record() instanceof StreamRecord.EffectsPaired paired) {
-                        paired.pairings().forEach(pairing -> addStatus.accept(pairing.getEffectId(), pairing.status()));
+                        paired.pairings()
+                                .forEach(pairing -> addStatus.accept(
+                                        pairing.getEffectId(),
+                                        pairing.hasUnknownOutcome() ? EffectStatus.UNKNOWN : pairing.status()));
                     }
                     EffectBatch.forEachStatus(
                             durable.record(), resolved -> addStatus.accept(resolved.effectId(), resolved.status()));

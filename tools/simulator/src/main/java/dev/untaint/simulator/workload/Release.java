@@ -24,13 +24,7 @@ public record Release(String key, IntFunction<InspectionMessage> createRequest) 
             case StreamRecord.EffectsPaired paired ->
                 paired.pairings().stream()
                         .filter(pairing -> pairing.status() == EffectStatus.HELD)
-                        .map(pairing -> new Release(
-                                pairing.key(),
-                                epoch -> new InspectionMessage.ReleaseEffects(
-                                        pairing.getEffectId(),
-                                        epoch,
-                                        List.of(new InspectionMessage.HeldEffect(
-                                                pairing.key(), pairing.getEffectId())))))
+                        .map(pairing -> createEffectRelease(pairing, 0))
                         .toList();
             case StreamRecord.SendHeld(HeldChild child) ->
                 List.of(new Release(
@@ -49,16 +43,34 @@ public record Release(String key, IntFunction<InspectionMessage> createRequest) 
                 record instanceof StreamRecord.EffectsPaired paired ? paired.pairings() : List.of();
         return pairings.stream()
                 .filter(pairing -> pairing.status() == EffectStatus.CHANGED)
-                .map(pairing -> new Release(
-                        pairing.key(),
-                        epoch -> new InspectionMessage.ReleaseEffects(
-                                pairing.getEffectId(),
-                                epoch,
-                                List.of(new InspectionMessage.HeldEffect(
-                                        pairing.key(),
-                                        pairing.getEffectId(),
-                                        pairing.source().epoch())))))
+                .map(pairing -> createEffectRelease(pairing, pairing.source().epoch()))
                 .toList();
+    }
+
+    /** Returns the release of an unchanged effect whose outcome is unknown. */
+    public static Release createResumption(EffectPairing pairing) {
+        return createEffectRelease(pairing, 0);
+    }
+
+    /** Returns what the sign-off of an effect with an unknown outcome sends. */
+    public static Release createOutcome(EffectPairing pairing, boolean isExecuted) {
+        return new Release(
+                pairing.key(),
+                epoch -> new InspectionMessage.RecordOutcomes(
+                        pairing.getEffectId(),
+                        epoch,
+                        pairing.source().epoch(),
+                        isExecuted,
+                        List.of(new InspectionMessage.HeldEffect(pairing.key(), pairing.getEffectId()))));
+    }
+
+    private static Release createEffectRelease(EffectPairing pairing, int changedEpoch) {
+        return new Release(
+                pairing.key(),
+                epoch -> new InspectionMessage.ReleaseEffects(
+                        pairing.getEffectId(),
+                        epoch,
+                        List.of(new InspectionMessage.HeldEffect(pairing.key(), pairing.getEffectId(), changedEpoch))));
     }
 
     /** Sends the request once, to the key's home machine, so it may have no effect. */
