@@ -1032,12 +1032,17 @@ paths:
   /v1/release-effects:
     post:
       tags: [Cluster]
-      description: Lets a cluster that was restored from a backup run its effects and compensators.
+      description: Lets a restored cluster run its effects and compensators, and a log group that has lost a replay its effects.
       responses:
         '200':
           description: OK
           content:
-            application/json: {schema: {type: object}}
+            application/json:
+              schema:
+                type: object
+                required: [awaited_repair_ids]
+                properties:
+                  awaited_repair_ids: {type: array, items: {type: string}, description: 'Applied repairs that have not committed. If there is one, only compensators are released, and you repeat the call when it is done.'}
         default: {$ref: '#/components/responses/Error'}
 
   /v1/duplicate-effects:

@@ -32,6 +32,8 @@ backup:
   url: ''
   # A secret with environment variables for the AWS SDK.
   environmentSecret: ''
+  # A service account whose web identity has a role for the bucket.
+  serviceAccountName: ''
   javaOptions: -XX:MaxRAMPercentage=60
   resources: {requests: {cpu: 250m, memory: 1Gi}, limits: {memory: 1Gi}}
 

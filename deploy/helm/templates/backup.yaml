@@ -12,6 +12,9 @@ spec:
       labels: {{ $labels }}
     spec:
       {{- include "untaint.podSecurity" . | nindent 6 }}
+      {{- with .Values.backup.serviceAccountName }}
+      serviceAccountName: {{ quote . }}
+      {{- end }}
       containers:
         - name: backup
           {{- include "untaint.container" (dict "root" . "values" .Values.backup) | nindent 10 }}

@@ -195,6 +195,10 @@ public sealed interface MetadataCommand {
     record ReleaseEffects(
             @Since(12) long timeMillis, @Since(12) boolean onlyCompensators) implements PolicyCommand {}
 
+    /** Holds all effects, unless an operator has released them since {@code lossMillis}. 0 ends that hold. */
+    @Tag(118)
+    record AwaitReapplication(long lossMillis) implements PolicyCommand {}
+
     /** Gives the containments that an earlier release has created the retention that they lack. */
     @Tag(45)
     record RecordRetention(long retentionMillis) implements PolicyCommand {}

@@ -63,10 +63,24 @@ public final class PolicyControl {
         if (getPolicy().containments().stream().anyMatch(containment -> containment.retentionMillis() == 0)) {
             proposeCommand(new MetadataCommand.RecordRetention(term.node.retentionMillis()));
         }
+        reconcileReapplicationHold();
         Resubmission running = state.getPolicies().findRunning();
         if (running != null) {
             proposeCommand(new MetadataCommand.FinishResubmission(
                     running.repairId(), ResubmissionProgress.createEmpty(running.epoch())));
+        }
+    }
+
+    /** A lost replay may have cancelled effects, and requests of any group can read the values that it had corrected. */
+    private void reconcileReapplicationHold() {
+        Policy policy = getPolicy();
+        if (!groups.listLostEpochs().isEmpty()) {
+            if (!policy.awaitsReapplication() && groups.getLossMillis() > policy.releaseMillis()) {
+                proposeCommand(new MetadataCommand.AwaitReapplication(groups.getLossMillis()));
+            }
+        } else if (policy.awaitsReapplication()
+                && groups.allMatch(report -> report.finish().epoch() == state.getEpoch())) {
+            proposeCommand(new MetadataCommand.AwaitReapplication(0));
         }
     }
 
@@ -87,7 +101,9 @@ public final class PolicyControl {
                 getPolicy(),
                 List.copyOf(watches.subList(Math.max(0, watches.size() - MAX_WATCHES), watches.size())),
                 containmentRuns.findClearance(),
-                new PinControl(state, groups).createCheck());
+                new PinControl(state, groups).createCheck(),
+                getPolicy().awaitsReapplication()
+                        && describeWaits(PolicyReport::laggingShards).isEmpty());
     }
 
     public ContainmentStatus getContainmentStatus() {

@@ -27,8 +27,9 @@ public final class PolicyState {
             @Since(10) long restoreMillis,
             @Since(10) boolean holdsEffects,
             @Since(12) List<Fork> forks,
-            @Since(12) long releaseMillis) {
-        static final Snapshot EMPTY = new Snapshot(0, List.of(), List.of(), 0, false, List.of(), 0);
+            @Since(12) long releaseMillis,
+            @Since(12) boolean awaitsReapplication) {
+        static final Snapshot EMPTY = new Snapshot(0, List.of(), List.of(), 0, false, List.of(), 0, false);
     }
 
     private final Map<String, Containment> containments = new TreeMap<>();
@@ -37,6 +38,7 @@ public final class PolicyState {
     private boolean holdsEffects;
     private List<Fork> forks;
     private long releaseMillis;
+    private boolean awaitsReapplication;
     private Policy policy;
 
     PolicyState(Snapshot snapshot, LongFunction<@Nullable Repair> findRepair, long lossMillis) {
@@ -49,6 +51,7 @@ public final class PolicyState {
         holdsEffects = snapshot.holdsEffects;
         forks = snapshot.forks;
         releaseMillis = snapshot.releaseMillis;
+        awaitsReapplication = snapshot.awaitsReapplication;
         policy = createPolicy(snapshot.version);
     }
 
@@ -74,14 +77,15 @@ public final class PolicyState {
                 restoreMillis,
                 holdsEffects,
                 policy.forks(),
-                releaseMillis);
+                releaseMillis,
+                awaitsReapplication);
     }
 
     /** Marks the state as restored from a backup whose ids end at {@code timeMillis}. */
-    void holdEffects(long timeMillis) {
+    void holdEffects(long timeMillis, int lastEpoch) {
         restoreMillis = timeMillis;
         holdsEffects = true;
-        forks = Stream.concat(policy.forks().stream(), Stream.of(new Fork(timeMillis, Fork.UNRELEASED)))
+        forks = Stream.concat(policy.forks().stream(), Stream.of(new Fork(timeMillis, Fork.UNRELEASED, lastEpoch)))
                 .toList();
         policy = createPolicy(policy.version() + 1);
     }
@@ -89,11 +93,12 @@ public final class PolicyState {
     private void releaseEffects(long timeMillis, boolean onlyCompensators) {
         if (!onlyCompensators) {
             holdsEffects = false;
+            awaitsReapplication = false;
             releaseMillis = timeMillis;
         }
         forks = policy.forks().stream()
                 .map(fork -> fork.releaseMillis() == Fork.UNRELEASED
-                        ? new Fork(fork.restoreMillis(), Math.max(restoreMillis, timeMillis))
+                        ? new Fork(fork.restoreMillis(), Math.max(restoreMillis, timeMillis), fork.lastEpoch())
                         : fork)
                 .toList();
     }
@@ -106,6 +111,7 @@ public final class PolicyState {
             holdsEffects = copy.holdsEffects();
             forks = copy.forks();
             releaseMillis = copy.releaseMillis();
+            awaitsReapplication = copy.awaitsReapplication();
             policy = createPolicy(copy.version() + 1);
         }
     }
@@ -136,6 +142,7 @@ public final class PolicyState {
             case MetadataCommand.Contain contain -> result = addContainment(contain);
             case MetadataCommand.ReleaseEffects release ->
                 releaseEffects(release.timeMillis(), release.onlyCompensators());
+            case MetadataCommand.AwaitReapplication await -> awaitsReapplication = await.lossMillis() > releaseMillis;
             case MetadataCommand.Lift(String principal) -> containments.remove(principal);
             case MetadataCommand.RecordRetention(long retentionMillis) ->
                 containments.replaceAll((_, current) -> current.withDefaultRetention(retentionMillis));
@@ -262,7 +269,8 @@ public final class PolicyState {
                 restoreMillis,
                 holdsEffects,
                 forks,
-                releaseMillis);
+                releaseMillis,
+                awaitsReapplication);
     }
 
     private List<Long> listRetryRepairIds() {

@@ -90,10 +90,19 @@ final class GroupResumption {
         }
         var commit = directive.commit();
         if (commit == null || state.getEpoch() >= commit.epoch()) {
-            propose(new GroupCommand.FinishResumption());
+            if (directive.policy().holdsEffectsEverywhere() || !needsEffectsHeld()) {
+                propose(new GroupCommand.FinishResumption());
+            }
         } else if (state.findUnfinished() == null) {
             copyNextRepair();
         }
+    }
+
+    /** Until a lost replay is computed again, this group serves values from which any shard could pay. */
+    private boolean needsEffectsHeld() {
+        return !state.listLostEpochs().isEmpty()
+                && state.getLineage().getAcceptance().timeMillis()
+                        > state.getPolicy().releaseMillis();
     }
 
     private boolean isFollowing() {

@@ -385,18 +385,6 @@ final class GroupState {
         return epochs;
     }
 
-    /**
-     * A lost replay may have cancelled any effect of this group. So all wait until it is computed again, unless an
-     * operator has released them since the loss.
-     */
-    Policy getShardPolicy() {
-        Policy saved = getPolicy();
-        return saved.releaseMillis() < lineage.getAcceptance().timeMillis()
-                        && !listLostEpochs().isEmpty()
-                ? saved.withHeldEffects()
-                : saved;
-    }
-
     /** Returns the retained closures, in epoch order. */
     List<Closure> getSavedClosures() {
         return committed.stream().map(PreparedRepair::closure).toList();

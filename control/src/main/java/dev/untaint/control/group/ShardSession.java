@@ -197,7 +197,7 @@ final class ShardSession {
                     fence,
                     feedState,
                     layout,
-                    term.state.getShardPolicy(),
+                    term.state.getPolicy(),
                     workShare,
                     term.state.getStreamLineages().getLossMillis(shard.id()),
                     term.state.findLastDefaultStartMillis(state.summary().finishedEpoch()),

@@ -12,8 +12,9 @@ import dev.untaint.model.store.StoredEffect;
  *
  * @param restoreMillis no id of the backup is later, and each id of the restored cluster is
  * @param releaseMillis {@link #UNRELEASED} until an operator releases the effects
+ * @param lastEpoch the last that a repair in the backup has, or gets if all queued ones commit
  */
-public record Fork(long restoreMillis, long releaseMillis) {
+public record Fork(long restoreMillis, long releaseMillis, int lastEpoch) {
     public static final long UNRELEASED = Long.MAX_VALUE;
 
     /** The original's ids can be ahead of this cluster's clock by a reservation and the skew. */
@@ -43,9 +44,11 @@ public record Fork(long restoreMillis, long releaseMillis) {
         Op.Emit emit = effect.emit();
         long originalMillis = effect.ancestry().getOriginalMillis();
         if (originalMillis == 0 && isInBackup(effect.requestId())) {
-            // An effect without a timestamp is a repair's, which the original may have applied too.
-            originalMillis =
-                    Ids.getTimeMillis(effect.timestamp() == Timestamps.NONE ? emit.effectId() : effect.requestId());
+            if (effect.timestamp() != Timestamps.NONE) {
+                originalMillis = Ids.getTimeMillis(effect.requestId());
+            } else if (effect.epoch() <= lastEpoch) {
+                originalMillis = Ids.getTimeMillis(emit.effectId()); // The original has the repair that released it.
+            }
         }
         return !isInBackup(emit.effectId())
                 && originalMillis != 0
@@ -57,7 +60,7 @@ public record Fork(long restoreMillis, long releaseMillis) {
      * the backup has that child or a request that it descends from. A recurring job that resumes late stays behind the
      * original by that delay, so the time follows the delays of the sends, not this cluster's clock.
      */
-    public Ancestry addOriginalMillis(Ancestry ancestry, long parentId, long childId, long dueMillis) {
+    public Ancestry addOriginalMillis(Ancestry ancestry, long parentId, long childId, int sendEpoch, long dueMillis) {
         long delayMillis = dueMillis - Ids.getTimeMillis(childId);
         if (ancestry.getOriginalMillis() != 0) {
             return ancestry.withOriginalMillis(ancestry.getOriginalMillis() + delayMillis);
@@ -65,8 +68,10 @@ public record Fork(long restoreMillis, long releaseMillis) {
             return ancestry.withOriginalMillis(dueMillis);
         } else if (!isInBackup(parentId)) {
             return ancestry;
+        } else if (ancestry.isKnown()) {
+            return ancestry.withOriginalMillis(Ids.getTimeMillis(parentId) + delayMillis);
         }
         // A child without a known ancestry is a repair's.
-        return ancestry.withOriginalMillis(ancestry.isKnown() ? Ids.getTimeMillis(parentId) + delayMillis : dueMillis);
+        return sendEpoch <= lastEpoch ? ancestry.withOriginalMillis(dueMillis) : ancestry;
     }
 }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param holdsEffects no effect runs, from a restore until an operator's release
  * @param forks all restores that have led to this cluster, the oldest first
  * @param releaseMillis when an operator last released the effects, or 0
+ * @param awaitsReapplication no effect runs, because a log group has lost a replay that is not computed again yet
  */
 public record Policy(
         long version,
@@ -22,13 +23,14 @@ public record Policy(
         @Since(10) long restoreMillis,
         @Since(10) boolean holdsEffects,
         @Since(12) List<Fork> forks,
-        @Since(12) long releaseMillis) {
-    public static final Policy EMPTY = new Policy(0, List.of(), null, 0, false, List.of(), 0);
+        @Since(12) long releaseMillis,
+        @Since(12) boolean awaitsReapplication) {
+    public static final Policy EMPTY = new Policy(0, List.of(), null, 0, false, List.of(), 0, false);
 
     /** Schema version 11 has no {@code forks}, and no time of the release. */
     public Policy {
         if (forks.isEmpty() && restoreMillis != 0) {
-            forks = List.of(new Fork(restoreMillis, holdsEffects ? Fork.UNRELEASED : restoreMillis));
+            forks = List.of(new Fork(restoreMillis, holdsEffects ? Fork.UNRELEASED : restoreMillis, 0));
         }
     }
 
@@ -53,9 +55,8 @@ public record Policy(
         return !forks.isEmpty() && forks.getLast().releaseMillis() == Fork.UNRELEASED;
     }
 
-    /** Returns this version for the shards of a group that holds their effects for a reason of its own. */
-    public Policy withHeldEffects() {
-        return new Policy(version, containments, resubmission, restoreMillis, true, forks, releaseMillis);
+    public boolean holdsAllEffects() {
+        return holdsEffects || awaitsReapplication;
     }
 
     public @Nullable Containment findContainment(String principal) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.model.id.Ids;
 import dev.untaint.model.record.Ancestry;
 import dev.untaint.model.record.Op;
+import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.record.TraceId;
 import dev.untaint.model.store.StoredEffect;
 import java.util.List;
@@ -21,7 +22,7 @@ class ForkTest {
         for (int seed = 0; seed < 200; seed++) {
             Random random = new Random(seed);
             long restoreMillis = BACKUP_MILLIS + random.nextInt(1, 100) * MINUTE_MILLIS;
-            var fork = new Fork(restoreMillis, restoreMillis + random.nextInt(100) * MINUTE_MILLIS);
+            var fork = new Fork(restoreMillis, restoreMillis + random.nextInt(100) * MINUTE_MILLIS, 0);
             long parentId = createId(BACKUP_MILLIS - 1);
             Ancestry ancestry = Ancestry.createRoot(parentId, "jobs", "run");
             long originalMillis = BACKUP_MILLIS;
@@ -29,7 +30,7 @@ class ForkTest {
             for (int period = 0; period < 50; period++) {
                 long delayMillis = random.nextInt(10) * MINUTE_MILLIS;
                 long childId = createId(nowMillis);
-                ancestry = fork.addOriginalMillis(ancestry, parentId, childId, nowMillis + delayMillis);
+                ancestry = fork.addOriginalMillis(ancestry, parentId, childId, 0, nowMillis + delayMillis);
                 originalMillis += delayMillis;
                 nowMillis = Math.max(restoreMillis, nowMillis + delayMillis) + 1;
                 var emit = new Op.Emit(createId(nowMillis), "payout", new byte[0], 0);
@@ -45,9 +46,21 @@ class ForkTest {
     }
 
     @Test
+    void releasedEmitHasADuplicateOnlyIfTheOriginalHasItsRepair() {
+        var fork = new Fork(BACKUP_MILLIS, Fork.UNRELEASED, 2);
+        var request = new RequestInfo(createId(BACKUP_MILLIS - 1), Ids.NONE, "ada", TraceId.NONE);
+        var emit = new Op.Emit(createId(BACKUP_MILLIS + 1), "payout", new byte[0], 0);
+
+        assertThat(fork.mayHaveDuplicate(new StoredEffect("key", request, emit, 2)))
+                .isTrue();
+        assertThat(fork.mayHaveDuplicate(new StoredEffect("key", request, emit, 3)))
+                .isFalse();
+    }
+
+    @Test
     void policyOfAnEarlierReleaseHasItsFork() {
-        assertThat(new Policy(1, List.of(), null, BACKUP_MILLIS, true, List.of(), 0).forks())
-                .containsExactly(new Fork(BACKUP_MILLIS, Fork.UNRELEASED));
+        assertThat(new Policy(1, List.of(), null, BACKUP_MILLIS, true, List.of(), 0, false).forks())
+                .containsExactly(new Fork(BACKUP_MILLIS, Fork.UNRELEASED, 0));
     }
 
     private static long createId(long timeMillis) {

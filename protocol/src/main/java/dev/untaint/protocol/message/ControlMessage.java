@@ -292,8 +292,13 @@ public sealed interface ControlMessage extends Message {
     record CopyReply(long transferId, long pageIndex, long timeMillis, CopyPage page) implements ControlMessage {}
 
     record PolicyDirective(
-            Policy policy, List<Watch> watches, @Nullable Clearance clearance, PinCheck pinCheck) {
-        public static final PolicyDirective EMPTY = new PolicyDirective(Policy.EMPTY, List.of(), null, PinCheck.NONE);
+            Policy policy,
+            List<Watch> watches,
+            @Nullable Clearance clearance,
+            PinCheck pinCheck,
+            boolean holdsEffectsEverywhere) {
+        public static final PolicyDirective EMPTY =
+                new PolicyDirective(Policy.EMPTY, List.of(), null, PinCheck.NONE, false);
     }
 
     /** Requests those of {@code pins} whose field's history a repair up to {@code epoch} has changed. */

@@ -47,8 +47,7 @@ public final class PolicyFollower {
     }
 
     public void onPolicy(Policy next) {
-        if (next.version() > policy.version()
-                || (next.version() == policy.version() && next.holdsEffects() != policy.holdsEffects())) {
+        if (next.version() > policy.version()) {
             policy = next;
             if (!next.forks().isEmpty()) {
                 context.ids.setFork(next.forks().size(), next.forks().getLast().getOriginalIdLimitMillis());

@@ -54,8 +54,7 @@ public final class DuplicateEffects {
             boolean isHeld = isUndecided(effect);
             if (isHeld && !hasWarned) {
                 hasWarned = true;
-                LOG.warn(
-                        "The original cluster may have executed effects that wait here; see `untaint backup duplicates`");
+                LOG.warn("The original may have executed effects that wait; see `untaint backup duplicates`");
             }
             return isHeld;
         } catch (RuntimeException error) {

@@ -426,9 +426,10 @@ public final class Effects implements DueQueueGroup.Owner<PendingEffect> {
         } else if (holds.needsCheck(entry.clearedPolicyVersion)) {
             waiting.getBacklog(entry).onDeferred();
             unchecked.add(entry);
-        } else if (host.getPolicy().holdsEffects()
+        } else if (host.getPolicy().holdsAllEffects()
                 || (entry.state == State.NOT_ATTEMPTED && duplicates.holdsEffect(entry.stored))) {
             waiting.getBacklog(entry).onDeferred();
+            entry.clearedPolicyVersion = 0; // The request may join a containment's closure meanwhile.
             suspended.add(entry);
         } else if (context.code.hasEffectType(type)) {
             startAttempt(entry);

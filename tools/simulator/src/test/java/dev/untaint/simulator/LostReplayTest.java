@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.untaint.control.coordinator.MetadataCommand;
 import dev.untaint.control.coordinator.Repair;
 import dev.untaint.control.coordinator.RepairStatus;
+import dev.untaint.faults.ExpectedFailure;
 import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.Confirmation;
@@ -152,8 +153,12 @@ class LostReplayTest {
         var scenario = new Scenario();
         scenario.runCommand(FORGER, B, set(1));
         var forged = new Instruction.Emit(EffectType.PAYOUT, 10_000, "forged");
-        scenario.runCommand(USER, B, GET, new Instruction.Choose(List.of(List.of(), List.of(forged))));
+        scenario.runCommand(USER, B, GET, new Instruction.Choose(List.of(List.of(), List.of(forged, set(1)))));
         scenario.runCommand(USER, B, new Instruction.Emit(EffectType.PAYOUT, 10_000, "honest"));
+        // This timer is overdue at the resumption, and pays in the other group.
+        Instruction payment = call(Program.createCommand(A, new Instruction.Emit(EffectType.PAYOUT, 0, "remote")));
+        Program timer = Program.createCommand(B, GET, new Instruction.Choose(List.of(List.of(), List.of(payment))));
+        scenario.runCommand(USER, B, new Instruction.Send(timer, 10_000));
         GroupBackup backup = GroupBackup.create(scenario.getCluster(), 1);
         long repairId = scenario.runRepair(RepairKind.REPLAY, FORGER);
         Scenario.Hold tasks = scenario.holdMessages(envelope -> envelope.message() instanceof StreamMessage.TaskResult);
@@ -170,7 +175,8 @@ class LostReplayTest {
         tasks.discard();
         scenario.runFor(40_000);
         assertThat(scenario.listDeliveredPayloads())
-                .containsExactlyInAnyOrderElementsOf(isReleased ? List.of("forged", "honest") : List.of("honest"));
+                .containsExactlyInAnyOrderElementsOf(
+                        isReleased ? List.of("forged", "remote", "honest") : List.of("honest"));
     }
 
     /** The lost replay has held that work, and an operator may have released it. */
@@ -193,6 +199,24 @@ class LostReplayTest {
 
         assertThat(scenario.getSimulation().getAdministrator().getConfirmations(repairId + 1))
                 .contains(Confirmation.ALLOW_HISTORY_GAPS);
+        assertThat(scenario.readField(A)).isEqualTo(addsChild ? new Value.Int(80) : Value.ABSENT);
+    }
+
+    @Test
+    @ExpectedFailure(message = "the payments")
+    void reapplicationDoesNotHoldAReleasedEmitAgain() {
+        var scenario = new Scenario();
+        var emit = new Instruction.Emit(EffectType.PAYOUT, 0, "80");
+        scenario.runCommand(FORGER, B, set(1));
+        scenario.runCommand(USER, B, GET, new Instruction.Choose(List.of(List.of(emit), List.of())));
+        GroupBackup backup = GroupBackup.create(scenario.getCluster(), 1);
+        scenario.runRepair(RepairKind.REPLAY, FORGER);
+        scenario.releaseHeldWork();
+
+        scenario.restoreAndAcceptLoss(backup);
+        scenario.releaseHeldWork();
+
+        assertThat(scenario.listDeliveredPayloads()).as("the payments").containsExactly("80");
     }
 
     static IntStream listSeeds() {

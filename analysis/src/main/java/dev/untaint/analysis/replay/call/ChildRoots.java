@@ -82,7 +82,9 @@ final class ChildRoots {
                     + data.fields.name.service() + " would run in a chain of about " + MAX_TIE_PATH_LENGTH / 4
                     + " or more new child requests without a delay; use the mode `remove`");
         }
-        return binding.getDueOrder().timestamp() < scope.context.cutTimestamp ? ChildStatus.DUE : ChildStatus.HELD;
+        boolean isHeld = binding.getDueOrder().timestamp() >= scope.context.cutTimestamp
+                || (data.findBaseExecution() == null && scope.context.mayHaveBeenHeld(binding));
+        return isHeld ? ChildStatus.HELD : ChildStatus.DUE;
     }
 
     /** Returns whether {@code selector} matches a child with a derived id, at the time of its send in this pass. */

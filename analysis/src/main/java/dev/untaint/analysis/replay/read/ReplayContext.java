@@ -7,6 +7,7 @@ import dev.untaint.analysis.trace.collection.PageAllocator;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.repair.Closure;
 import dev.untaint.model.repair.Pin;
+import dev.untaint.model.replay.ChildBinding;
 import dev.untaint.model.selector.Match;
 import dev.untaint.model.selector.RequestOrigin;
 import dev.untaint.model.selector.Selector;
@@ -66,6 +67,17 @@ public final class ReplayContext {
                         || !closure.engineRun().kind().hasTarget())
                 .map(Closure::selector)
                 .toList();
+    }
+
+    /** Returns whether a repair whose revisions are lost has held that child, so that an operator may have released it. */
+    public boolean mayHaveBeenHeld(ChildBinding binding) {
+        return !job.setup().lostEpochs().isEmpty()
+                && earlier.listNewestFirst().stream()
+                        .map(repair -> repair.closure)
+                        .filter(closure -> job.setup().lostEpochs().contains(closure.epoch()))
+                        .mapToLong(Closure::getCutoverTimestamp)
+                        .anyMatch(cutover -> binding.start().timestamp() < cutover
+                                && binding.getDueOrder().timestamp() >= cutover);
     }
 
     public boolean isPinned(String service, String field) {

@@ -69,7 +69,7 @@ public final class RepairStatusJson {
         if (status.counts().countFindings(Finding.Kind.LOST_REPLAYS) > 0) {
             warnings.add(
                     "a log group has lost this repair's reruns in an accepted loss, so its keys may have wrong values,"
-                            + " and the effects of that group wait,"
+                            + " and all effects wait,"
                             + " until the repair with the mode reapply is done. If that one is a plan, apply it. If"
                             + " it is cancelled, resubmit this repair");
         }

@@ -7,6 +7,7 @@ import dev.untaint.control.coordinator.AuditEntry;
 import dev.untaint.control.coordinator.MetadataCommand;
 import dev.untaint.control.coordinator.RepairStatus;
 import dev.untaint.model.id.Ids;
+import dev.untaint.model.repair.RepairKind;
 import dev.untaint.model.repair.SignOff;
 import dev.untaint.server.admin.cache.RepairList;
 import dev.untaint.server.admin.cache.Reports;
@@ -232,6 +233,12 @@ public final class WorklistEndpoints {
         Set<Long> ids = request.effectIds == null
                 ? Set.of()
                 : parseEffectIds(request.effectIds, worklist).boxed().collect(Collectors.toSet());
+        if (ids.isEmpty()
+                && local.getStatus(Parameters.getRepairId(context)).repair().kind() == RepairKind.REAPPLY) {
+            throw ApiException.createConflict(
+                    "nothing is released: a reapply holds again what was released or signed off before the loss."
+                            + " Compare its rows with the audit log, and release them by effect_ids");
+        }
         HeldReleases releases = createReleases(context, section, view);
         for (long id : ids) {
             if (!releases.isReleasable(id, worklist.listCategories(id).getFirst())) {
