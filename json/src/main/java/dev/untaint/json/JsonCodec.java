@@ -37,8 +37,11 @@ public final class JsonCodec {
             .build();
 
     private static final ObjectWriter WRITER = MAPPER.writer();
-    private static final ObjectWriter OUTPUT_WRITER = MAPPER.rebuild()
-            .addModule(OutputMapSerializer.createModule())
+    private static final JsonMapper HASH_ORDER_MAPPER =
+            MAPPER.rebuild().addModule(OutputMapSerializer.createModule()).build();
+    private static final ObjectWriter OUTPUT_WRITER = HASH_ORDER_MAPPER
+            .rebuild()
+            .addModule(SortingSerializer.createModule(true))
             .build()
             .writer();
     private static final ObjectWriter RESPONSE_WRITER = OUTPUT_WRITER.without(DateTimeFeature.WRITE_DATES_WITH_ZONE_ID);
@@ -66,6 +69,12 @@ public final class JsonCodec {
     /** Encodes an output for a client, whose times are RFC 3339, without a zone id. */
     public static byte[] encodeResponse(@Nullable Object value) {
         return encode(value, RESPONSE_WRITER);
+    }
+
+    /** Encodes an output or a response as 0.3.0 and earlier releases have recorded it: with unsorted sets. */
+    public static byte[] encodeInHashOrder(@Nullable Object value, boolean isResponse) {
+        ObjectWriter writer = HASH_ORDER_MAPPER.writer();
+        return encode(value, isResponse ? writer.without(DateTimeFeature.WRITE_DATES_WITH_ZONE_ID) : writer);
     }
 
     /** Encodes each map in its iteration order, in which it reads back. */

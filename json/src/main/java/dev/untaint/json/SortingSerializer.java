@@ -4,21 +4,33 @@ import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.SortedSet;
+import java.util.Spliterator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.type.WritableTypeId;
+import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.BeanProperty;
+import tools.jackson.databind.JacksonModule;
 import tools.jackson.databind.JavaType;
+import tools.jackson.databind.SerializationConfig;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.jsontype.TypeSerializer;
+import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.ser.ValueSerializerModifier;
+import tools.jackson.databind.ser.jdk.StaticListSerializerBase;
+import tools.jackson.databind.ser.std.StdContainerSerializer;
+import tools.jackson.databind.type.CollectionType;
+import tools.jackson.databind.type.MapType;
 
 /**
  * Writes a set or a map in the order of its entries' JSON. Jackson can sort only what is {@link Comparable}, and the
@@ -31,11 +43,53 @@ final class SortingSerializer extends ValueSerializer<Object> {
                     Entry::number, Comparator.nullsLast(Comparator.naturalOrder()))
             .thenComparing(Entry::json);
 
+    private static final class Modifier extends ValueSerializerModifier {
+        private static final long serialVersionUID = 1;
+
+        private final boolean isOutput;
+
+        Modifier(boolean isOutput) {
+            this.isOutput = isOutput;
+        }
+
+        @Override
+        public ValueSerializer<?> modifyCollectionSerializer(
+                SerializationConfig config,
+                CollectionType type,
+                BeanDescription.Supplier bean,
+                ValueSerializer<?> serializer) {
+            return type.isTypeOrSubTypeOf(Set.class) ? addSorting(serializer) : serializer;
+        }
+
+        @Override
+        public ValueSerializer<?> modifyMapSerializer(
+                SerializationConfig config,
+                MapType type,
+                BeanDescription.Supplier bean,
+                ValueSerializer<?> serializer) {
+            return isOutput ? serializer : addSorting(serializer);
+        }
+
+        /** A service's own serializer need not write an array or an object. */
+        private ValueSerializer<?> addSorting(ValueSerializer<?> serializer) {
+            boolean isStandard =
+                    serializer instanceof StdContainerSerializer || serializer instanceof StaticListSerializerBase;
+            return isStandard ? new SortingSerializer(serializer, isOutput) : serializer;
+        }
+    }
+
     private final ValueSerializer<Object> delegate;
+    private final boolean isOutput;
 
     @SuppressWarnings("unchecked")
-    SortingSerializer(ValueSerializer<?> delegate) {
+    private SortingSerializer(ValueSerializer<?> delegate, boolean isOutput) {
         this.delegate = (ValueSerializer<Object>) delegate;
+        this.isOutput = isOutput;
+    }
+
+    /** In an output it sorts only sets, and only those without an order of their own, which a client may rely on. */
+    static JacksonModule createModule(boolean isOutput) {
+        return new SimpleModule("sorting").setSerializerModifier(new Modifier(isOutput));
     }
 
     /** A set that is declared to keep its insertion order is not sorted. */
@@ -48,11 +102,11 @@ final class SortingSerializer extends ValueSerializer<Object> {
         ValueSerializer<?> contextual = delegate.createContextual(context, property);
         JavaType declaredType = property == null ? null : property.getType();
         for (JavaType type = declaredType; type != null; type = type.getContentType()) {
-            if (hasInsertionOrder(type.getRawClass())) {
+            if (!isOutput && hasInsertionOrder(type.getRawClass())) {
                 return contextual;
             }
         }
-        return new SortingSerializer(contextual);
+        return new SortingSerializer(contextual, isOutput);
     }
 
     @Override
@@ -62,7 +116,7 @@ final class SortingSerializer extends ValueSerializer<Object> {
 
     @Override
     public void serialize(Object value, JsonGenerator generator, SerializationContext context) {
-        if (isSortedByJackson(value)) {
+        if (keepsOrder(value)) {
             delegate.serialize(value, generator, context);
             return;
         }
@@ -80,7 +134,7 @@ final class SortingSerializer extends ValueSerializer<Object> {
     @Override
     public void serializeWithType(
             Object value, JsonGenerator generator, SerializationContext context, TypeSerializer types) {
-        if (isSortedByJackson(value)) {
+        if (keepsOrder(value)) {
             delegate.serializeWithType(value, generator, context, types);
         } else {
             // The shape of a scalar leaves the brackets to serialize.
@@ -91,7 +145,13 @@ final class SortingSerializer extends ValueSerializer<Object> {
         }
     }
 
-    private static boolean isSortedByJackson(Object value) {
+    private boolean keepsOrder(Object value) {
+        if (isOutput && value instanceof Set<?> set) {
+            // The spliterator also tells the order of a view, such as an unmodifiable one.
+            return set.size() < 2
+                    || set instanceof EnumSet
+                    || set.spliterator().hasCharacteristics(Spliterator.ORDERED);
+        }
         return value instanceof Map<?, ?> map
                 && (map.isEmpty() || map.keySet().iterator().next() instanceof Comparable);
     }

@@ -11,19 +11,10 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
-import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.ObjectWriter;
-import tools.jackson.databind.SerializationConfig;
-import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.module.SimpleModule;
-import tools.jackson.databind.ser.ValueSerializerModifier;
-import tools.jackson.databind.ser.jdk.StaticListSerializerBase;
-import tools.jackson.databind.ser.std.StdContainerSerializer;
-import tools.jackson.databind.type.CollectionType;
-import tools.jackson.databind.type.MapType;
 
 /**
  * Writes the inputs of calls and children, and effects' payloads, with the accessors' mapping, since their receiver may
@@ -34,7 +25,7 @@ public final class StoredJson {
     static final JsonMapper MAPPER = JsonCodec.MAPPER
             .rebuild()
             .enable(JsonNodeFeature.WRITE_PROPERTIES_SORTED)
-            .addModule(new SimpleModule().setSerializerModifier(new Modifier()))
+            .addModule(SortingSerializer.createModule(false))
             .build();
 
     private static final ObjectReader EXACT_TREE_READER = MAPPER.reader()
@@ -149,34 +140,5 @@ public final class StoredJson {
 
     static HandlerFailedException createFailure(Class<?> type, String reason) {
         return new HandlerFailedException("the value would not read back as " + type.getSimpleName() + ": " + reason);
-    }
-
-    private static final class Modifier extends ValueSerializerModifier {
-        private static final long serialVersionUID = 1;
-
-        @Override
-        public ValueSerializer<?> modifyCollectionSerializer(
-                SerializationConfig config,
-                CollectionType type,
-                BeanDescription.Supplier bean,
-                ValueSerializer<?> serializer) {
-            return type.isTypeOrSubTypeOf(Set.class) ? addSorting(serializer) : serializer;
-        }
-
-        @Override
-        public ValueSerializer<?> modifyMapSerializer(
-                SerializationConfig config,
-                MapType type,
-                BeanDescription.Supplier bean,
-                ValueSerializer<?> serializer) {
-            return addSorting(serializer);
-        }
-
-        /** A service's own serializer need not write an array or an object. */
-        private static ValueSerializer<?> addSorting(ValueSerializer<?> serializer) {
-            boolean isStandard =
-                    serializer instanceof StdContainerSerializer || serializer instanceof StaticListSerializerBase;
-            return isStandard ? new SortingSerializer(serializer) : serializer;
-        }
     }
 }

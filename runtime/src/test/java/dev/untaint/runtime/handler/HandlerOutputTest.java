@@ -20,11 +20,17 @@ import dev.untaint.model.step.Invocation;
 import dev.untaint.model.step.StepResult;
 import java.math.BigDecimal;
 import java.sql.Timestamp;
+import java.time.DayOfWeek;
 import java.time.Instant;
 import java.time.ZonedDateTime;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.annotation.JsonSerialize;
 
@@ -37,6 +43,21 @@ class HandlerOutputTest {
         @JsonAnyGetter
         public Map<String, Long> getAttributes() {
             return Map.of("b", 2L, "a", 1L);
+        }
+    }
+
+    record Labels(Set<String> names, Set<DayOfWeek> days) {}
+
+    @Test
+    void sortsOnlyTheSetsWithoutAnOrderOfTheirOwn() {
+        List<String> names = List.of("q", "b", "z", "a");
+        List<DayOfWeek> days = List.of(DayOfWeek.MONDAY, DayOfWeek.TUESDAY, DayOfWeek.FRIDAY);
+        for (String callPath : List.of("", "0")) {
+            assertThat(encodeOutput(new Labels(Set.copyOf(names), new HashSet<>(days)), callPath))
+                    .contains("[\"a\",\"b\",\"q\",\"z\"]", "[\"FRIDAY\",\"MONDAY\",\"TUESDAY\"]");
+            var ordered = new Labels(Collections.unmodifiableSet(new LinkedHashSet<>(names)), EnumSet.copyOf(days));
+            assertThat(encodeOutput(ordered, callPath))
+                    .contains("[\"q\",\"b\",\"z\",\"a\"]", "[\"MONDAY\",\"TUESDAY\",\"FRIDAY\"]");
         }
     }
 
