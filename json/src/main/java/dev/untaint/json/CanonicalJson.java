@@ -67,9 +67,36 @@ public final class CanonicalJson {
 
     private final IdentityHashMap<Object, Source> sources = new IdentityHashMap<>(2);
 
+    /** Null until a decoded value has had an unknown member. */
+    private @Nullable StepChanges stepChanges;
+
     /** Also reads earlier releases' JSON. Throws {@link JacksonException} or {@link UnstorableValueException}. */
     public Decoded decode(byte[] json, Class<?> type) {
-        return decode(json, type, sources);
+        Decoded decoded = decode(json, type, sources);
+        if (stepChanges == null && !decoded.partialSources.isEmpty()) {
+            stepChanges = new StepChanges();
+        }
+        return decoded;
+    }
+
+    /** Forgets the earlier steps' writes. They are committed, so no refusal could keep their members. */
+    public void beginStep() {
+        stepChanges = stepChanges == null ? null : new StepChanges();
+    }
+
+    /** Returns the members of {@code deleted} that an earlier copy in this step may lack. A later one drops them. */
+    public Set<String> checkDeletion(Decoded deleted) {
+        return stepChanges == null ? Set.of() : stepChanges.listLostNames(deleted.partialSources);
+    }
+
+    /** An operation's argument keeps no unknown member, so it counts as a copy. Returns those that the step loses. */
+    public Set<String> recordArgument(Object argument, Class<?> type) {
+        if (stepChanges == null) {
+            return Set.of();
+        }
+        Changes changes = new Changes();
+        new CanonicalWriter(Map.of(), changes, false).writeRoot(argument, StoredType.describeRoot(type));
+        return stepChanges.addWrite(changes, List.of());
     }
 
     private static Decoded decode(byte[] json, Class<?> type, @Nullable Map<Object, Source> sources) {
@@ -133,8 +160,17 @@ public final class CanonicalJson {
      * @param replaced what this instance has decoded from the same field, or null for a blind write
      */
     public Encoded encodeVerified(Object value, Class<?> type, @Nullable Decoded replaced) {
-        boolean canLoseMembers = replaced != null && !replaced.partialSources.isEmpty();
-        return encode(value, type, replaced, canLoseMembers ? new Changes() : null, true);
+        if (stepChanges == null) {
+            return encode(value, type, replaced, null, true);
+        }
+        Changes changes = new Changes();
+        Encoded encoded = encode(value, type, replaced, changes, true);
+        return encoded.lostNames.isEmpty()
+                ? new Encoded(
+                        encoded.json,
+                        stepChanges.addWrite(changes, replaced == null ? List.of() : replaced.partialSources),
+                        encoded.changedEntries)
+                : encoded;
     }
 
     /** Encodes the result of a repeated operation, which no check may refuse. Only this has changed entries. */
@@ -179,18 +215,12 @@ public final class CanonicalJson {
                 .equals(fieldsJson == null ? writeFields(value, type) : fieldsJson);
     }
 
-    /** An object that disappears while another of its class is constructed may have been copied. */
     private static Set<String> listLostNames(Decoded replaced, @Nullable Changes changes) {
         if (changes == null) {
             return replaced.droppedNames.get();
         }
         Set<String> names = new TreeSet<>(replaced.droppedNames.get());
-        for (Source source : replaced.partialSources) {
-            if (changes.constructedClasses.contains(source.type())
-                    && !changes.writtenSources.contains(source.storedJson().toString())) {
-                names.addAll(source.unknownMembers().keySet());
-            }
-        }
+        names.addAll(changes.listLostNames(replaced.partialSources));
         return names;
     }
 

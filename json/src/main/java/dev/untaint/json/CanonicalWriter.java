@@ -5,8 +5,11 @@ import dev.untaint.json.StoredClass.Member;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,6 +20,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -28,14 +32,39 @@ import tools.jackson.databind.JavaType;
 final class CanonicalWriter {
     /** What a write has done with the decoded objects. */
     static final class Changes {
-        /** The stored JSON of the written objects that have unknown members. */
-        final Set<String> writtenSources = new HashSet<>();
+        /** The sources of the written objects that have unknown members. */
+        final Set<Source> writtenSources = Collections.newSetFromMap(new IdentityHashMap<>());
 
         /** The classes of the written objects that no reader has returned. */
         final Set<Class<?>> constructedClasses = new HashSet<>();
 
         /** The {@link StoredSchema} entries of the constructed or changed objects, and of their written members. */
         final Set<Long> changedEntries = new HashSet<>();
+
+        void addAll(Changes other) {
+            writtenSources.addAll(other.writtenSources);
+            constructedClasses.addAll(other.constructedClasses);
+        }
+
+        /**
+         * An object that disappears while another of its class is constructed may have been copied. A field can be
+         * decoded twice, so objects are counted by their stored JSON.
+         */
+        Set<String> listLostNames(List<Source> removedSources) {
+            Map<String, Integer> writtenCounts = new HashMap<>();
+            writtenSources.forEach(
+                    source -> writtenCounts.merge(source.storedJson().toString(), 1, Integer::sum));
+            Set<Source> countedSources = Collections.newSetFromMap(new IdentityHashMap<>());
+            Set<String> names = new TreeSet<>();
+            for (Source source : removedSources) {
+                if (constructedClasses.contains(source.type())
+                        && countedSources.add(source)
+                        && writtenCounts.merge(source.storedJson().toString(), -1, Integer::sum) < 0) {
+                    names.addAll(source.unknownMembers().keySet());
+                }
+            }
+            return names;
+        }
     }
 
     private record MapEntry(Object key, String json) {}
@@ -201,7 +230,7 @@ final class CanonicalWriter {
         int start = output.length();
         appendMembers(value, storedClass, members);
         if (source != null && changes != null && !unknownMembers.isEmpty()) {
-            changes.writtenSources.add(source.storedJson().toString());
+            changes.writtenSources.add(source);
         }
         if (source != null && source.matchesFields(output, start)) {
             if (source.knownJson() != null) {

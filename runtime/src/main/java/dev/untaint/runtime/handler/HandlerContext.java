@@ -109,14 +109,17 @@ final class HandlerContext implements CommandContext {
 
     @Override
     public <T> void set(Field<T> field, T value) {
-        runOp(step ->
-                step.put(field.name(), observedFields.encodeField(field, value, step.findRecordedWrite(field.name()))));
+        runOp(step -> step.put(
+                field.name(),
+                observedFields.inStep(step).encodeField(field, value, step.findRecordedWrite(field.name()))));
     }
 
     @Override
     public void delete(Field<?> field) {
-        runOp(step -> step.put(field.name(), Value.ABSENT));
-        observedFields.forgetField(field);
+        runOp(step -> {
+            observedFields.inStep(step).deleteField(field);
+            step.put(field.name(), Value.ABSENT);
+        });
     }
 
     @Override
@@ -129,8 +132,9 @@ final class HandlerContext implements CommandContext {
         runOp(step -> step.apply(
                 field.name(),
                 operation.name(),
-                ObservedFields.encodeArgument(
-                        operation.argumentType(), argument, step.findRecordedWrite(field.name()))));
+                observedFields
+                        .inStep(step)
+                        .encodeArgument(operation.argumentType(), argument, step.findRecordedWrite(field.name()))));
     }
 
     @Override

@@ -7,6 +7,7 @@ import dev.untaint.json.LegacyJson;
 import dev.untaint.model.record.JsonMarker;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.Value;
+import dev.untaint.model.step.StepContext;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,8 @@ final class ObservedFields {
 
     /** The bytes of {@link #decodedValues}, or what a repeated write of an earlier release has put over them. */
     private final Map<String, Value> storedValues = new HashMap<>();
+
+    private @Nullable StepContext lastStep;
 
     <T> @Nullable T decodeField(Field<T> field, Value value) {
         forgetField(field);
@@ -44,13 +47,36 @@ final class ObservedFields {
     }
 
     /** An argument has only the members that the operation can read. */
-    static <A> Value encodeArgument(ValueType<A> type, A argument, @Nullable Op recordedOp) {
-        return recordedOp instanceof Op.Apply apply && isLegacyJsonOf(apply.argument(), type, argument)
-                ? apply.argument()
-                : ValueCodec.encodeVerified(type, argument);
+    <A> Value encodeArgument(ValueType<A> type, A argument, @Nullable Op recordedOp) {
+        if (recordedOp instanceof Op.Apply apply && isLegacyJsonOf(apply.argument(), type, argument)) {
+            return apply.argument();
+        }
+        Value value = ValueCodec.encodeVerified(type, argument);
+        if (type.encoding() == ValueType.Encoding.JSON) {
+            ValueCodec.refuseLoss(json.recordArgument(argument, type.javaType()));
+        }
+        return value;
     }
 
-    void forgetField(Field<?> field) {
+    /** Throws if the step may have copied the field's value without its unknown members. */
+    void deleteField(Field<?> field) {
+        CanonicalJson.Decoded deleted = decodedValues.get(field.name());
+        if (deleted != null) {
+            ValueCodec.refuseLoss(json.checkDeletion(deleted));
+        }
+        forgetField(field);
+    }
+
+    /** Must precede each write. */
+    ObservedFields inStep(StepContext step) {
+        if (!step.equals(lastStep)) {
+            lastStep = step;
+            json.beginStep();
+        }
+        return this;
+    }
+
+    private void forgetField(Field<?> field) {
         decodedValues.remove(field.name());
         storedValues.remove(field.name());
     }

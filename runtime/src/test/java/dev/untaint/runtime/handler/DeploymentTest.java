@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -129,6 +130,54 @@ class DeploymentTest {
         }));
 
         assertThat(fields).containsEntry("seller", createJson("{'rate':2,'tier':'BASIC'} "));
+    }
+
+    record Sellers(List<Seller> values) {}
+
+    record Account(@JsonAlias("iban") String payoutIban) {}
+
+    @Test
+    void refusesToMoveACopyWithoutItsUnknownMember() {
+        Field<Seller> archive = Field.json("archive", Seller.class);
+        var replace = new Operation<Seller, Seller>("replace", SELLER.type(), SELLER.type(), (_, seller) -> seller);
+        for (boolean isCopied : List.of(true, false)) {
+            fields.put("seller", LATER_SELLER);
+            StepResult result = runStep(createExecution(false, (context, _) -> {
+                Seller seller = context.get(SELLER);
+                context.set(archive, isCopied ? raiseRate(seller) : seller);
+                context.delete(SELLER);
+                return null;
+            }));
+
+            assertThat(result).isInstanceOf(isCopied ? StepResult.Fail.class : StepResult.Return.class);
+        }
+        assertThat(fields).containsEntry("archive", LATER_SELLER);
+
+        var observed = new ObservedFields();
+        observed.encodeArgument(replace.argumentType(), observed.decodeField(SELLER, LATER_SELLER), null);
+        assertThatThrownBy(() -> observed.deleteField(SELLER)).hasMessageContaining("would drop the members [iban]");
+    }
+
+    @Test
+    void refusesToCopyOneOfTwoEqualObjectsWithoutItsUnknownMember() {
+        Field<Sellers> field = Field.json("sellers", Sellers.class);
+        fields.put("sellers", createJson("{'values':[{'iban':'NO93','rate':1},{'iban':'NO93','rate':1}]} "));
+
+        StepResult result = runStep(createExecution(false, (context, _) -> {
+            List<Seller> sellers = context.get(field).values();
+            context.set(field, new Sellers(List.of(raiseRate(sellers.getFirst()), sellers.getLast())));
+            return null;
+        }));
+
+        assertThat(result).asString().contains("would drop the members [iban]");
+    }
+
+    @Test
+    void readsWhatARollbackHasWrittenUnderAnAlias() {
+        Value value = createJson("{'iban':'NEW','payoutIban':'OLD'} ");
+
+        assertThat(ValueCodec.decode(ValueType.json(Account.class), value, "account"))
+                .isEqualTo(new Account("NEW"));
     }
 
     @Test

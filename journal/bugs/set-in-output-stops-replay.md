@@ -1,0 +1,17 @@
+# After a restart, a replay removed every request with a `Set` in an output
+
+**Found by** a model-written test of the clients, on real processes.
+
+**Symptom.** With unchanged code, 10 of 10 sales stopped as `not_reproducible`. Their output, or their callee's, had a `Set.copyOf` or a `HashSet` of enum constants.
+
+**Cause.** Inputs and payloads had sorted sets, but outputs did not, and the order of those sets differs between JVMs.
+
+**Fix.** An output's set is sorted unless it has an order of its own. Sorting alone would have stopped the recorded requests with a `HashSet` of strings, whose order is stable.
+So an original that does not match is encoded again in hash order.
+A rule that sorts only sets with unstable hashes was rejected: it cannot see through views such as `unmodifiableSet`.
+
+**Cost.** Such a set is serialized twice.
+
+**Open.** A request that 0.3.0 has recorded with an order that no later JVM repeats still stops, and is listed.
+
+**Tests.** `HandlerOutputTest.sortsOnlyTheSetsWithoutAnOrderOfTheirOwn`, and `ReplayedHandlersTest.reproducesAnOutputWhoseSetWasRecordedInHashOrder`.
