@@ -15,7 +15,7 @@ public final class StepEnds {
     public static @Nullable CallOutput findOutput(StepResult result, boolean mayHaveOutputs, boolean resumable) {
         try {
             return switch (result) {
-                case StepResult.Return(byte[] output) -> {
+                case StepResult.Return(byte[] output, var _) -> {
                     Limits.check("output", output.length, "max_step_bytes", Limits.MAX_STEP_BYTES);
                     yield new CallOutput(Outcome.OK, output);
                 }

@@ -4,6 +4,7 @@ import dev.untaint.model.record.ExternalRequest;
 import dev.untaint.model.record.Outcome;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** How a step ends. */
@@ -13,8 +14,12 @@ public sealed interface StepResult {
         return this instanceof Await await ? await.request() : null;
     }
 
-    /** The call ends with {@code output}. */
-    record Return(byte[] output) implements StepResult {}
+    /** The call ends with {@code output}. {@code hashOrderOutput} gives it as 0.3.0 and earlier have recorded it. */
+    record Return(byte[] output, @Nullable Supplier<byte[]> hashOrderOutput) implements StepResult {
+        public Return(byte[] output) {
+            this(output, null);
+        }
+    }
 
     /** The call fails. The step's writes, sends and emits are discarded. */
     record Fail(Outcome outcome, String message) implements StepResult {}

@@ -62,7 +62,7 @@ final class HandlerInvoker {
                 StoredJson.verifyCallValue(output, json, definition.ref().outputType());
             }
             memory.resize(json.length);
-            return new StepResult.Return(json);
+            return new StepResult.Return(json, () -> JsonCodec.encodeInHashOrder(output, isClientCall));
         } catch (UnparsableInputException e) {
             String message = String.valueOf(e.getMessage());
             return canAwaitDeployment(invocation.request(), invocation.callPath())

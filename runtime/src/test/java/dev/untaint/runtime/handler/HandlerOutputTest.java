@@ -198,7 +198,7 @@ class HandlerOutputTest {
     }
 
     private static String encodeOutput(Object output, String callPath) {
-        return invokeHandler(output, callPath, false) instanceof StepResult.Return(byte[] json)
+        return invokeHandler(output, callPath, false) instanceof StepResult.Return(byte[] json, var _)
                 ? new String(json, UTF_8)
                 : "failed";
     }

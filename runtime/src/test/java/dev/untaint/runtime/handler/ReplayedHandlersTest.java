@@ -26,15 +26,19 @@ import dev.untaint.protocol.task.ItemResult;
 import dev.untaint.protocol.task.TaskItem;
 import dev.untaint.shard.replay.ReplayExecutor;
 import dev.untaint.transport.NodeEventLoop;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reruns a call that the release before canonical JSON has recorded. It read the rate 99, which is now 80. */
 @Timeout(60)
@@ -107,6 +111,25 @@ class ReplayedHandlersTest {
                 context -> context.apply(TOTALS, ADD, getRate(context)),
                 Op.Apply.createNew(
                         "totals", Value.ABSENT, "add", new Value.Int(99), createJson("{'sum':99} "), schema));
+    }
+
+    record Labels(Set<String> names) {}
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{'names':['b','q']}", "{'names':['q','b']}"})
+    void reproducesAnOutputWhoseSetWasRecordedInHashOrder(String recordedJson) throws Exception {
+        byte[] recorded = recordedJson.replace('\'', '"').getBytes(UTF_8);
+        Service service = Service.named("ledger")
+                .command(CommandRef.of("ledger", "pay", Void.class, Labels.class), (context, _) -> {
+                    context.set(RATE, Math.min(getRate(context), 0));
+                    return new Labels(new HashSet<>(List.of("b", "q")));
+                })
+                .build();
+
+        CallExecution rerun = rerun(service, recorded, new Op.Put("rate", new Value.Int(99), new Value.Int(0)));
+
+        assertThat(rerun.stopReason()).isNull();
+        assertThat(Objects.requireNonNull(rerun.output()).body()).isEqualTo(recorded);
     }
 
     @Test
@@ -193,12 +216,17 @@ class ReplayedHandlersTest {
         return (Op.Write) execution.steps().getLast().ops().getLast();
     }
 
-    @SuppressWarnings("NullAway") // No handler here calls over HTTP, so the tickets need no network.
     private static CallExecution rerun(Consumer<CommandContext> handler, Op... recordedWrites) throws Exception {
         Service service = Service.named("ledger")
                 .operation(ADD)
                 .voidCommand(PAY, (context, _) -> handler.accept(context))
                 .build();
+        return rerun(service, null, recordedWrites);
+    }
+
+    @SuppressWarnings("NullAway") // No handler here calls over HTTP, so the tickets need no network.
+    private static CallExecution rerun(Service service, byte @Nullable [] recordedOutput, Op... recordedWrites)
+            throws Exception {
         var step = new TaskItem.OriginalStep(
                 List.of(),
                 Stream.concat(Stream.of(new Op.Get("rate", 1)), Stream.of(recordedWrites))
@@ -214,7 +242,8 @@ class ReplayedHandlersTest {
                 "k",
                 PAY.name(),
                 false,
-                new TaskItem.RecordedCall("null".getBytes(UTF_8), List.of(step), Outcome.OK, null, 0, 0, List.of()),
+                new TaskItem.RecordedCall(
+                        "null".getBytes(UTF_8), List.of(step), Outcome.OK, recordedOutput, 0, 0, List.of()),
                 new TaskItem.Predictions(
                         null,
                         0,

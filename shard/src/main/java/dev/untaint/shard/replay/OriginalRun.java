@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -151,7 +152,11 @@ final class OriginalRun extends HandlerRun {
         addUnknownReads(record.ops(), ops);
         if (stopReason != null || result == null) {
             return;
-        } else if (ended.hasUsedRandom() && recorded.randomSeed() == 0) {
+        }
+        if (result instanceof StepResult.Return(var _, Supplier<byte[]> hashOrderOutput) && hashOrderOutput != null) {
+            adoptHashOrder(hashOrderOutput);
+        }
+        if (ended.hasUsedRandom() && recorded.randomSeed() == 0) {
             // A run with another seed may repeat the record by chance, and still differ in a rerun.
             stopReason = StopReason.SEED_MISSING;
             return;
@@ -187,6 +192,24 @@ final class OriginalRun extends HandlerRun {
         }
         steps.add(Observations.createStep(replies, encodings.restoreOps(ops), view, 0, stepCalls));
         replies = nextReplies;
+    }
+
+    /** Earlier releases recorded sets unsorted. A caller's record has only a digest, so the bytes must be equal. */
+    private void adoptHashOrder(Supplier<byte[]> hashOrderOutput) {
+        RecordedOutput sorted = output;
+        if (sorted == null || sorted.outcome() != Outcome.OK || isRecordedOutput(sorted)) {
+            return;
+        }
+        var unsorted = new RecordedOutput(Outcome.OK, hashOrderOutput.get());
+        if (isRecordedOutput(unsorted)) {
+            encodings.addOutput(unsorted.body(), sorted.body());
+            output = unsorted;
+        }
+    }
+
+    private boolean isRecordedOutput(RecordedOutput candidate) {
+        return recorded.matchesReply(candidate)
+                && (recorded.output() == null || RecordedEncodings.isSameOutput(recorded.output(), candidate.body()));
     }
 
     private void addUnknownReads(List<Op> recordedOps, List<Op> ops) {

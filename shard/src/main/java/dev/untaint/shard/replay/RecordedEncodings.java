@@ -58,11 +58,19 @@ final class RecordedEncodings {
     }
 
     boolean matchOutput(byte[] recorded, byte[] actual) {
-        if (Arrays.equals(recorded, actual)) {
-            return true;
+        if (!Arrays.equals(recorded, actual)) {
+            addOutput(recorded, actual);
         }
+        return isSameOutput(recorded, actual);
+    }
+
+    void addOutput(byte[] recorded, byte[] actual) {
         recordedBytes.put(describeOutput(actual), recorded);
-        return Arrays.equals(DefaultMembers.removeFrom(recorded), DefaultMembers.removeFrom(actual));
+    }
+
+    static boolean isSameOutput(byte[] recorded, byte[] actual) {
+        return Arrays.equals(recorded, actual)
+                || Arrays.equals(DefaultMembers.removeFrom(recorded), DefaultMembers.removeFrom(actual));
     }
 
     List<Op> restoreOps(List<Op> ops) {

@@ -26,7 +26,7 @@ public record ExecutionHandler(Execution execution) implements Handler {
         Context context = new Context(step);
         execution.resume(context);
         return switch (context.result) {
-            case StepResult.Return(byte[] output) -> RecordConverter.convertReply(Outcome.OK, output);
+            case StepResult.Return(byte[] output, var _) -> RecordConverter.convertReply(Outcome.OK, output);
             case StepResult.Fail(Outcome outcome, String message) ->
                 RecordConverter.convertReply(outcome, message.getBytes(StandardCharsets.UTF_8));
             case StepResult.Sleep _ -> new StepEnd.Wait(List.of());
