@@ -78,7 +78,9 @@ public final class NodeEventLoop implements Executor, AutoCloseable {
             for (OutOfMemoryError failure = null; ; LockSupport.parkNanos(RECOVERY_PAUSE_NANOS)) {
                 try {
                     if (failure != null) {
-                        List.copyOf(channels).forEach(Channel::close);
+                        for (Channel channel : List.copyOf(channels)) {
+                            var _ = channel.close();
+                        }
                         LOG.error("Closed all connections of the event loop", failure);
                     }
                     super.run();
@@ -224,7 +226,7 @@ public final class NodeEventLoop implements Executor, AutoCloseable {
             @Override
             protected void initChannel(Channel channel) {
                 channels.add(channel);
-                channel.closeFuture().addListener(_ -> channels.remove(channel));
+                var _ = channel.closeFuture().addListener(_ -> channels.remove(channel));
                 initializer.accept(channel);
             }
         };
