@@ -53,7 +53,7 @@ final class RestartingHandler<T> extends TamberloContext implements Handler {
     private final @Nullable T handlerInput;
     private final List<Object> readResults = new ArrayList<>();
     private final List<List<Reply>> repliesByWait = new ArrayList<>();
-    private StepEnd.@Nullable Wait lastWait;
+    private @Nullable StepEnd lastWait;
     private @Nullable StepAccess step;
     private int readIndex;
     private int waitIndex;
@@ -163,7 +163,7 @@ final class RestartingHandler<T> extends TamberloContext implements Handler {
 
     @Override
     public void sleep(Duration duration) {
-        awaitReplies(List::of);
+        awaitEnd(() -> new StepEnd.Sleep(duration.toMillis()));
     }
 
     private boolean isInPresentStep() {
@@ -193,8 +193,12 @@ final class RestartingHandler<T> extends TamberloContext implements Handler {
     }
 
     private List<Reply> awaitReplies(Supplier<List<StepEnd.OutgoingCall>> calls) {
+        return awaitEnd(() -> new StepEnd.Wait(calls.get()));
+    }
+
+    private List<Reply> awaitEnd(Supplier<StepEnd> end) {
         if (isInPresentStep()) {
-            lastWait = new StepEnd.Wait(calls.get());
+            lastWait = end.get();
             throw new StepEndedError();
         }
         return repliesByWait.get(waitIndex++);

@@ -50,6 +50,11 @@ public interface Application {
         return RequestIds.getTimeMillis(order.timestamp());
     }
 
+    /** Returns the end of a new sleep. Only its milliseconds are defined: the other bits may avoid ties. */
+    default long deriveWakeTimestamp(long predecessorTimestamp, long durationMillis, long requestId) {
+        return RequestIds.addMillis(predecessorTimestamp, durationMillis);
+    }
+
     default boolean hasCompensator(String service, String effectType) {
         return false;
     }

@@ -2,12 +2,14 @@ package dev.untaint.oracle.replay;
 
 import dev.untaint.oracle.Value;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,10 +30,25 @@ final class CallRun {
     private @Nullable Rerun rerun;
     private int awaitedCalleeCount;
 
-    /** The handler, with the callees of the original, of the last replay and of this run by their targets. */
+    /** The request's new sleeps before the next step have raised {@code now()} to this. */
+    private long minTimeMillis = Long.MIN_VALUE;
+
+    /** The end of the new sleep before the next step. */
+    private @Nullable Order wakeOrder;
+
+    /** The latest {@code now()} that an earlier step of this call may have read. */
+    private long lastTimeMillis = Long.MIN_VALUE;
+
+    /** Whether a step has run at another index than its original's, or read a derived time. */
+    private boolean hasShiftedTime;
+
+    /** The latest order of the next step's predecessors. */
+    private Order predecessorOrder = Order.FIRST;
+
+    /** The handler, with the callees of the last replay and of this run by their targets. */
     private record Rerun(
             HandlerRun handler,
-            Map<Target, List<CallTrace>> originalCallees,
+            Correspondence correspondence,
             Map<Target, List<CallTrace>> previousCallees,
             Map<Target, List<CallTrace>> callees) {}
 
@@ -49,8 +66,12 @@ final class CallRun {
         }
     }
 
-    /** Returns null unless the original of the next step has a timestamp. */
-    @Nullable Order findOriginalOrder() {
+    /** Returns null if the next step takes the timestamp of its predecessors. */
+    @Nullable Order findOrder(Order latestPredecessor) {
+        predecessorOrder = latestPredecessor;
+        if (wakeOrder != null) {
+            return wakeOrder;
+        }
         StepTrace step = findOriginalStep();
         if (step != null && step.order() != null && step.actions().isEmpty() && mayHaveNewSuccessor()) {
             // Only the handler can tell whether a recorded step without operations has a timestamp.
@@ -61,19 +82,32 @@ final class CallRun {
     }
 
     private boolean mayHaveNewSuccessor() {
-        int index = trace.steps.size();
+        int index = getNextLink().originalIndex();
         return caller != null
                 || request.differsFromOriginal
                 || (index > 0
                         && index < Objects.requireNonNull(trace.original).steps.size() - 1);
     }
 
+    RequestRun getRequest() {
+        return request;
+    }
+
+    /** Returns the index of each call from the root to this one among its caller's calls. */
+    int[] listCallIndexes() {
+        if (caller == null) {
+            return new int[0];
+        }
+        return IntStream.concat(
+                        Arrays.stream(caller.listCallIndexes()),
+                        IntStream.of(caller.trace.listCallees().indexOf(trace)))
+                .toArray();
+    }
+
     void runStep(Order order) {
         int index = trace.steps.size();
-        StepTrace original = findOriginalStep();
-        long timeMillis = original != null && original.order() != null
-                ? original.timeMillis()
-                : pass.application.deriveTimeMillis(order);
+        wakeOrder = null;
+        long timeMillis = computeTimeMillis(order);
         candidates.removeIf(candidate -> !hasSameObservations(candidate, index, timeMillis));
         request.differsFromOriginal |= !candidates.contains(trace.original);
         if (!candidates.isEmpty()) {
@@ -83,8 +117,29 @@ final class CallRun {
         }
     }
 
+    /** The times of an original may fall, as after a failover. A call that keeps to its original repeats that. */
+    private long computeTimeMillis(Order order) {
+        Long originalTime = findOriginalTime();
+        long timeMillis =
+                Math.max(minTimeMillis, originalTime != null ? originalTime : pass.application.deriveTimeMillis(order));
+        return hasShiftedTime || originalTime == null || getNextLink().originalIndex() != trace.steps.size()
+                ? Math.max(timeMillis, lastTimeMillis)
+                : timeMillis;
+    }
+
+    private @Nullable Long findOriginalTime() {
+        StepTrace original = findOriginalStep();
+        return original == null || original.order() == null ? null : original.timeMillis();
+    }
+
+    private CallTrace.Link getNextLink() {
+        return trace.getLink(trace.steps.size());
+    }
+
     private @Nullable StepTrace findOriginalStep() {
-        return trace.original == null ? null : trace.original.findStep(trace.steps.size());
+        return trace.original == null
+                ? null
+                : trace.original.findStep(getNextLink().originalIndex());
     }
 
     private Key getKey() {
@@ -113,7 +168,10 @@ final class CallRun {
             }
         }
         StepTrace step = candidate.steps.get(index);
-        if (step.readsTime() && step.timeMillis() != timeMillis) {
+        // No record tells whether an original's step has read the time.
+        if (candidate == trace.original
+                ? step.order() != null && step.timeMillis() < minTimeMillis
+                : step.readsTime() && step.timeMillis() != timeMillis) {
             return false;
         }
         return step.actions().isEmpty()
@@ -125,9 +183,10 @@ final class CallRun {
 
     private void repeatStep(CallTrace source, Order order, long timeMillis) {
         StepTrace step = source.steps.get(trace.steps.size());
-        if (!commitStep(step.actions(), order, timeMillis, step.readsTime())) {
+        if (!commitStep(step.actions(), order, timeMillis, step.readsTime(), step.sleepMillis())) {
             return;
         }
+        setNextLink(source.getLink(trace.steps.size()), order, timeMillis);
         List<CallRun> callees = new ArrayList<>(step.callees().size());
         for (CallTrace callee : step.callees()) {
             callees.add(createCallee(new CallTrace(callee.original, callee.findTarget(), callee.findInput()), callee));
@@ -166,7 +225,11 @@ final class CallRun {
             pass.openHandlers.add(handler);
             pass.runsOtherCode |= code.isOtherCode();
             if (handler.reproduceSteps(trace)) {
-                rerun = new Rerun(handler, groupCallees(trace.original), groupCallees(previous), trace.groupCallees());
+                rerun = new Rerun(
+                        handler,
+                        new Correspondence(trace.original, trace),
+                        previous == null ? Map.of() : previous.groupCallees(),
+                        trace.groupCallees());
                 return true;
             }
         }
@@ -189,7 +252,8 @@ final class CallRun {
             pass.stopRequest(request.request.id(), EnumSet.of(StopCause.NOT_REPRODUCIBLE));
             return;
         }
-        if (!commitStep(result.actions(), order, timeMillis, result.readsTime())) {
+        long sleepMillis = result.end() instanceof StepEnd.Sleep(long durationMillis) ? durationMillis : 0;
+        if (!commitStep(result.actions(), order, timeMillis, result.readsTime(), sleepMillis)) {
             return;
         }
         switch (result.end()) {
@@ -198,17 +262,39 @@ final class CallRun {
                 running.handler.close();
                 endStep(List.of(), true, reply);
             }
-            case StepEnd.Wait(List<StepEnd.OutgoingCall> calls) ->
-                endStep(calls.stream().map(call -> createCallee(running, call)).toList(), false, null);
+            case StepEnd.Sleep _ -> {
+                setNextLink(running.correspondence.matchSleep(sleepMillis), order, timeMillis);
+                endStep(List.of(), false, null);
+            }
+            case StepEnd.Wait(List<StepEnd.OutgoingCall> calls) -> {
+                Correspondence.Match match = running.correspondence.matchCalls(
+                        calls.stream().map(StepEnd.OutgoingCall::target).toList());
+                setNextLink(match.link(), order, timeMillis);
+                List<CallRun> callees = new ArrayList<>(calls.size());
+                for (int index = 0; index < calls.size(); index++) {
+                    callees.add(createCallee(
+                            running, calls.get(index), match.callees().get(index)));
+                }
+                endStep(callees, false, null);
+            }
         }
     }
 
-    private CallRun createCallee(Rerun running, StepEnd.OutgoingCall call) {
+    /** {@code order} and {@code timeMillis} are those of the step that has just ended. */
+    private void setNextLink(CallTrace.Link link, Order order, long timeMillis) {
+        trace.setNextLink(link);
+        if (link.newSleepMillis() != CallTrace.Link.NO_SLEEP) {
+            minTimeMillis = timeMillis + link.newSleepMillis();
+            wakeOrder = pass.computeWakeOrder(request, order, link.newSleepMillis());
+        }
+    }
+
+    private CallRun createCallee(Rerun running, StepEnd.OutgoingCall call, @Nullable CallTrace original) {
         List<CallTrace> earlier = running.callees.computeIfAbsent(call.target(), _ -> new ArrayList<>());
-        CallTrace original = findCallee(running.originalCallees, call.target(), earlier.size());
-        CallTrace replayed = findCallee(running.previousCallees, call.target(), earlier.size());
+        List<CallTrace> previousCalls = running.previousCallees.getOrDefault(call.target(), List.of());
+        CallTrace replayed = earlier.size() < previousCalls.size() ? previousCalls.get(earlier.size()) : null;
         earlier.add(new CallTrace(original, call.target(), call.input()));
-        return createCallee(earlier.getLast(), replayed);
+        return createCallee(earlier.getLast(), replayed != null && replayed.original == null ? replayed : null);
     }
 
     /** {@code replayed} is the corresponding call of the last replay if {@code callee} has no original. */
@@ -216,37 +302,39 @@ final class CallRun {
         CallTrace original = callee.original;
         callee.isAbandoned = original != null && original.isAbandoned;
         trace.steps.getLast().callees().add(callee);
-        return new CallRun(pass, request, this, callee, original == null ? replayed : request.findReplay(original));
-    }
-
-    private static Map<Target, List<CallTrace>> groupCallees(@Nullable CallTrace call) {
-        return call == null ? Map.of() : call.groupCallees();
-    }
-
-    private static @Nullable CallTrace findCallee(Map<Target, List<CallTrace>> callees, Target target, int occurrence) {
-        List<CallTrace> calls = callees.getOrDefault(target, List.of());
-        return occurrence < calls.size() ? calls.get(occurrence) : null;
+        CallRun run =
+                new CallRun(pass, request, this, callee, original == null ? replayed : request.findReplay(original));
+        run.minTimeMillis = minTimeMillis;
+        return run;
     }
 
     /** Returns false if the call stops instead. */
-    private boolean commitStep(List<Action> actions, Order order, long timeMillis, boolean readsTime) {
+    private boolean commitStep(
+            List<Action> actions, Order order, long timeMillis, boolean readsTime, long sleepMillis) {
         if (!keepsPinnedWrites(actions, order)) {
             pass.stopRequest(request.request.id(), EnumSet.of(StopCause.PINNED_WRITE));
             return false;
         }
         Map<String, Value> readFields =
                 actions.isEmpty() ? Map.of() : pass.commitStep(request.request, getKey(), order, actions);
-        trace.steps.add(new StepTrace(order, timeMillis, readsTime, actions, readFields, new ArrayList<>()));
+        boolean hasOriginalTime = findOriginalTime() != null;
+        hasShiftedTime |= getNextLink().originalIndex() != trace.steps.size() || (readsTime && !hasOriginalTime);
+        lastTimeMillis = hasOriginalTime || readsTime ? timeMillis : lastTimeMillis;
+        trace.steps.add(
+                new StepTrace(order, timeMillis, readsTime, actions, readFields, new ArrayList<>(), sleepMillis));
         return true;
     }
 
-    /** Returns whether the writes to each pinned field are a subsequence of the original step's, at its timestamp. */
+    /**
+     * Returns whether the writes to each pinned field are a subsequence of the original step's, at its timestamp. Of
+     * two steps that correspond to one, the second is moved.
+     */
     private boolean keepsPinnedWrites(List<Action> actions, Order order) {
         Map<String, Integer> nextIndexes = new HashMap<>();
         for (Action action : actions) {
             if (action instanceof Action.Write write && pass.isPinned(getKey(), write.field(), order)) {
                 StepTrace original = findOriginalStep();
-                if (original == null || !order.equals(original.order())) {
+                if (original == null || !order.equals(original.order()) || !order.isAfter(predecessorOrder)) {
                     return false;
                 }
                 int from = nextIndexes.getOrDefault(write.field(), 0);
@@ -271,8 +359,11 @@ final class CallRun {
             trace.reply = reply;
             if (caller == null) {
                 pass.endRequest(request, trace);
-            } else if (!trace.isAbandoned && --caller.awaitedCalleeCount == 0) {
-                pass.pushCall(caller);
+            } else if (!trace.isAbandoned) {
+                caller.minTimeMillis = Math.max(caller.minTimeMillis, minTimeMillis);
+                if (--caller.awaitedCalleeCount == 0) {
+                    pass.pushCall(caller);
+                }
             }
         } else if (awaitedCalleeCount == 0) {
             pass.pushCall(this);

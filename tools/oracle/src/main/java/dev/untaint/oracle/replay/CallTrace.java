@@ -10,12 +10,29 @@ import org.jspecify.annotations.Nullable;
 
 /** One execution of a call, with its callees: the original, or that of a pass. */
 final class CallTrace {
+    /**
+     * How a step relates to the original.
+     *
+     * @param originalIndex of the corresponding step
+     * @param newSleepMillis the duration of the sleep before it, if none corresponds to that
+     */
+    record Link(int originalIndex, long newSleepMillis) {
+        static final int NO_STEP = -1;
+        static final long NO_SLEEP = -1;
+    }
+
     /** The corresponding call of the original, which may be this one. */
     final @Nullable CallTrace original;
     /** The call path of {@link #original}. */
     final @Nullable String path;
 
     final List<StepTrace> steps = new ArrayList<>(2);
+
+    /** By index, for each step that does not correspond to the original's step of that index. */
+    private Map<Integer, Link> links = Map.of();
+
+    /** For the root call of an original, the order of the request's last record. */
+    Order lastOrder = Order.FIRST;
     /** Null, like the input, for an original without a record until its caller has been reproduced. */
     @Nullable Target target;
 
@@ -58,7 +75,20 @@ final class CallTrace {
     }
 
     @Nullable StepTrace findStep(int index) {
-        return index < steps.size() ? steps.get(index) : null;
+        return index >= 0 && index < steps.size() ? steps.get(index) : null;
+    }
+
+    Link getLink(int index) {
+        Link link = links.get(index);
+        return link != null ? link : new Link(index, Link.NO_SLEEP);
+    }
+
+    /** Sets the link of the step that runs next. */
+    void setNextLink(Link link) {
+        if (!link.equals(getLink(steps.size()))) {
+            links = links.isEmpty() ? new HashMap<>() : links;
+            links.put(steps.size(), link);
+        }
     }
 
     /** The result may be a step's own list. */

@@ -48,7 +48,8 @@ final class HandlerRun implements AutoCloseable {
      * Runs the steps of {@code trace} on the fields before them, and returns whether the handler gives the same writes,
      * calls, sends, emits and output, whatever else it reads, if the call has a record.
      * That completes the targets and inputs
-     * of callees without a record, and takes the timestamp from a step that has a record only by chance.
+     * of callees without a record, and the durations of sleeps. It takes the timestamp from a step that has a record
+     * only by chance.
      */
     boolean reproduceSteps(CallTrace trace) {
         try {
@@ -76,6 +77,7 @@ final class HandlerRun implements AutoCloseable {
                                     ? expected.matches(reply)
                                     : expected.status() == reply.status());
                 case StepEnd.Wait(var calls) -> expected == null && matchCalls(calls, step.callees());
+                case StepEnd.Sleep _ -> expected == null && step.callees().isEmpty();
             };
             if (expected != null && expected.exceedsStepSize()) {
                 return true;
@@ -85,12 +87,15 @@ final class HandlerRun implements AutoCloseable {
                             && trace.original == trace
                             && !result.actions().isEmpty())) {
                 return false;
-            } else if (step.actions().isEmpty()
-                    && !result.hasOperation()
-                    && !result.readsTime()
-                    && (index > 0 || site.caller() != null)) {
-                trace.steps.set(index, new StepTrace(null, 0, false, List.of(), Map.of(), step.callees()));
             }
+            boolean hasTimestamp = !step.actions().isEmpty()
+                    || result.hasOperation()
+                    || result.readsTime()
+                    || (index == 0
+                            ? site.caller() == null
+                            : trace.steps.get(index - 1).callees().isEmpty());
+            long sleepMillis = result.end() instanceof StepEnd.Sleep(long durationMillis) ? durationMillis : 0;
+            trace.steps.set(index, step.withHandlerResult(hasTimestamp, result.readsTime(), sleepMillis));
         }
         return true;
     }

@@ -58,7 +58,10 @@ final class OriginalBuilder {
             stepIndex++;
         }
         call.steps.add(new StepTrace(
-                record.order(), record.timeMillis(), false, record.actions(), readFields, new ArrayList<>()));
+                record.order(), record.timeMillis(), false, record.actions(), readFields, new ArrayList<>(), 0));
+        if (record.order().isAfter(root.trace.lastOrder)) {
+            root.trace.lastOrder = record.order();
+        }
         node.hasEnd = record.end() != null;
         call.reply = call.reply != null ? call.reply : record.end();
     }

@@ -50,10 +50,14 @@ final class Outbox {
         cutoverTimestamps.add(timestamp);
     }
 
-    /** Returns when a new child is due. Its epoch counts the cutovers that do not follow that timestamp. */
+    /** Returns when a new child is due. */
     Order computeDueOrder(Order send, long delayMillis) {
-        long timestamp = RequestIds.addMillis(send.timestamp(), delayMillis);
-        int epoch = send.epoch();
+        return createOrder(send, RequestIds.addMillis(send.timestamp(), delayMillis));
+    }
+
+    /** The epoch of the result counts the cutovers that do not follow {@code timestamp}. */
+    Order createOrder(Order predecessor, long timestamp) {
+        int epoch = predecessor.epoch();
         while (epoch < cutoverTimestamps.size() && cutoverTimestamps.get(epoch) <= timestamp) {
             epoch++;
         }

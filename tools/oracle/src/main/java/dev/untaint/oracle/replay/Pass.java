@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.EnumSet;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A call whose next step has a later timestamp of its own waits in a priority queue. Any other step inherits the
  * present timestamp, and runs at once from a stack, which is depth-first program order. Children start when the stack
- * is empty. A new child with a delay waits in the queue until it is due.
+ * is empty. A new child with a delay, and a call in a new sleep, wait in the queue until they are due.
  */
 final class Pass {
     /** What all passes of one repair share. */
@@ -50,8 +51,7 @@ final class Pass {
         void onStep(Request request, Key key, Order order, List<Action> actions, KeyOverlay fields);
     }
 
-    /** {@code tieIndex} is 0 for a step with an original, and counts the new children. */
-    private record Waiting(Order order, int tieIndex, CallRun call) {}
+    private record Waiting(Order order, CallRun call) {}
 
     private record Delivery(RepairResult.Child child, Order dueOrder) {}
 
@@ -89,13 +89,19 @@ final class Pass {
     private final boolean isScoped;
     private final RemovedRequests removed;
     private final @Nullable StepListener listener;
-    private final PriorityQueue<Waiting> waitingCalls =
-            new PriorityQueue<>(Comparator.comparing(Waiting::order).thenComparingInt(Waiting::tieIndex));
+    private final PriorityQueue<Waiting> waitingCalls = new PriorityQueue<>(Comparator.comparing(Waiting::order)
+            .thenComparingInt(waiting -> waiting.call.getRequest().tieIndex)
+            .thenComparing(waiting -> waiting.call.listCallIndexes(), Arrays::compare));
     private final Deque<CallRun> readyCalls = new ArrayDeque<>();
     private final List<Delivery> sentChildren = new ArrayList<>();
     private final Deque<Delivery> readyChildren = new ArrayDeque<>();
     private final Map<Long, Long> abortedIdsByReplacement = new HashMap<>();
     private int pinnedWriteIndex;
+
+    /** The new children that an earlier pass has found sleeping at the cutover. */
+    private final LongSet heldSleeperIds = new LongOpenHashSet();
+
+    private long firstSleeperId = RequestIds.NONE;
 
     Pass(Setup setup, boolean isReplay, RemovedRequests removed, @Nullable StepListener listener) {
         this(setup, isReplay, removed, listener, new State(setup.evaluator));
@@ -133,8 +139,16 @@ final class Pass {
         return fork;
     }
 
+    /** Returns the first pass in which no new child sleeps at the cutover. */
     Pass run() {
-        return run(setup.originals.listRootRequests());
+        Pass pass = run(setup.originals.listRootRequests());
+        while (pass.firstSleeperId != RequestIds.NONE) {
+            heldSleeperIds.add(pass.firstSleeperId);
+            pass = new Pass(setup, isReplay, removed, listener);
+            pass.heldSleeperIds.addAll(heldSleeperIds);
+            pass.run(setup.originals.listRootRequests());
+        }
+        return pass;
     }
 
     /** Runs {@code roots}, which are in the order of their first steps, and their descendants. */
@@ -147,6 +161,9 @@ final class Pass {
             });
             runWaitingCalls(Order.LAST);
             applyPinnedWrites(_ -> true);
+            if (isScoped && firstSleeperId != RequestIds.NONE) {
+                throw new IllegalStateException("the new child " + firstSleeperId + " sleeps at the cutover");
+            }
             return this;
         } finally {
             openHandlers.forEach(HandlerRun::close);
@@ -160,6 +177,23 @@ final class Pass {
 
     boolean isPinned(Key key, String field, Order order) {
         return setup.claim.isPinned(key, field, order);
+    }
+
+    /** Returns when the step after a new sleep runs. {@code order} is that of the step before it. */
+    Order computeWakeOrder(RequestRun request, Order order, long durationMillis) {
+        Order wakeOrder = durationMillis == 0
+                ? order
+                : setup.outbox.createOrder(
+                        order,
+                        application.deriveWakeTimestamp(order.timestamp(), durationMillis, request.request.id()));
+        Originals.Entry aborted = findAbortedChild(request.request.id());
+        CallTrace original = aborted != null && request.original == null ? createRun(aborted).original : request.original;
+        if (original != null) {
+            return wakeOrder.isAfter(original.lastOrder) ? original.lastOrder : wakeOrder;
+        } else if (wakeOrder.epoch() >= setup.epoch && firstSleeperId == RequestIds.NONE) {
+            firstSleeperId = request.request.id();
+        }
+        return wakeOrder;
     }
 
     void pushCall(CallRun call) {
@@ -256,14 +290,28 @@ final class Pass {
     }
 
     private void runWaitingCalls(Order end) {
-        while (!waitingCalls.isEmpty() && end.isAfter(waitingCalls.element().order)) {
+        while (firstSleeperId == RequestIds.NONE
+                && !waitingCalls.isEmpty()
+                && end.isAfter(waitingCalls.element().order)) {
             Waiting next = waitingCalls.remove();
             state.advanceTo(next.order);
             applyPinnedWrites(next.order::isAfter);
+            pushTiedCalls(next);
             next.call.runStep(next.order);
             applyPinnedWrites(next.order::equals);
             runReadyCalls(next.order);
         }
+    }
+
+    /** Calls of one request that wake together precede the children that any of them sends. */
+    private void pushTiedCalls(Waiting first) {
+        List<CallRun> calls = new ArrayList<>(0);
+        while (!waitingCalls.isEmpty()
+                && waitingCalls.element().order.equals(first.order)
+                && waitingCalls.element().call.getRequest() == first.call.getRequest()) {
+            calls.add(waitingCalls.remove().call);
+        }
+        calls.reversed().forEach(readyCalls::push);
     }
 
     private void runReadyCalls(Order now) {
@@ -275,9 +323,9 @@ final class Pass {
                 continue;
             }
             CallRun call = readyCalls.pop();
-            Order order = call.findOriginalOrder();
+            Order order = call.findOrder(now);
             if (order != null && order.isAfter(now)) {
-                waitingCalls.add(new Waiting(order, 0, call));
+                waitingCalls.add(new Waiting(order, call));
             } else {
                 call.runStep(now);
             }
@@ -308,8 +356,7 @@ final class Pass {
      */
     private Order computeDueOrder(long childId, Order sendOrder, long delayMillis) {
         Order dueOrder = setup.outbox.computeDueOrder(sendOrder, delayMillis);
-        Long abortedId = abortedIdsByReplacement.get(childId);
-        Originals.Entry aborted = abortedId == null ? null : setup.originals.findEntry(abortedId, setup.epoch);
+        Originals.Entry aborted = findAbortedChild(childId);
         if (aborted == null || dueOrder.isAfter(aborted.firstOrder)) {
             return dueOrder;
         }
@@ -318,6 +365,11 @@ final class Pass {
                 ? aborted.firstOrder.equals(previous.steps.getFirst().order())
                 : RequestIds.getTimeMillis(sendOrder.timestamp()) < setup.claim.retainedFromMillis();
         return isPastRetention ? aborted.firstOrder : dueOrder;
+    }
+
+    private Originals.@Nullable Entry findAbortedChild(long replacementId) {
+        Long abortedId = abortedIdsByReplacement.get(replacementId);
+        return abortedId == null ? null : setup.originals.findEntry(abortedId, setup.epoch);
     }
 
     private void deliverChild(Delivery delivery, Order now) {
@@ -332,7 +384,8 @@ final class Pass {
             pushCall(createRun(entry).createRoot(null, child.input()));
         } else if (waiting != null) {
             (waiting.isHeld() ? heldChildren : pendingChildren).add(child);
-        } else if (delivery.dueOrder.epoch() >= setup.epoch) {
+        } else if (delivery.dueOrder.epoch() >= setup.epoch
+                || heldSleeperIds.contains(child.request().id())) {
             heldChildren.add(child);
         } else {
             startNewChild(child, delivery.dueOrder, now);
@@ -350,8 +403,9 @@ final class Pass {
                         null,
                         setup.previousReplays.get(child.request().id()))
                 .createRoot(child.target(), child.input());
+        root.getRequest().tieIndex = newChildren.size();
         if (dueOrder.isAfter(now)) {
-            waitingCalls.add(new Waiting(dueOrder, newChildren.size(), root));
+            waitingCalls.add(new Waiting(dueOrder, root));
         } else {
             pushCall(root);
         }

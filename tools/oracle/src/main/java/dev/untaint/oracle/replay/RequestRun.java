@@ -23,6 +23,9 @@ final class RequestRun {
 
     boolean differsFromOriginal;
 
+    /** Orders requests at one timestamp: 0 with an original, and else the number of the new child. */
+    int tieIndex;
+
     private final Pass pass;
     private final Map<CallTrace, CallTrace> replaysByOriginal;
     private @Nullable EnumSet<StopCause> stopCauses;

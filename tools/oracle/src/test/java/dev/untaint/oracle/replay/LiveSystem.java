@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,6 +32,7 @@ final class LiveSystem implements Application {
         final String input;
         final long randomSeed;
         long number;
+        int stepCount;
 
         Frame(String input, long randomSeed) {
             this.randomSeed = randomSeed;
@@ -69,8 +71,9 @@ final class LiveSystem implements Application {
             Order order = new Order(epoch, ++clock);
             Map<String, Value> fields = keys.computeIfAbsent(target.key(), _ -> new HashMap<>());
             KeyOverlay overlay = new KeyOverlay("s", fields, OperationEvaluator.NONE);
-            StepAccess.Result result =
-                    new StepAccess(overlay, ids, clock, replies, Integer.MAX_VALUE).runHandler(handler);
+            StepAccess.Result result = new StepAccess(
+                            overlay, ids, RequestIds.getTimeMillis(clock), replies, Integer.MAX_VALUE)
+                    .runHandler(handler);
             Reply end = result.end() instanceof Reply reply ? reply : null;
             steps.add(new RecordedStep(
                     request,
@@ -78,7 +81,7 @@ final class LiveSystem implements Application {
                     target,
                     stepIndex,
                     order,
-                    clock,
+                    RequestIds.getTimeMillis(clock),
                     stepIndex == 0 ? input : null,
                     stepIndex == 0 ? randomSeed : null,
                     stepIndex == 0 ? List.of() : List.of(replies),
@@ -103,6 +106,8 @@ final class LiveSystem implements Application {
             }
             if (result.end() instanceof StepEnd.Wait(List<StepEnd.OutgoingCall> calls)) {
                 replies = calls.stream().map(this::runCallee).toList();
+            } else {
+                replies = List.of();
             }
             return end;
         }
@@ -156,7 +161,7 @@ final class LiveSystem implements Application {
     }
 
     static StepEnd sleep() {
-        return new StepEnd.Wait(List.of());
+        return new StepEnd.Sleep(0);
     }
 
     static long getNumber(StepAccess step, String field) {
@@ -184,6 +189,11 @@ final class LiveSystem implements Application {
 
     void defineHandler(String name, StepCode... steps) {
         handlers.put(name, List.of(steps));
+    }
+
+    /** Defines a handler that runs {@code step} until it replies. */
+    void defineLoop(String name, StepCode step) {
+        handlers.put(name, Collections.nCopies(Integer.MAX_VALUE, step));
     }
 
     LiveCall startCommand(String principal, String key, String handler, String input) {
@@ -264,7 +274,11 @@ final class LiveSystem implements Application {
         Iterator<StepCode> steps =
                 Objects.requireNonNull(handlers.get(call.target().handler())).iterator();
         Frame frame = new Frame(decodeText(input), Objects.requireNonNullElse(call.originalSeed(), 0L));
-        return step -> steps.next().apply(step, frame);
+        return step -> {
+            StepEnd end = steps.next().apply(step, frame);
+            frame.stepCount++;
+            return end;
+        };
     }
 
     @Override
