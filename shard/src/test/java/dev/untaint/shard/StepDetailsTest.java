@@ -32,15 +32,21 @@ class StepDetailsTest extends ShardFixture {
         submit("k", "root");
         advance(100);
 
-        assertThat(getSteps()).extracting(StreamRecord.Step::callPath).containsExactly("", "0", "");
+        assertThat(getSteps()).extracting(StreamRecord.Step::callPath).containsExactly("", "0", "", "");
         assertThat(getSteps().get(1).details().calleeInput()).containsExactly(7);
+        assertThat(getSteps().get(2).details().stepIndex())
+                .as("the step after the sleep")
+                .isEqualTo(2);
         StepDetails last = getSteps().getLast().details();
         assertThat(last.stepIndex()).isEqualTo(3);
         assertThat(last.output()).asString().isEqualTo("done");
-        assertThat(last.suspensions())
+        List<Suspension> suspensions = getSteps().stream()
+                .flatMap(step -> step.details().suspensions().stream())
+                .toList();
+        assertThat(suspensions)
                 .extracting(Suspension::kind)
                 .containsExactly(Suspension.Kind.CALLS, Suspension.Kind.SLEEP, Suspension.Kind.CALLS);
-        assertThat(last.suspensions())
+        assertThat(suspensions)
                 .flatExtracting(Suspension::replies)
                 .extracting(reply -> reply.outcome() + " " + new String(reply.body(), StandardCharsets.UTF_8))
                 .containsExactly("OK " + Value.ABSENT, "HANDLER_FAILED no");

@@ -140,6 +140,9 @@ final class LiveCluster {
     /** The start of the retention of the next repair. */
     long retainedFromMillis;
 
+    /** False for the records of release 0.3.0, which lack a step without ops after a sleep. */
+    boolean recordsWakeups = true;
+
     int epoch;
     long nowMillis = Ids.START_MILLIS + 100_000;
 
@@ -326,6 +329,7 @@ final class LiveCluster {
         if (!ops.isEmpty()
                 || executor.hasReadTime()
                 || executor.hasUsedRandom()
+                || (recordsWakeups && call.wait instanceof StepResult.Sleep)
                 || (call.stepIndex == 0 ? call.caller == null : output != null)) {
             recordStep(call, ops, output, executor.hasUsedRandom());
         }

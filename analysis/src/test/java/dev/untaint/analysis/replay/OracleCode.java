@@ -1,5 +1,6 @@
 package dev.untaint.analysis.replay;
 
+import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RequestInfo;
@@ -148,7 +149,8 @@ record OracleCode(TestCode code) implements Application, OperationEvaluator {
                         .map(target -> new StepEnd.OutgoingCall(
                                 Target.of(target.service(), target.key(), target.handler()), new Bytes(target.input())))
                         .toList());
-            default -> new StepEnd.Wait(List.of());
+            case StepResult.Sleep(long millis) -> new StepEnd.Sleep(millis);
+            default -> new StepEnd.Sleep(0);
         };
     }
 
@@ -175,6 +177,11 @@ record OracleCode(TestCode code) implements Application, OperationEvaluator {
                 target.handler(),
                 delayMillis,
                 occurrence);
+    }
+
+    @Override
+    public long deriveWakeTimestamp(long predecessor, long durationMillis, long requestId) {
+        return Timestamps.deriveWakeup(predecessor, durationMillis, requestId);
     }
 
     @Override

@@ -16,7 +16,16 @@ import org.jspecify.annotations.Nullable;
 /** A generated handler, whose fields, values, targets and branches depend on all that it has seen. */
 final class RandomProgram implements TestCode.Steps {
     /** The shares are in percent. */
-    record Shape(int keyCount, int fieldCount, int dependentShare, int fixedShare, int scanShare, int failureShare) {}
+    record Shape(
+            int keyCount,
+            int fieldCount,
+            int dependentShare,
+            int fixedShare,
+            int scanShare,
+            int failureShare,
+            int sleepShare) {}
+
+    private static final long[] SLEEPS_MILLIS = {0, 1, 30, 100, 1_000};
 
     private static final long[] DELAYS_MILLIS = {0, 0, 1, 60, 2_000};
 
@@ -73,6 +82,12 @@ final class RandomProgram implements TestCode.Steps {
     }
 
     private @Nullable StepResult runInstruction(StepContext step, SplittableRandom random) {
+        if (choose(random, 100) < shape.sleepShare) {
+            if (random.nextInt(3) > 0) {
+                return new StepResult.Sleep(SLEEPS_MILLIS[choose(random, SLEEPS_MILLIS.length)]);
+            }
+            observe(step.getTimeMillis());
+        }
         String field = "f" + choose(random, shape.fieldCount);
         int kind = random.nextInt(query ? 8 : 17);
         switch (kind) {

@@ -72,7 +72,8 @@ class ReplayPropertyTest {
                     choose(5, 20, 50),
                     choose(0, 0, 10, 50),
                     choose(0, 0, 50),
-                    choose(0, 20));
+                    choose(0, 20),
+                    choose(0, 10, 30));
             cluster = new LiveCluster(random.split(), 1 + random.nextInt(3));
             List.of("command", "fixed", "query")
                     .forEach(name ->

@@ -1,5 +1,7 @@
 package dev.untaint.model.id;
 
+import it.unimi.dsi.fastutil.HashCommon;
+
 /**
  * The timestamps of steps, from a hybrid logical clock. Each is unique in the cluster. They increase along a stream's
  * positions, and along calls, replies and sends. The order of all steps is by epoch, and then by timestamp.
@@ -34,6 +36,14 @@ public final class Timestamps {
     /** Returns the timestamp that is {@code millis} later, or about the greatest one if that overflows. */
     public static long addMillis(long timestamp, long millis) {
         return timestamp + (Math.min(millis, (Long.MAX_VALUE - timestamp) >>> TIME_SHIFT) << TIME_SHIFT);
+    }
+
+    /**
+     * Returns the end of a sleep of {@code millis} that only a replay makes. Its counter and shard id are a hash of
+     * {@code requestId}, since those of {@code timestamp} would often equal another request's in that millisecond.
+     */
+    public static long deriveWakeup(long timestamp, long millis, long requestId) {
+        return (addMillis(timestamp, millis) & ~SUFFIX_MASK) | (HashCommon.murmurHash3(requestId) & SUFFIX_MASK);
     }
 
     public static long getTimeMillis(long timestamp) {

@@ -97,11 +97,13 @@ public sealed interface TaskItem {
      *
      * @param input null if it is the original's
      * @param timestamps of the steps that the call has so far
+     * @param sleepFloors of those steps; see {@link dev.untaint.model.replay.RerunClock}
      */
     record Predictions(
             byte @Nullable [] input,
             long startTimestamp,
             long[] timestamps,
+            long[] sleepFloors,
             List<PredictedValue> values,
             List<PredictedReply> replies) {}
 

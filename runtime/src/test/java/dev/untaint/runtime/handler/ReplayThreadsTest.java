@@ -92,6 +92,7 @@ class ReplayThreadsTest {
                                 new byte[] {'5'},
                                 0,
                                 new long[0],
+                                new long[0],
                                 List.of(new TaskItem.PredictedValue(0, "rate", new Value.Int(rate), null)),
                                 List.of()))))
                 .toList();

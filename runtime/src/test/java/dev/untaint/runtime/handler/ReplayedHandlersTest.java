@@ -248,6 +248,7 @@ class ReplayedHandlersTest {
                         null,
                         0,
                         new long[0],
+                        new long[0],
                         List.of(
                                 new TaskItem.PredictedValue(0, "rate", new Value.Int(80), null),
                                 new TaskItem.PredictedValue(0, "tier", createJson("'PREMIUM'"), null)),

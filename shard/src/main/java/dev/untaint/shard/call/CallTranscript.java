@@ -71,6 +71,11 @@ final class CallTranscript {
         return openKind == null ? stepIndex : stepIndex + 1;
     }
 
+    /** Returns whether the running step follows a sleep. */
+    boolean followsSleep() {
+        return !suspensions.isEmpty() && suspensions.getLast().kind() == Suspension.Kind.SLEEP;
+    }
+
     long getUnrecordedBytes() {
         return unrecordedBytes;
     }

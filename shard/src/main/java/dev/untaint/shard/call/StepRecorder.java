@@ -231,6 +231,7 @@ final class StepRecorder {
     private static boolean hasDetailsToRecord(ActiveStep step, StepResult result, @Nullable CallOutput output) {
         Call call = step.call;
         return hasReadTime(step)
+                || call.transcript.followsSleep()
                 || call.transcript.hasUnrecordedSeed
                 || call.transcript.isFull()
                 || (output != null

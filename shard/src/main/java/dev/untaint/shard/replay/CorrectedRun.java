@@ -7,21 +7,20 @@ import dev.untaint.model.record.RecordedOutput;
 import dev.untaint.model.record.Value;
 import dev.untaint.model.repair.FeedItem.OperationCall;
 import dev.untaint.model.replay.CallExecution;
-import dev.untaint.model.replay.ExecutedStep;
 import dev.untaint.model.replay.Observations;
 import dev.untaint.model.replay.OutgoingCall;
+import dev.untaint.model.replay.RerunClock;
+import dev.untaint.model.replay.StepShift;
 import dev.untaint.model.replay.StopReason;
 import dev.untaint.model.step.CallTarget;
 import dev.untaint.model.step.Digests;
 import dev.untaint.model.step.HandlerCode;
 import dev.untaint.model.step.KeyView;
-import dev.untaint.model.step.OpComparison;
 import dev.untaint.model.step.StepExecutor;
 import dev.untaint.model.step.StepResult;
 import dev.untaint.protocol.task.TaskItem;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +36,14 @@ final class CorrectedRun extends HandlerRun {
     private final PredictedKey key;
     private final Map<Long, TaskItem.PredictedReply> repliesByCallee = new HashMap<>();
     private final ReplyGuesser replyGuesser = new ReplyGuesser();
-    private final BitSet reusedResponses = new BitSet();
+    private final RerunClock clock = new RerunClock();
+
+    /** Of the running step, or the next. */
+    private @Nullable StepShift shift;
+
+    /** This many leading steps are known to equal the original's. */
+    private int repeatedCount;
+
     private long timestamp;
     private long callCount;
 
@@ -77,31 +83,39 @@ final class CorrectedRun extends HandlerRun {
         return hasRefusedValue && original != null && !original.hasRefusedValue;
     }
 
-    private TaskItem.@Nullable OriginalStep findTimedOriginal() {
-        int index = steps.size();
+    private TaskItem.@Nullable OriginalStep findTimedOriginal(int originalIndex) {
         return original != null
-                        && (original.timedSteps.get(index)
-                                || (index == 0 && call.path().isEmpty()))
-                ? original.recorded.steps().get(index)
+                        && originalIndex != StepShift.NO_ORIGINAL
+                        && (original.timedSteps.get(originalIndex)
+                                || (originalIndex == 0 && call.path().isEmpty()))
+                ? original.recorded.steps().get(originalIndex)
                 : null;
     }
 
     @Override
     KeyView openStep() {
-        TaskItem.OriginalStep timed = findTimedOriginal();
+        int index = steps.size();
+        TaskItem.OriginalStep timed = findTimedOriginal(StepShift.getOriginalIndex(shift, index));
+        boolean isPredicted = index < predictions.timestamps().length;
+        if (shift != null && shift.sleepMillis() > 0) {
+            timestamp = isPredicted
+                    ? predictions.timestamps()[index]
+                    : Timestamps.addMillis(timestamp, shift.sleepMillis());
+        }
         timestamp = Math.max(timestamp, timed == null ? 0 : timed.timestamp());
-        key.openStep(steps.size(), timestamp, timed);
+        clock.raiseSleepFloor(
+                index < predictions.sleepFloors().length ? predictions.sleepFloors()[index] : 0);
+        clock.startStep(
+                shift,
+                timed == null ? 0 : timed.timeMillis(),
+                isPredicted ? predictions.timestamps()[index] : timestamp);
+        key.openStep(index, timestamp, timed);
         return key;
     }
 
     @Override
     long getTimeMillis() {
-        TaskItem.OriginalStep timed = findTimedOriginal();
-        if (timed != null) {
-            return timed.timeMillis();
-        }
-        long[] known = predictions.timestamps();
-        return Timestamps.getTimeMillis(steps.size() < known.length ? known[steps.size()] : timestamp);
+        return clock.getTimeMillis();
     }
 
     /** Like a repair that does not run the handler, it keeps the format of a result that has no schema. */
@@ -140,10 +154,11 @@ final class CorrectedRun extends HandlerRun {
 
     @Override
     void closeStep(StepExecutor ended, List<Op> ops, @Nullable StepResult result) {
-        long derivedTimeMillis = ended.hasReadTime() && findTimedOriginal() == null ? getTimeMillis() : 0;
+        long derivedTimeMillis = clock.endStep(ended.hasReadTime());
         List<OutgoingCall> calls = new ArrayList<>();
         List<Op> restoredOps = encodings.restoreOps(ops);
-        steps.add(Observations.createStep(replies, restoredOps, key, derivedTimeMillis, calls));
+        steps.add(Observations.createStep(replies, restoredOps, key, derivedTimeMillis, calls)
+                .withShift(shift));
         key.closeStep(restoredOps);
         replies = new ArrayList<>();
         if (output != null || stopReason != null) {
@@ -154,11 +169,36 @@ final class CorrectedRun extends HandlerRun {
             long startedCount = callCount;
             targets.forEach(target -> calls.add(startCall(target, startedCount)));
             suspended = replies.size() < targets.size();
+            setShift(correspondence.takeStepAfterCalls(targets), 0);
+        } else if (result instanceof StepResult.Sleep(long millis)) {
+            int originalIndex = correspondence.takeStepAfterSleep(millis);
+            // Release 0.3.0 has no record of a step without ops after a sleep. Its original needs no time for it.
+            boolean hasKnownEnd = findTimedOriginal(originalIndex) != null
+                    || (originalIndex != StepShift.NO_ORIGINAL && repeatsOriginal());
+            setShift(originalIndex, hasKnownEnd ? 0 : millis);
         } else if (result instanceof StepResult.Await await && await.request() != null) {
             reuseResponse(await.request());
         } else if (result instanceof StepResult.Await) {
             repeatExchange(result);
         }
+    }
+
+    private void setShift(int originalIndex, long sleepMillis) {
+        shift = sleepMillis == 0 && (original == null || originalIndex == steps.size())
+                ? null
+                : new StepShift(originalIndex, sleepMillis);
+    }
+
+    /** Returns whether the call has so far seen and done the same as its original, which has a further step. */
+    private boolean repeatsOriginal() {
+        if (original == null || predictions.input() != null || steps.size() >= original.steps.size()) {
+            return false;
+        }
+        while (repeatedCount < steps.size()
+                && steps.get(repeatedCount).isEquivalent(original.steps.get(repeatedCount))) {
+            repeatedCount++;
+        }
+        return repeatedCount == steps.size();
     }
 
     /** Adds the predicted reply, if there is one. */
@@ -193,26 +233,21 @@ final class CorrectedRun extends HandlerRun {
 
     /** Each response of the original serves one equal request, in order. A replay sends none. */
     private void reuseResponse(ExternalRequest request) {
-        if (original != null) {
-            for (Map.Entry<Integer, ExternalRequest> sent : original.externalRequests.entrySet()) {
-                if (!reusedResponses.get(sent.getKey()) && sent.getValue().isSame(request)) {
-                    reusedResponses.set(sent.getKey());
-                    replies = original.recorded.steps().get(sent.getKey() + 1).replies();
-                    return;
-                }
-            }
+        int originalIndex = correspondence.takeStepAfterExternalCall(request);
+        if (original != null && originalIndex != StepShift.NO_ORIGINAL) {
+            replies = original.recorded.steps().get(originalIndex).replies();
+            setShift(originalIndex, 0);
+        } else {
+            stopReason = StopReason.HTTP_CALL;
         }
-        stopReason = StopReason.HTTP_CALL;
     }
 
     /** The HTTP request is not recorded, so its response holds only for a call that has seen nothing else so far. */
     private void repeatExchange(StepResult result) {
         int count = steps.size();
         if (original != null
-                && count < original.steps.size()
-                && original.recorded.steps().get(count - 1).endDigest() == Digests.digestResult(result)
-                && predictions.input() == null
-                && OpComparison.matchAll(steps, original.steps.subList(0, count), ExecutedStep::isEquivalent)) {
+                && repeatsOriginal()
+                && original.recorded.steps().get(count - 1).endDigest() == Digests.digestResult(result)) {
             replies = original.recorded.steps().get(count).replies();
         } else {
             stopReason = StopReason.HTTP_CALL;

@@ -1,7 +1,6 @@
 package dev.untaint.shard.replay;
 
 import dev.untaint.model.id.Timestamps;
-import dev.untaint.model.record.ExternalRequest;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.Outcome;
 import dev.untaint.model.record.RecordedOutput;
@@ -23,10 +22,8 @@ import dev.untaint.protocol.task.TaskItem;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -71,8 +68,9 @@ final class OriginalRun extends HandlerRun {
     final List<OutgoingCall> calls = new ArrayList<>();
 
     final List<RecordedOutput> calleeReplies = new ArrayList<>();
-    /** By the index of the step that ends with each. */
-    final Map<Integer, ExternalRequest> externalRequests = new LinkedHashMap<>();
+
+    /** How each step but the last has ended. */
+    final List<StepResult> suspensions = new ArrayList<>(0);
 
     final BitSet timedSteps = new BitSet();
     final RecordedEncodings encodings = new RecordedEncodings();
@@ -171,14 +169,14 @@ final class OriginalRun extends HandlerRun {
                 steps.size(),
                 hasRecord
                         && (ended.hasReadTime()
+                                || (!suspensions.isEmpty() && suspensions.getLast() instanceof StepResult.Sleep)
                                 || !ended.getOps().isEmpty()
                                 || !record.ops().isEmpty()));
         List<RecordedOutput> nextReplies = output != null
                 ? List.of()
                 : recorded.steps().get(steps.size() + 1).replies();
-        ExternalRequest external = output == null ? result.findExternalRequest() : null;
-        if (external != null) {
-            externalRequests.put(steps.size(), external);
+        if (output == null) {
+            suspensions.add(result);
         }
         List<OutgoingCall> stepCalls = new ArrayList<>();
         if (output == null && result instanceof StepResult.Call(List<CallTarget> targets)) {

@@ -19,7 +19,6 @@ import dev.untaint.model.replay.StepOrder;
 import dev.untaint.model.replay.StopReason;
 import dev.untaint.model.step.OpComparison;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +49,9 @@ final class CallEvaluator {
         long id = data.call.requestId;
         if (!scope.stops.isEmpty()) {
             scope.stops.remove(data.call);
+        }
+        if (!scope.sleepers.isEmpty()) {
+            scope.sleepers.remove(data.call);
         }
         data.settled = true;
         data.stopped = false;
@@ -92,7 +94,7 @@ final class CallEvaluator {
         data.truncateSteps(0, false);
         data.chosen = null;
         data.speculative = false;
-        callees.bindCallees(data, List.of(), 0, true);
+        callees.bindCallees(data, StepSchedule.EMPTY, 0, true);
     }
 
     private void removeCall(CallData data) {
@@ -213,7 +215,7 @@ final class CallEvaluator {
             return;
         }
         boolean needsRerun = false;
-        List<StepOrder> orders = List.of();
+        StepSchedule schedule = StepSchedule.EMPTY;
         if (binding != null && !binding.invoked()) {
             data.truncateSteps(0, false);
             data.chosen = null;
@@ -221,12 +223,12 @@ final class CallEvaluator {
         } else {
             StepWalk walk = chooseExecution(data, obstacle != null);
             needsRerun = adoptExecution(data, walk, obstacle);
-            orders = data.invalid ? StepWalk.computeOrders(data, data.getSteps(data.chosen)) : walk.orders;
+            schedule = data.invalid ? new StepSchedule(context, data, data.getSteps(data.chosen)) : walk.schedule;
         }
         if (isUnreproduced) {
             reportUnreproduced(data, !stopsOnlyThisCall || scope.stops.containsKey(data.call));
         }
-        callees.bindCallees(data, orders, Math.min(orders.size(), data.committedCount), permission);
+        callees.bindCallees(data, schedule, Math.min(schedule.orders.size(), data.committedCount), permission);
         boolean awaits = data.awaitedCount > 0;
         data.speculative &= obstacle == null && !data.executing;
         needsRerun |= data.speculative;
@@ -237,7 +239,7 @@ final class CallEvaluator {
         // Without a permission, an obstacle is on its way.
         data.settled = !awaits && !data.executing && !needsRerun && (mayRun || obstacle != null);
         if (data.settled && binding != null) {
-            callees.reportToCaller(data, binding);
+            callees.reportToCaller(data, binding, schedule);
         }
     }
 
@@ -284,17 +286,24 @@ final class CallEvaluator {
         data.sharedCount = walk.sharedCount;
         data.missCount = 0;
         StopReason reason = walk.result == StepWalk.Result.DIFFERENT ? obstacle : walk.stopReason;
-        data.stopped = reason != null || walk.result == StepWalk.Result.BLOCKED;
+        data.stopped =
+                reason != null || walk.result == StepWalk.Result.BLOCKED || walk.result == StepWalk.Result.SLEEPING;
         if (reason != null) {
-            StepOrder order = walk.orders.isEmpty() ? data.getStart() : walk.orders.get(walk.validCount);
+            StepOrder order = walk.schedule.orders.isEmpty() ? data.getStart() : walk.getNextOrder();
             scope.stops.put(data.call, new CallScope.Stop(order, reason, false));
+        } else if (walk.result == StepWalk.Result.SLEEPING) {
+            scope.sleepers.put(
+                    data.call,
+                    new CallScope.Sleep(
+                            walk.schedule.orders.get(walk.validCount - 1),
+                            walk.getNextOrder().timestamp()));
         }
         // A watch replaces the previous one directly, so that an equal one causes no fold and no further evaluation.
         PlacedStep watch = reason == null ? null : walk.createWatch();
+        data.truncateSteps(walk.validCount + (watch == null ? 0 : 1), false);
         if (watch != null) {
             data.placeStep(walk.validCount, watch, false);
         }
-        data.truncateSteps(walk.validCount + (watch == null ? 0 : 1), false);
         data.committedCount = walk.validCount;
         return walk.result == StepWalk.Result.SUSPENDED;
     }

@@ -44,6 +44,9 @@ public final class CallScope {
      */
     public record Stop(StepOrder order, StopReason reason, boolean isOrphan) {}
 
+    /** A sleep of a new child request that lasts beyond the cut. Like a stop, it counts once its pass ends. */
+    public record Sleep(StepOrder start, long endTimestamp) {}
+
     private record QueuedCall(long timestamp, CallState call) implements Comparable<QueuedCall> {
         @Override
         public int compareTo(QueuedCall other) {
@@ -58,6 +61,7 @@ public final class CallScope {
     public final List<EngineMessage> outbox = new ArrayList<>();
     public final List<PendingItem> items = new ArrayList<>();
     public final Map<CallState, Stop> stops = new LinkedHashMap<>();
+    public final Map<CallState, Sleep> sleepers = new LinkedHashMap<>();
 
     /** The roots of the new children that are not due yet, with their due timestamps. */
     final Map<CallState, Long> heldRoots = new LinkedHashMap<>();

@@ -54,7 +54,7 @@ final class Callees {
      * Binds the callees of the first {@code stepCount} steps of the chosen execution, and retracts all others. While no
      * execution is valid, it binds only callees that are linked already.
      */
-    void bindCallees(CallData data, List<StepOrder> orders, int stepCount, boolean permitted) {
+    void bindCallees(CallData data, StepSchedule schedule, int stepCount, boolean permitted) {
         if (data.links.callees.isEmpty()
                 && (data.invalid
                         || (data.chosen == null
@@ -71,7 +71,8 @@ final class Callees {
                         && bindCallee(
                                 data,
                                 outgoing,
-                                StepWalk.inherit(orders.get(stepIndex), data.position, stepIndex, index),
+                                StepSchedule.inherit(schedule.orders.get(stepIndex), data.position, stepIndex, index),
+                                schedule.sleepFloors[stepIndex],
                                 permitted)) {
                     invokedIds.add(outgoing.calleeId());
                     data.awaitedCount += data.links.isAwaited(outgoing.calleeId()) ? 1 : 0;
@@ -80,7 +81,7 @@ final class Callees {
         }
         for (OutgoingCall outgoing : listKnownCalls(data)) {
             if (invokedIds.add(outgoing.calleeId())) {
-                bindCallee(data, outgoing, null, permitted);
+                bindCallee(data, outgoing, null, 0, permitted);
             }
         }
     }
@@ -96,7 +97,8 @@ final class Callees {
     }
 
     /** {@code start} is null to retract the call. Returns whether the callee is linked. */
-    private boolean bindCallee(CallData data, OutgoingCall outgoing, @Nullable StepOrder start, boolean permitted) {
+    private boolean bindCallee(
+            CallData data, OutgoingCall outgoing, @Nullable StepOrder start, long sleepFloorMillis, boolean permitted) {
         long id = outgoing.calleeId();
         CallLinks.Callee link = data.links.callees.get(id);
         CallTarget target = data.findTarget(outgoing);
@@ -113,7 +115,10 @@ final class Callees {
         RecordedOutput reply = data.original.findReply(id);
         // The digest follows from the reply, and is needed only in a message.
         boolean hasReply = reply != null && !Original.isInterruption(reply);
-        long hash = CallScope.hashMessage((permitted ? 1 : 0) + (hasReply ? 2 : 0), order, input);
+        long lastTimestamp = StepSchedule.getLastTimestamp(data);
+        long flags =
+                HashCommon.murmurHash3(lastTimestamp) + 4 * sleepFloorMillis + (permitted ? 1 : 0) + (hasReply ? 2 : 0);
+        long hash = CallScope.hashMessage(flags, order, input);
         if (hash != link.bindHash()) {
             data.links.callees.put(id, new CallLinks.Callee(id, link.service(), link.key(), hash, link.report()));
             CallTarget original = data.findOriginalTarget(id);
@@ -133,7 +138,9 @@ final class Callees {
                             input,
                             original == null ? null : original.input(),
                             hasReply ? ItemResult.digestOutput(Objects.requireNonNull(reply)) : 0,
-                            order)));
+                            order,
+                            sleepFloorMillis,
+                            lastTimestamp)));
         }
         return true;
     }
@@ -218,13 +225,14 @@ final class Callees {
     }
 
     /** Tells the caller how a settled call ends, if that has changed. */
-    void reportToCaller(CallData data, CallBinding binding) {
+    void reportToCaller(CallData data, CallBinding binding, StepSchedule schedule) {
         CallReport.State state = !binding.invoked()
                 ? CallReport.State.NOT_INVOKED
                 : data.stopped ? CallReport.State.STOPPED : CallReport.State.REPLIED;
         boolean replies = state == CallReport.State.REPLIED;
         RecordedOutput output = replies && data.chosen != null ? data.chosen.output() : null;
         StepOrder last = replies ? data.placed.getLast().site().order() : StepOrder.MIN;
+        long sleepFloorMillis = replies ? schedule.sleepFloors[data.placed.size() - 1] : 0;
         long callCount = 0;
         for (CallLinks.Callee callee : data.links.callees.values()) {
             callCount += callee.report() != null && callee.report().state() == CallReport.State.REPLIED
@@ -235,11 +243,12 @@ final class Callees {
                 state,
                 output,
                 StepOrder.create(last.epoch(), last.timestamp()),
+                sleepFloorMillis,
                 (int) Math.min(callCount, Integer.MAX_VALUE),
                 replies && (CallRevisions.hasChangedSteps(data) || hasChangedCallee(data)),
                 MovedRequests.summarize(data));
-        long flags = HashCommon.murmurHash3(
-                        HashCommon.murmurHash3(callCount) + report.targets().hashCode())
+        long flags = HashCommon.murmurHash3(HashCommon.murmurHash3(HashCommon.murmurHash3(callCount) + sleepFloorMillis)
+                        + report.targets().hashCode())
                 + state.ordinal()
                 + (report.changed() ? 4 : 0)
                 + (output == null ? 0 : 8L * output.outcome().ordinal());

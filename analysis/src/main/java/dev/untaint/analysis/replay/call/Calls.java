@@ -133,8 +133,9 @@ public final class Calls {
         List.copyOf(scope.unbound).forEach(this::evaluate);
     }
 
-    /** Evaluates the held children that are due before the new cut. */
+    /** Evaluates the held children that are due before the new cut, and the calls that may wake before it. */
     public void onCutMoved() {
+        scope.sleepers.keySet().forEach(scope::schedule);
         scope.heldRoots.forEach((call, dueTimestamp) -> {
             if (dueTimestamp < scope.context.cutTimestamp) {
                 scope.schedule(call);

@@ -35,7 +35,7 @@ final class ChildOrders {
         LongArrayList path = new LongArrayList(position);
         int sendIndex = path.lastIndexOf(SEND);
         path.add(sendIndex < 0 ? 0 : sendIndex + 2, AFTER_REQUEST);
-        return StepWalk.inherit(order, path.toLongArray(), stepIndex, SEND, opIndex);
+        return StepSchedule.inherit(order, path.toLongArray(), stepIndex, SEND, opIndex);
     }
 
     /**

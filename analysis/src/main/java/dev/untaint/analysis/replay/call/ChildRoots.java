@@ -30,7 +30,10 @@ final class ChildRoots {
         long id = data.call.requestId;
         SendBinding received = data.links.sendBinding;
         EngineMessage.Sent announced = data.links.announced;
-        if (received == null && announced == null && !scope.requests.isCandidate(id)) {
+        if (received == null
+                && announced == null
+                && !scope.requests.isCandidate(id)
+                && !scope.requests.isSleeping(id)) {
             return;
         }
         ChildBinding binding = data.findChildBinding();
@@ -46,7 +49,7 @@ final class ChildRoots {
             scope.outbox.add(sent);
         }
         data.links.announced = sent;
-        if (binding != null && status == ChildStatus.HELD) {
+        if (binding != null && status == ChildStatus.HELD && !scope.requests.isSleeping(id)) {
             scope.heldRoots.put(data.call, binding.getDueOrder().timestamp());
         } else {
             scope.heldRoots.remove(data.call);
@@ -83,6 +86,7 @@ final class ChildRoots {
                     + " or more new child requests without a delay; use the mode `remove`");
         }
         boolean isHeld = binding.getDueOrder().timestamp() >= scope.context.cutTimestamp
+                || scope.requests.isSleeping(data.call.requestId)
                 || (data.findBaseExecution() == null && scope.context.mayHaveBeenHeld(binding));
         return isHeld ? ChildStatus.HELD : ChildStatus.DUE;
     }

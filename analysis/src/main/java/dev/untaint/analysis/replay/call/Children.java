@@ -19,6 +19,7 @@ import dev.untaint.model.replay.ChildBinding;
 import dev.untaint.model.replay.DerivedIds;
 import dev.untaint.model.replay.ExecutedStep;
 import dev.untaint.model.replay.StepOrder;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -171,7 +172,11 @@ final class Children {
     private CallLinks.Child bindChild(
             CallData data, CallLinks.Child link, byte @Nullable [] baseInput, ChildBinding binding) {
         long requestId = data.call.key.resolveChildId(link.childId());
-        long hash = CallScope.hashMessage(requestId, binding.getDueOrder(), binding.input());
+        long lastTimestamp = isReplacement(data, link)
+                ? StepSchedule.getLastRecordedTimestamp(data, binding.start().timestamp())
+                : StepSchedule.NO_LAST_TIMESTAMP;
+        long hash = CallScope.hashMessage(
+                requestId + HashCommon.murmurHash3(lastTimestamp), binding.getDueOrder(), binding.input());
         if (hash == link.bindHash()) {
             return link;
         }
@@ -179,12 +184,16 @@ final class Children {
         if (isReleased) {
             sendBinding(data, link, link.requestId(), null);
         }
+        retractFormerIds(data, link);
         sendBinding(
                 data,
                 link,
                 requestId,
                 new SendBinding(
-                        binding, link.childId(), baseInput == null || !Arrays.equals(baseInput, binding.input())));
+                        binding,
+                        link.childId(),
+                        baseInput == null || !Arrays.equals(baseInput, binding.input()),
+                        lastTimestamp));
         return new CallLinks.Child(
                 link.childId(),
                 requestId,
@@ -193,6 +202,17 @@ final class Children {
                 link.handler(),
                 hash,
                 link.held() && !isReleased);
+    }
+
+    /** A repair may have removed a held child that was released before its commit. A revert must not run both. */
+    private void retractFormerIds(CallData data, CallLinks.Child link) {
+        long id = link.childId();
+        for (Long releasedId; (releasedId = data.call.key.findReleasedId(id)) != null; id = releasedId) {
+            if (scope.requests.isCandidate(id)) {
+                var unsent = ChildBinding.createUnsent(data.call.getAddress());
+                sendBinding(data, link, id, new SendBinding(unsent, link.childId(), true, 0));
+            }
+        }
     }
 
     private void sendBinding(CallData data, CallLinks.Child link, long requestId, @Nullable SendBinding binding) {

@@ -21,6 +21,7 @@ import dev.untaint.model.replay.ExecutedStep;
 import dev.untaint.model.replay.Observations;
 import dev.untaint.model.replay.OriginalOutline;
 import dev.untaint.model.replay.StepOrder;
+import dev.untaint.model.replay.StepShift;
 import dev.untaint.model.replay.StopReason;
 import dev.untaint.model.step.Limits;
 import dev.untaint.protocol.task.ItemResult;
@@ -277,12 +278,14 @@ final class Executions {
     /** Predicts the fields that the call's last execution and its original have used, at the orders of their steps. */
     private TaskItem.Predictions createPredictions(CallData data) {
         List<ExecutedStep> steps = data.getSteps(data.rerun != null ? data.rerun : data.findBaseExecution());
-        List<StepOrder> orders = StepWalk.computeOrders(data, steps);
+        StepSchedule schedule = new StepSchedule(scope.context, data, steps);
+        List<StepOrder> orders = schedule.orders;
         List<TaskItem.PredictedValue> values = new ArrayList<>();
         long[] timestamps = new long[steps.size()];
         for (int index = 0; index < steps.size(); index++) {
             timestamps[index] = orders.get(index).timestamp();
-            LoadedRecord record = data.original.findRecord(index);
+            LoadedRecord record = data.original.findRecord(
+                    StepShift.getOriginalIndex(steps.get(index).shift(), index));
             StepSite site = data.getSite(index, orders.get(index));
             Map<String, Value> before = new LinkedHashMap<>(4);
             predictValues(data, site, steps.get(index).ops(), before);
@@ -307,7 +310,12 @@ final class Executions {
             }
         }
         return new TaskItem.Predictions(
-                data.findChangedInput(), data.getStart().timestamp(), timestamps, values, replies);
+                data.findChangedInput(),
+                data.getStart().timestamp(),
+                timestamps,
+                schedule.sleepFloors,
+                values,
+                replies);
     }
 
     private static void predictValues(CallData data, StepSite site, List<Op> ops, Map<String, Value> values) {

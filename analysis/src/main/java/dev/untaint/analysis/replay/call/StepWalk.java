@@ -11,7 +11,6 @@ import dev.untaint.analysis.replay.state.CallData;
 import dev.untaint.analysis.replay.state.Original;
 import dev.untaint.analysis.replay.state.SiteView;
 import dev.untaint.model.id.Ids;
-import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.Op;
 import dev.untaint.model.record.RecordedOutput;
 import dev.untaint.model.record.Value;
@@ -23,7 +22,6 @@ import dev.untaint.model.replay.OutgoingCall;
 import dev.untaint.model.replay.StepOrder;
 import dev.untaint.model.replay.StopReason;
 import dev.untaint.model.step.OpComparison;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +41,8 @@ final class StepWalk {
         BLOCKED,
         /** The next step is valid, but stops the call. */
         STOPPED,
+        /** The next step, of a new child request, follows a sleep that lasts beyond the cut. */
+        SLEEPING,
         /** The next step is not valid. */
         DIFFERENT
     }
@@ -50,7 +50,7 @@ final class StepWalk {
     /** Null for the original. */
     final @Nullable CallExecution execution;
 
-    final List<StepOrder> orders;
+    final StepSchedule schedule;
     final Result result;
 
     int validCount;
@@ -75,37 +75,8 @@ final class StepWalk {
         this.data = data;
         this.execution = execution;
         steps = data.getSteps(execution);
-        orders = computeOrders(data, steps);
+        schedule = new StepSchedule(context, data, steps);
         result = placeSteps(originalCount);
-    }
-
-    /** A step takes the latest timestamp of its original and its predecessors. */
-    static List<StepOrder> computeOrders(CallData data, List<ExecutedStep> steps) {
-        StepOrder latest = data.getStart();
-        data.position = latest.tiePath();
-        List<StepOrder> orders = new ArrayList<>(steps.size());
-        for (ExecutedStep step : steps) {
-            StepOrder own = data.findOwnOrder(orders.size());
-            latest = own != null && latest.isBefore(own) ? own : inherit(latest, data.position, orders.size());
-            orders.add(latest);
-            for (OutgoingCall outgoing : step.calls()) {
-                CallReport report = findReport(data, outgoing);
-                if (report != null && report.state() == CallReport.State.REPLIED) {
-                    latest = StepOrder.max(latest, report.end());
-                }
-            }
-        }
-        return orders;
-    }
-
-    /**
-     * Returns the order with the timestamp of {@code predecessor}, and the tie path {@code position} and {@code
-     * suffix}.
-     */
-    static StepOrder inherit(StepOrder predecessor, long[] position, long... suffix) {
-        long[] path = Arrays.copyOf(position, position.length + suffix.length);
-        System.arraycopy(suffix, 0, path, position.length, suffix.length);
-        return new StepOrder(predecessor.epoch(), predecessor.timestamp(), path);
     }
 
     /** Returns null if the callee has not reported since it is invoked, or if the caller did not wait for it. */
@@ -135,7 +106,7 @@ final class StepWalk {
             if (end != null) {
                 return end;
             }
-            PlacedStep step = data.createPlacement(execution, validCount, orders.get(validCount));
+            PlacedStep step = data.createPlacement(execution, validCount, getNextOrder());
             end = checkStep(step);
             if (end != null) {
                 return end;
@@ -144,15 +115,14 @@ final class StepWalk {
             boolean isShared = execution == null
                     || (sharedCount == validCount
                             && validCount < originalCount
+                            && steps.get(validCount).shift() == null
                             && OpComparison.areSameActions(
                                     steps.get(validCount).ops(),
                                     data.original.steps.get(validCount).ops())
                             && !data.fields.hasUncertainValue(step));
             data.placeStep(
                     validCount,
-                    isShared && execution != null
-                            ? data.createPlacement(null, validCount, orders.get(validCount))
-                            : step,
+                    isShared && execution != null ? data.createPlacement(null, validCount, getNextOrder()) : step,
                     false);
             data.fields.confirmStep(step);
             sharedCount += isShared ? 1 : 0;
@@ -182,12 +152,18 @@ final class StepWalk {
                 return differ(Difference.Kind.REPLY, data.call.requestId);
             }
         }
-        return step.derivedTimeMillis() == 0
-                        || step.derivedTimeMillis()
-                                == Timestamps.getTimeMillis(
-                                        orders.get(validCount).timestamp())
-                ? null
-                : differ(Difference.Kind.TIME, Ids.NONE);
+        if (step.shift() != null
+                && step.shift().sleepMillis() > 0
+                && StepSchedule.getLastTimestamp(data) == StepSchedule.NO_LAST_TIMESTAMP
+                && getNextOrder().timestamp() >= context.cutTimestamp) {
+            return Result.SLEEPING;
+        }
+        return validCount < schedule.wrongTimeIndex ? null : differ(Difference.Kind.TIME, Ids.NONE);
+    }
+
+    /** Returns that of the first step that is not placed. */
+    StepOrder getNextOrder() {
+        return schedule.orders.get(validCount);
     }
 
     private boolean hasStoppedCallee(int stepIndex) {
@@ -201,18 +177,7 @@ final class StepWalk {
     }
 
     private @Nullable Result checkStep(PlacedStep step) {
-        // The step must not see what this or a later step wrote when they had an earlier order.
-        for (int index = validCount;
-                index < data.placed.size() && !step.getOps().isEmpty();
-                index++) {
-            PlacedStep stale = data.placed.get(index);
-            if (!stale.getOps().isEmpty()
-                    && stale.site().order().isBefore(step.site().order())) {
-                data.placeStep(index, PlacedStep.create(stale.site(), ExecutedStep.EMPTY), false);
-            } else if (!stale.getOps().isEmpty()) {
-                break;
-            }
-        }
+        data.clearStaleSteps(validCount, step, false);
         StopReason reason = changesPinnedField(step)
                 ? StopReason.PINNED_FIELD
                 : execution != null && validCount == steps.size() - 1 ? execution.stopReason() : null;
@@ -266,7 +231,7 @@ final class StepWalk {
         if (reads.isEmpty()) {
             return null;
         }
-        StepSite site = data.getSite(validCount, orders.get(validCount));
+        StepSite site = data.getSite(validCount, getNextOrder());
         return PlacedStep.create(
                 site, Observations.createStep(List.of(), reads, new SiteView(data.fields, site, true), 0, List.of()));
     }

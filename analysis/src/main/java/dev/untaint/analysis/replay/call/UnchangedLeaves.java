@@ -24,6 +24,7 @@ final class UnchangedLeaves {
         CallAddress callee = bind.to();
         if (!binding.invoked()
                 || binding.input() != null
+                || binding.sleepFloorMillis() != 0
                 || scope.context.earlier.hasRevisionsAfter(bind.origin().firstEpoch())
                 || scope.context.earlier.isRemoved(callee.requestId())
                 || scope.requests.isRemoved(callee.requestId())
@@ -41,7 +42,7 @@ final class UnchangedLeaves {
             return false;
         }
         var report = new CallReport(
-                CallReport.State.REPLIED, null, record.order, 0, false, MovedRequests.summarizeUnchanged(record));
+                CallReport.State.REPLIED, null, record.order, 0, 0, false, MovedRequests.summarizeUnchanged(record));
         scope.outbox.add(new EngineMessage.Report(binding.caller(), DerivedIds.parseCalleeId(callee.path()), report));
         return true;
     }

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param originalInput for a callee that has no record
  * @param originalReplyDigest the {@link ItemResult#digestOutput} of the reply that the caller has recorded, or 0
  * @param start no step of the callee precedes it, and its tie path is the callee's position
+ * @param sleepFloorMillis see {@link dev.untaint.model.replay.RerunClock}
+ * @param lastTimestamp no new sleep of the request ends after it
  */
 public record CallBinding(
         CallAddress caller,
@@ -23,8 +25,20 @@ public record CallBinding(
         byte @Nullable [] input,
         byte @Nullable [] originalInput,
         int originalReplyDigest,
-        StepOrder start) {
+        StepOrder start,
+        long sleepFloorMillis,
+        long lastTimestamp) {
     public CallBinding withoutOriginalInput() {
-        return new CallBinding(caller, invoked, permitted, queryExpected, input, null, originalReplyDigest, start);
+        return new CallBinding(
+                caller,
+                invoked,
+                permitted,
+                queryExpected,
+                input,
+                null,
+                originalReplyDigest,
+                start,
+                sleepFloorMillis,
+                lastTimestamp);
     }
 }

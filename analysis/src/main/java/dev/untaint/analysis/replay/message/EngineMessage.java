@@ -92,6 +92,10 @@ public sealed interface EngineMessage {
     @Tag(10)
     record Join(long requestId, Removal removal) implements RequestUpdate {}
 
+    /** In {@code pass}, the new child request sleeps beyond the cut, so later passes hold it. */
+    @Tag(30)
+    record Sleeping(long requestId, int pass) implements RequestUpdate {}
+
     /**
      * Whether the corrected history has the child request.
      *

@@ -33,6 +33,9 @@ public final class RequestTable {
         @Nullable HandlerVersion unreproduced;
 
         boolean needsSender;
+
+        /** That of its {@link EngineMessage.Sleeping}, or 0. */
+        int sleepingPass;
     }
 
     public final EmitTable emits;
@@ -71,7 +74,14 @@ public final class RequestTable {
     /** Returns whether the sender of a child request must bind it, even if its send is unchanged. */
     public boolean needsSender(long requestId) {
         Status status = statuses.get(requestId);
-        return (status != null && (status.needsSender || status.join != null)) || isCandidate(requestId);
+        return (status != null && (status.needsSender || status.join != null || status.sleepingPass != 0))
+                || isCandidate(requestId);
+    }
+
+    /** Returns whether a pass has found that the new child request would still sleep at the cut. */
+    public boolean isSleeping(long requestId) {
+        Status status = statuses.get(requestId);
+        return status != null && status.sleepingPass != 0;
     }
 
     /** Returns whether a cutover has aborted the request, or this one will, and nothing else has removed it since. */
@@ -201,6 +211,10 @@ public final class RequestTable {
                 status.sent = sent;
                 return true;
             }
+            case EngineMessage.Sleeping sleeping -> {
+                status.sleepingPass = sleeping.pass();
+                return true;
+            }
             case EngineMessage.LoadSender _ -> {
                 status.needsSender = true;
                 return true;
@@ -225,12 +239,16 @@ public final class RequestTable {
         return removal.stopReason() == null ? -1 : removal.stopReason().ordinal();
     }
 
-    /** Takes back the joins of {@code firstPass} and all later passes, and passes their requests to {@code action}. */
+    /** Takes back the decisions of {@code firstPass} and all later passes, and passes their requests to {@code action}. */
     public void undoPasses(int firstPass, LongConsumer action) {
         statuses.long2ObjectEntrySet().fastForEach(entry -> {
             Status status = entry.getValue();
             if (status.join != null && status.join.pass() >= firstPass) {
                 status.join = null;
+                action.accept(entry.getLongKey());
+            }
+            if (status.sleepingPass >= firstPass) {
+                status.sleepingPass = 0;
                 action.accept(entry.getLongKey());
             }
         });

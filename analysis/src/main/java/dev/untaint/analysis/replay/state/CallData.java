@@ -233,14 +233,15 @@ public final class CallData {
                 : StepOrder.create(first.epoch(), first.timestamp() - 1);
     }
 
-    /** Returns the order of the original's step, or null if that has no timestamp. */
-    public @Nullable StepOrder findOwnOrder(int stepIndex) {
+    /** Returns the record of the original's step if that step has a timestamp, and else null. */
+    public @Nullable LoadedRecord findTimedRecord(int stepIndex) {
         LoadedRecord record = original.findRecord(stepIndex);
         return record != null
                         && (!record.ops.isEmpty()
                                 || (stepIndex == 0 && !hasCaller())
+                                || original.followsSleep(stepIndex)
                                 || (outline != null && Arrays.binarySearch(outline.timedSteps(), stepIndex) >= 0))
-                ? record.order
+                ? record
                 : null;
     }
 
@@ -294,7 +295,8 @@ public final class CallData {
 
     public StepSite getSite(int stepIndex, StepOrder order) {
         LoadedRecord record = original.findRecord(stepIndex);
-        return new StepSite(call, order, record != null && record.order.equals(order) ? record : null);
+        return new StepSite(
+                call, order, record != null && record.order.equals(order) ? record : original.findRecord(order));
     }
 
     public @Nullable PlacedStep findPlaced(int stepIndex) {
@@ -338,6 +340,24 @@ public final class CallData {
         }
     }
 
+    /**
+     * Must precede the placement of {@code step} at {@code stepIndex}. It must not see what this or a later step wrote
+     * when they had an earlier order, nor share its site with a later one.
+     */
+    public void clearStaleSteps(int stepIndex, PlacedStep step, boolean isBase) {
+        for (int index = stepIndex; index < placed.size() && !step.getOps().isEmpty(); index++) {
+            PlacedStep stale = placed.get(index);
+            if (stale.getOps().isEmpty()) {
+                continue;
+            }
+            int comparison = stale.site().order().compareTo(step.site().order());
+            if (comparison > 0 || (comparison == 0 && index == stepIndex)) {
+                return;
+            }
+            placeStep(index, PlacedStep.create(stale.site(), ExecutedStep.EMPTY), isBase);
+        }
+    }
+
     public void truncateSteps(int stepCount, boolean isBase) {
         committedCount = stepCount;
         while (placed.size() > stepCount) {
@@ -352,7 +372,9 @@ public final class CallData {
         sharedCount = chosen == null ? stepCount : 0;
         truncateSteps(stepCount, isBase);
         for (int index = 0; index < stepCount; index++) {
-            placeStep(index, createPlacement(chosen, index, getBaseOrder(index)), isBase);
+            PlacedStep step = createPlacement(chosen, index, getBaseOrder(index));
+            clearStaleSteps(index, step, isBase);
+            placeStep(index, step, isBase);
         }
     }
 

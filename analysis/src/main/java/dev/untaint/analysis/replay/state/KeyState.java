@@ -34,9 +34,14 @@ public final class KeyState {
         releasedIds.put(added.getHeldId(), added.send().childId());
     }
 
+    /** Returns the id as which an operator has released the child {@code heldId}, or null. */
+    public @Nullable Long findReleasedId(long heldId) {
+        return releasedIds.get(heldId);
+    }
+
     /** Returns the request id of the child that {@code send} knows as {@code childId}, after all of its releases. */
     public long resolveChildId(long childId) {
-        Long releasedId = releasedIds.get(childId);
+        Long releasedId = findReleasedId(childId);
         return releasedId == null ? childId : resolveChildId(releasedId);
     }
 }

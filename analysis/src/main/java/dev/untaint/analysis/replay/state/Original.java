@@ -12,6 +12,7 @@ import dev.untaint.model.record.StreamRecord;
 import dev.untaint.model.record.Suspension;
 import dev.untaint.model.replay.ExecutedStep;
 import dev.untaint.model.replay.OutgoingCall;
+import dev.untaint.model.replay.StepOrder;
 import dev.untaint.model.replay.StopReason;
 import java.util.ArrayList;
 import java.util.List;
@@ -113,7 +114,26 @@ public final class Original {
     }
 
     public @Nullable LoadedRecord findRecord(int stepIndex) {
-        return stepIndex < recordsByStep.length ? recordsByStep[stepIndex] : null;
+        return stepIndex >= 0 && stepIndex < recordsByStep.length ? recordsByStep[stepIndex] : null;
+    }
+
+    /** Returns the record that has {@code order}, or null. */
+    public @Nullable LoadedRecord findRecord(StepOrder order) {
+        int low = 0;
+        for (int high = order.tiePath().length > 0 ? 0 : records.size(); low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (records.get(middle).order.isBefore(order)) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low < records.size() && records.get(low).order.equals(order) ? records.get(low) : null;
+    }
+
+    public boolean followsSleep(int stepIndex) {
+        Suspension start = stepIndex == 0 ? null : ends[stepIndex - 1];
+        return start != null && start.kind() == Suspension.Kind.SLEEP;
     }
 
     /** Returns 0 for the last step. */

@@ -187,7 +187,8 @@ final class Pass {
                         order,
                         application.deriveWakeTimestamp(order.timestamp(), durationMillis, request.request.id()));
         Originals.Entry aborted = findAbortedChild(request.request.id());
-        CallTrace original = aborted != null && request.original == null ? createRun(aborted).original : request.original;
+        CallTrace original =
+                aborted != null && request.original == null ? createRun(aborted).original : request.original;
         if (original != null) {
             return wakeOrder.isAfter(original.lastOrder) ? original.lastOrder : wakeOrder;
         } else if (wakeOrder.epoch() >= setup.epoch && firstSleeperId == RequestIds.NONE) {

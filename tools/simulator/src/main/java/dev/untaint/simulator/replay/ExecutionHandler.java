@@ -29,7 +29,7 @@ public record ExecutionHandler(Execution execution) implements Handler {
             case StepResult.Return(byte[] output, var _) -> RecordConverter.convertReply(Outcome.OK, output);
             case StepResult.Fail(Outcome outcome, String message) ->
                 RecordConverter.convertReply(outcome, message.getBytes(StandardCharsets.UTF_8));
-            case StepResult.Sleep _ -> new StepEnd.Wait(List.of());
+            case StepResult.Sleep(long millis) -> new StepEnd.Sleep(millis);
             case StepResult.Call(List<CallTarget> targets) ->
                 new StepEnd.Wait(targets.stream()
                         .map(target -> new StepEnd.OutgoingCall(

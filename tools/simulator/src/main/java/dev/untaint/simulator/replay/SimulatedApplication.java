@@ -1,5 +1,6 @@
 package dev.untaint.simulator.replay;
 
+import dev.untaint.model.id.Timestamps;
 import dev.untaint.model.record.RequestInfo;
 import dev.untaint.model.replay.DerivedIds;
 import dev.untaint.model.step.Digests;
@@ -54,6 +55,11 @@ record SimulatedApplication(
                         false,
                         other == version))
                 .toList();
+    }
+
+    @Override
+    public long deriveWakeTimestamp(long predecessor, long durationMillis, long requestId) {
+        return Timestamps.deriveWakeup(predecessor, durationMillis, requestId);
     }
 
     @Override

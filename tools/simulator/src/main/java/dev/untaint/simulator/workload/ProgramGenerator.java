@@ -15,6 +15,7 @@ public final class ProgramGenerator {
     private static final int MAX_DEPTH = 3;
     private static final int MAX_INSTRUCTIONS = 4;
     private static final int MAX_NUMBER = 6;
+    private static final long MAX_SLEEP_MILLIS = 2_000;
     private static final long MAX_CHILD_SLEEP_MILLIS = 5_000;
     /** Two values of this size fill a chunk, so feeds have several chunks. */
     private static final int LARGE_VALUE_BYTES = 40_000;
@@ -121,13 +122,47 @@ public final class ProgramGenerator {
         List<Instruction> choices = Stream.of(Kind.CALL, Kind.CALL, Kind.SEND, Kind.SEND, Kind.SLEEP, Kind.APPLY)
                 .map(kind -> drawInstruction(kind, false, 1))
                 .toList();
-        List<List<Instruction>> options = Stream.generate(() -> Stream.generate(() -> events.drawElement(choices))
-                        .limit(random.nextInt(5))
-                        .toList())
+        List<List<Instruction>> options = Stream.generate(() -> drawElements(choices, random.nextInt(5)))
                 .limit(3)
                 .toList();
         return Program.createCommand(
                 events.drawElement(keys), drawInstruction(Kind.GET, false, 0), new Instruction.Choose(options));
+    }
+
+    /**
+     * Returns a command whose read adds and drops calls and sleeps around other sleeps. A callee may be slow or have
+     * no ops, and a child may sleep.
+     */
+    public Program drawSleepingCommand() {
+        Instruction firstSleep = new Instruction.Sleep(random.nextLong(MAX_SLEEP_MILLIS));
+        Instruction readTime = new Instruction.ReadInput(Instruction.ReadInput.Source.NOW);
+        Instruction write = new Instruction.PlusRegister(drawInstruction(Kind.SET, false, 0));
+        Program slow = Program.createCommand(events.drawElement(keys), write, firstSleep, readTime, write);
+        List<Instruction> choices = List.of(
+                firstSleep,
+                drawInstruction(Kind.SLEEP, false, 0),
+                drawInstruction(Kind.CALL, false, 2),
+                new Instruction.Call(List.of(slow), false),
+                new Instruction.Call(List.of(Program.createCommand(events.drawElement(keys))), false),
+                new Instruction.Call(List.of(Program.createCommand(events.drawElement(keys), readTime)), false),
+                new Instruction.Send(slow, drawDelayMillis(MAX_SLEEP_MILLIS)),
+                drawInstruction(Kind.GET, false, 0),
+                readTime,
+                write);
+        List<Instruction> common = drawElements(choices, 2 + random.nextInt(4));
+        List<List<Instruction>> options = new ArrayList<>();
+        while (options.size() < 3) {
+            List<Instruction> option = new ArrayList<>(common);
+            drawElements(choices, random.nextInt(3))
+                    .forEach(added -> option.add(random.nextInt(option.size() + 1), added));
+            options.add(option);
+        }
+        return Program.createCommand(
+                events.drawElement(keys), drawInstruction(Kind.GET, false, 0), new Instruction.Choose(options));
+    }
+
+    private List<Instruction> drawElements(List<Instruction> choices, int count) {
+        return Stream.generate(() -> events.drawElement(choices)).limit(count).toList();
     }
 
     private static Program prependInstruction(Instruction first, Program program) {
@@ -194,7 +229,7 @@ public final class ProgramGenerator {
                                 .limit(events.drawBoolean(0.3) ? 2 : 1)
                                 .toList(),
                         events.drawBoolean(0.3));
-            case SLEEP -> new Instruction.Sleep(drawDelayMillis(2_000));
+            case SLEEP -> new Instruction.Sleep(drawDelayMillis(MAX_SLEEP_MILLIS));
             case COMPUTE -> new Instruction.Compute(events.drawMicros(0.1, events.drawBoolean(0.03) ? 12_000 : 50));
             case SET -> new Instruction.Put(field, drawValue());
             case DELETE -> new Instruction.Put(field, Value.ABSENT);

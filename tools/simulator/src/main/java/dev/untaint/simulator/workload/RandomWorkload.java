@@ -57,7 +57,10 @@ public final class RandomWorkload {
         generator = new ProgramGenerator(events, keys, deployment != null);
         replays = deployment == null ? null : new ReplayWorkload(cluster, administrator, deployment, keys);
         specialCommands = Stream.<Supplier<Program>>of(
-                        generator::drawChainLink, generator::drawBranchingCommand, generator::drawSlowSender)
+                        generator::drawChainLink,
+                        generator::drawBranchingCommand,
+                        generator::drawSlowSender,
+                        generator::drawSleepingCommand)
                 .filter(_ -> deployment != null && events.drawBoolean(0.35))
                 .toList();
         divergenceProbability = deployment == null ? 0 : events.drawElement(List.of(0.0, 0.0, 0.2));

@@ -1,0 +1,107 @@
+package dev.untaint.analysis.replay.call;
+
+import dev.untaint.analysis.replay.message.CallBinding;
+import dev.untaint.analysis.replay.message.CallReport;
+import dev.untaint.analysis.replay.message.SendBinding;
+import dev.untaint.analysis.replay.read.LoadedRecord;
+import dev.untaint.analysis.replay.read.ReplayContext;
+import dev.untaint.analysis.replay.state.CallData;
+import dev.untaint.model.id.Timestamps;
+import dev.untaint.model.replay.ExecutedStep;
+import dev.untaint.model.replay.OutgoingCall;
+import dev.untaint.model.replay.RerunClock;
+import dev.untaint.model.replay.StepOrder;
+import dev.untaint.model.replay.StepShift;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** The orders and times that the steps of one execution have, given the call's binding and its callees' reports. */
+final class StepSchedule {
+    /** The last timestamp of a request without an original. */
+    static final long NO_LAST_TIMESTAMP = Long.MAX_VALUE;
+
+    /** That of a call that is not made. */
+    static final StepSchedule EMPTY = new StepSchedule();
+
+    final List<StepOrder> orders;
+
+    /** By step. See {@link RerunClock}. */
+    final long[] sleepFloors;
+
+    /** The first step that has run with another time than it has now, or {@link Integer#MAX_VALUE}. */
+    int wrongTimeIndex = Integer.MAX_VALUE;
+
+    private StepSchedule() {
+        orders = List.of();
+        sleepFloors = new long[0];
+    }
+
+    /** A step takes the latest timestamp of its corresponding step and its predecessors. */
+    StepSchedule(ReplayContext context, CallData data, List<ExecutedStep> steps) {
+        orders = new ArrayList<>(steps.size());
+        sleepFloors = new long[steps.size()];
+        StepOrder latest = data.getStart();
+        data.position = latest.tiePath();
+        RerunClock clock = new RerunClock();
+        clock.raiseSleepFloor(data.links.binding == null ? 0 : data.links.binding.sleepFloorMillis());
+        for (ExecutedStep step : steps) {
+            int index = orders.size();
+            StepShift shift = step.shift();
+            if (shift != null && shift.sleepMillis() > 0) {
+                latest = computeWakeup(context, data, latest, shift.sleepMillis());
+            }
+            LoadedRecord own = data.findTimedRecord(StepShift.getOriginalIndex(shift, index));
+            latest = own != null && latest.isBefore(own.order) ? own.order : inherit(latest, data.position, index);
+            orders.add(latest);
+
+            clock.startStep(shift, own == null ? 0 : own.getStep().timeMillis(), latest.timestamp());
+            sleepFloors[index] = clock.getSleepFloorMillis();
+            if (clock.endStep(step.derivedTimeMillis() != 0) != step.derivedTimeMillis()) {
+                wrongTimeIndex = Math.min(wrongTimeIndex, index);
+            }
+            for (OutgoingCall outgoing : step.calls()) {
+                CallReport report = StepWalk.findReport(data, outgoing);
+                if (report != null && report.state() == CallReport.State.REPLIED) {
+                    latest = StepOrder.max(latest, report.end());
+                    clock.raiseSleepFloor(report.sleepFloorMillis());
+                }
+            }
+        }
+    }
+
+    /** The client has got its response after the original's last step, so no new sleep lasts beyond that. */
+    private static StepOrder computeWakeup(ReplayContext context, CallData data, StepOrder start, long sleepMillis) {
+        long timestamp = Math.min(
+                Timestamps.deriveWakeup(start.timestamp(), sleepMillis, data.call.requestId), getLastTimestamp(data));
+        return StepOrder.max(start, StepOrder.create(context.earlier.findEpochAt(timestamp, start.epoch()), timestamp));
+    }
+
+    /**
+     * Returns that of the last record of the request's root, or {@link #NO_LAST_TIMESTAMP}. The replacement of an aborted
+     * child has that child's: if it were held for a sleep, its release would repeat the aborted child's effects.
+     */
+    static long getLastTimestamp(CallData data) {
+        CallBinding binding = data.links.binding;
+        SendBinding sent = data.links.sendBinding;
+        return binding != null
+                ? binding.lastTimestamp()
+                : getLastRecordedTimestamp(data, sent == null ? NO_LAST_TIMESTAMP : sent.lastTimestamp());
+    }
+
+    static long getLastRecordedTimestamp(CallData data, long defaultTimestamp) {
+        return data.original.records.isEmpty()
+                ? defaultTimestamp
+                : data.original.records.getLast().order.timestamp();
+    }
+
+    /**
+     * Returns the order with the timestamp of {@code predecessor}, and the tie path {@code position} and {@code
+     * suffix}.
+     */
+    static StepOrder inherit(StepOrder predecessor, long[] position, long... suffix) {
+        long[] path = Arrays.copyOf(position, position.length + suffix.length);
+        System.arraycopy(suffix, 0, path, position.length, suffix.length);
+        return new StepOrder(predecessor.epoch(), predecessor.timestamp(), path);
+    }
+}
