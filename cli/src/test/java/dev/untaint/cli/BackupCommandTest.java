@@ -22,6 +22,13 @@ class BackupCommandTest {
             assertThat(cluster.run("backup create", "--to", url).requireSuccess())
                     .contains("is complete");
             assertThat(cluster.run("audit").requireSuccess()).contains("backup.create");
+            assertThat(cluster.run("backup release-effects").requireSuccess()).contains("untaint backup duplicates");
+            assertThat(cluster.run("backup duplicates").requireSuccess()).isEmpty();
+            assertThat(cluster.run("backup duplicates", "--discard", "e0000000000000001")
+                            .requireFailure())
+                    .contains("are not listed", "e0000000000000001");
+            assertThat(cluster.run("backup duplicates", "--execute", "r1").requireFailure())
+                    .contains("not an effect id");
             assertThat(cluster.run("backup run", "--to", url, "--interval-seconds", 0)
                             .requireFailure())
                     .contains("--interval-seconds must be positive");
